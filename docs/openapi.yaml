@@ -142,6 +142,8 @@ paths:
       operationId: deleteTenant
       summary: Delete a tenant with its keys and data
       x-access: admin
+      parameters:
+        - $ref: "#/components/parameters/permanent"
       responses:
         "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -259,6 +261,8 @@ paths:
       operationId: deleteDatabase
       summary: Delete a database with its collections
       x-access: write
+      parameters:
+        - $ref: "#/components/parameters/permanent"
       responses:
         "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -320,6 +324,8 @@ paths:
       operationId: deleteCollection
       summary: Delete a collection by name
       x-access: write
+      parameters:
+        - $ref: "#/components/parameters/permanent"
       responses:
         "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -478,6 +484,153 @@ paths:
       responses:
         "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/IndexingStatus"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/fork:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection_id"
+    post:
+      operationId: forkCollection
+      summary: Create a collection with the settings and records of this one
+      x-access: write
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Fork"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Collection"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/fork_count:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection_id"
+    get:
+      operationId: countForks
+      summary: Count the forks ever made in the tree of this collection
+      x-access: read
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/ForkCount"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/deleted_collections:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+    get:
+      operationId: listDeletedCollections
+      summary: List the collections in the recycle bin, newest first
+      x-access: read
+      parameters:
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/BinEntries"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/deleted_collections/{deleted_id}/restore:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/deleted_id"
+    post:
+      operationId: restoreCollection
+      summary: Restore a deleted collection; collections get new IDs
+      x-access: write
+      requestBody: {required: false, content: {application/json: {schema: {$ref: "#/components/schemas/Restore"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Collection"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/deleted_collections/{deleted_id}/purge:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/deleted_id"
+    post:
+      operationId: purgeCollection
+      summary: Remove a collection from the recycle bin permanently
+      x-access: write
+      requestBody: {required: false, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/deleted_databases:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    get:
+      operationId: listDeletedDatabases
+      summary: List the databases in the recycle bin, newest first
+      x-access: read
+      parameters:
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/BinEntries"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/deleted_databases/{deleted_id}/restore:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/deleted_id"
+    post:
+      operationId: restoreDatabase
+      summary: Restore a deleted database; collections get new IDs
+      x-access: write
+      requestBody: {required: false, content: {application/json: {schema: {$ref: "#/components/schemas/Restore"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Database"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/deleted_databases/{deleted_id}/purge:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/deleted_id"
+    post:
+      operationId: purgeDatabase
+      summary: Remove a database from the recycle bin permanently
+      x-access: write
+      requestBody: {required: false, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/deleted_tenants:
+    get:
+      operationId: listDeletedTenants
+      summary: List the tenants in the recycle bin, newest first
+      x-access: admin
+      parameters:
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/BinEntries"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/deleted_tenants/{deleted_id}/restore:
+    parameters:
+      - $ref: "#/components/parameters/deleted_id"
+    post:
+      operationId: restoreTenant
+      summary: Restore a deleted tenant; collections get new IDs
+      x-access: admin
+      requestBody: {required: false, content: {application/json: {schema: {$ref: "#/components/schemas/RestoreTenant"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Tenant"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/deleted_tenants/{deleted_id}/purge:
+    parameters:
+      - $ref: "#/components/parameters/deleted_id"
+    post:
+      operationId: purgeTenant
+      summary: Remove a tenant from the recycle bin permanently
+      x-access: admin
+      requestBody: {required: false, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/swap_collections:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+    post:
+      operationId: swapCollections
+      summary: Exchange the names of two collections atomically
+      x-access: write
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Swap"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
     chromaToken: {type: apiKey, in: header, name: x-chroma-token}
@@ -498,6 +651,8 @@ components:
       in: header
       description: From the issue_time route, and only with a key. Once it has expired, a new write gets 412
       schema: {type: string}
+    deleted_id: {name: deleted_id, in: path, required: true, schema: {type: string}, description: The id that the recycle bin lists}
+    permanent: {name: x-logvec-permanent, in: header, schema: {type: boolean, default: false}, description: Skip the recycle bin}
     offset: {name: offset, in: query, schema: {type: integer, minimum: 0}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 0}}
     read_level:
@@ -547,6 +702,32 @@ components:
     Tenant:
       type: object
       properties: {name: {type: string}, resource_name: {type: [string, "null"]}}
+    BinEntries:
+      type: array
+      items:
+        type: object
+        properties:
+          id: {type: string}
+          name: {type: string}
+          deleted_at: {type: integer, description: Unix seconds}
+          expires_at: {type: integer, description: Unix seconds}
+    Restore:
+      type: object
+      properties: {name: {type: string, minLength: 3, maxLength: 512}}
+    RestoreTenant:
+      type: object
+      properties: {name: {type: string, minLength: 3, maxLength: 512}, restore_keys: {type: boolean, default: false}}
+    Fork:
+      type: object
+      required: [new_name]
+      properties: {new_name: {type: string, minLength: 3, maxLength: 512}}
+    Swap:
+      type: object
+      required: [names]
+      properties: {names: {type: array, items: {type: string}, minItems: 2, maxItems: 2, uniqueItems: true}}
+    ForkCount:
+      type: object
+      properties: {count: {type: integer}}
     UpdateTenant:
       type: object
       required: [resource_name]

@@ -178,7 +178,7 @@ def database(http_client: httpx.Client) -> Iterator[Database]:
         http_client, "default_tenant" if tenant == "*" else tenant, generate_name()
     )
     yield database
-    database.send_request("DELETE")
+    http_client.delete(database.build_path(), headers={"x-logvec-permanent": "true"})
 
 
 @pytest.fixture

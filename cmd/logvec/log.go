@@ -75,7 +75,7 @@ func (l *logFlags) createConfig(p *roleProcess, member *memberFlags) (config nod
 	config.Policy.DeletionDelay = cmp.Or(config.Policy.DeletionDelay, shard.NoDelay)
 	config.FinalizationDelay = cmp.Or(config.FinalizationDelay, membership.ManualFinalization)
 	config.Backup.Interval = cmp.Or(config.Backup.Interval, backup.NoSchedule)
-	return config, nil
+	return config, validateRecycleAge(&config.Policy)
 }
 
 func addShardFlags(flags *pflag.FlagSet, shardCount, replicationFactor *int) {
@@ -92,6 +92,9 @@ func newLogPolicyFlags(config *node.LogConfig) *pflag.FlagSet {
 	flags.DurationVar(&policy.FlushAge, "flush-age", time.Minute, "longest time that a record waits for a flush")
 	flags.DurationVar(&policy.DeletionDelay, "deletion-delay", 10*time.Minute, "time for which an unreferenced object is kept")
 	flags.DurationVar(&policy.PurgeAge, "purge-age", 0, "time within which deleted data leaves every disk (default 24h)")
+	flags.Var((*recycleAgeValue)(&policy.RecycleAge), "recycle-age",
+		"time for which a deleted collection, database or tenant can be restored; "+
+			"at most half of --purge-age (default: that, up to 12h)")
 	flags.DurationVar(&config.Backup.Interval, "backup-interval", backup.DefaultInterval, "time between backups, and before the first; 0 turns scheduled backups off")
 	flags.DurationVar(&config.Backup.Retention, "backup-retention", 0, "time for which a scheduled backup, and every object that it needs, is kept (default 24h)")
 	flags.DurationVar(&policy.LeaseDuration, "job-lease", 0, "silence after which a compactor's job is revoked (default 5s)")
@@ -112,6 +115,34 @@ func newLogPolicyFlags(config *node.LogConfig) *pflag.FlagSet {
 	flags.DurationVar(&config.BatchInterval, "batch-interval", lognode.DefaultBatchInterval,
 		"longest delay by which a busy node batches writes and read barriers; less lowers latency and costs CPU")
 	return flags
+}
+
+// recycleAgeValue is a duration flag that tells 0 from its default, which depends on --purge-age.
+type recycleAgeValue time.Duration
+
+func (v *recycleAgeValue) Set(text string) error {
+	age, err := time.ParseDuration(text)
+	if err == nil && age < 0 {
+		return errors.New("the duration is negative")
+	}
+	*v = recycleAgeValue(cmp.Or(age, shard.NoDelay))
+	return err
+}
+
+func (v *recycleAgeValue) String() string {
+	if *v == 0 {
+		return ""
+	}
+	return max(0, time.Duration(*v)).String()
+}
+
+func (*recycleAgeValue) Type() string { return "duration" }
+
+func validateRecycleAge(policy *shard.Config) error {
+	if maxAge := policy.GetRecycleAge(); policy.RecycleAge > maxAge {
+		return fmt.Errorf("--recycle-age=%v exceeds %v, which is half of --purge-age", policy.RecycleAge, maxAge)
+	}
+	return nil
 }
 
 func parseFounders(entries []string) ([]membership.Node, error) {

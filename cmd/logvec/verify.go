@@ -72,6 +72,9 @@ func writeDamages(output io.Writer, outcome string, damages []verify.Damage) (er
 		if damage.CollectionName != "" {
 			label = damage.CollectionName + " (" + label + ")"
 		}
+		if damage.IsInRecycleBin {
+			label += " of the recycle bin"
+		}
 		_, writeErr := fmt.Fprintf(output, "%s collection %s in tenant=%s database=%s: %v\n", outcome, label, reference.Tenant, reference.Database, damage.Err)
 		err = errors.Join(err, writeErr)
 	}

@@ -149,6 +149,7 @@ func TestRestoreAfterLaterMergesDeletionsAndRestarts(t *testing.T) {
 		for index := range 6 {
 			source.writeRecords(fmt.Sprint("notes-", index), 0, 50, "later")
 		}
+		source.api.SkipsRecycleBin = true
 		source.deleteCollection("notes-0")
 		time.Sleep(10 * time.Second)
 		for _, name := range source.Names[:3] {

@@ -16,6 +16,7 @@ import (
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
@@ -95,7 +96,7 @@ func TestAcceptedLossKeepsTheBackupsOfEarlierHistoriesUntilTheyExpire(t *testing
 			lostKeys = slices.Concat(c.listKeys("backups/"), c.listKeys("segments/"))
 			c.acceptRollback(earlierDisks)
 		}
-		c.deleteCollection("deleted")
+		c.api.DeletePermanently(c.t, nodetest.DefaultCollectionsPath+"/deleted")
 		current := c.flushAndBackUp("lost", "the current history 2", time.Hour)
 		time.Sleep(5 * time.Second)
 		c.requireIntactBackups(lostBackups...)
@@ -143,7 +144,7 @@ func TestClusterRestoredFromALaterHistoryStartsItsOwnHistories(t *testing.T) {
 		earlierDisks := c.disks.cloneDisks()
 		lost := c.flushAndBackUp("notes", "lost", time.Hour)
 		c.acceptRollback(earlierDisks)
-		c.deleteCollection("restored")
+		c.api.DeletePermanently(c.t, nodetest.DefaultCollectionsPath+"/restored")
 		c.requireIntactBackups(lost, c.flushAndBackUp("notes", "current", time.Hour))
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,7 +41,9 @@ type shardImage struct {
 	machines    map[statemachine.ServiceID]statemachine.Machine
 }
 
-func loadShardImage(ctx context.Context, store objectstore.Store, shardID statemachine.ShardID, file File) (*shardImage, error) {
+func loadShardImage(
+	ctx context.Context, store objectstore.Store, shardID statemachine.ShardID, file File, endTime time.Time,
+) (*shardImage, error) {
 	image := &shardImage{keys: map[string][]byte{}, versions: statemachine.NewVersionMachine(version.Binary)}
 	if shardID == statemachine.SystemShard {
 		image.tenants = tenant.NewImage()
@@ -49,7 +52,7 @@ func loadShardImage(ctx context.Context, store objectstore.Store, shardID statem
 	err := file.readPairs(ctx, store, func(key, value []byte) error {
 		if image.keys[string(key)] = value; string(key) == lognode.HeaderKey {
 			now, err := lognode.ReadHeaderTime(value)
-			image.catalog, image.collections = catalog.NewImage(), shardimage.New(shardID, now)
+			image.catalog, image.collections = catalog.NewImage(now, endTime), shardimage.New(shardID, now)
 			image.machines = map[statemachine.ServiceID]statemachine.Machine{
 				statemachine.ServiceCatalog: image.catalog, statemachine.ServiceCollections: image.collections,
 			}
@@ -119,13 +122,17 @@ func loadClusterImage(ctx context.Context, store objectstore.Store, manifest *Ma
 	loads.SetLimit(loadConcurrency)
 	for index, checkpoint := range manifest.Checkpoints {
 		loads.Go(func() (err error) {
-			image.shards[index], err = loadShardImage(ctx, store, statemachine.ShardID(index), checkpoint.Keys)
+			image.shards[index], err = loadShardImage(ctx, store, statemachine.ShardID(index), checkpoint.Keys, manifest.EndTime)
 			return err
 		})
 	}
 	if err := loads.Wait(); err != nil {
 		return nil, err
 	}
+	if err := image.raiseVersions(); err != nil {
+		return nil, err
+	}
+	image.shards[statemachine.SystemShard].tenants.AbortRestores()
 	tenantNames, owners := map[string]bool{}, map[string]*tenant.Tenant{}
 	for _, owner := range image.shards[statemachine.SystemShard].tenants.ListTenants() {
 		image.incarnations[owner.Incarnation], tenantNames[owner.Name], owners[owner.Name] = true, true, owner
@@ -156,6 +163,20 @@ func loadClusterImage(ctx context.Context, store objectstore.Store, manifest *Ma
 	return image, nil
 }
 
+// raiseVersions gives the cluster's version to the checkpoints that preceded a finalization, because their edits may
+// repeat a move to the recycle bin.
+func (c *clusterImage) raiseVersions() (err error) {
+	value, isFinalized := c.shards[statemachine.SystemShard].keys[lognode.VersionKey]
+	if !isFinalized {
+		return nil
+	}
+	for _, dataShard := range c.shards[1:] {
+		dataShard.keys[lognode.VersionKey] = value
+		err = errors.Join(err, dataShard.versions.LoadKey([]byte(statemachine.VersionKey), value))
+	}
+	return err
+}
+
 // retainUsage keeps the counts of tenantNames, and follows applyDeletions. The checkpoint may be older than the tenants
 // in newTenantNames, so their counts stay only if it has a write to one of their collections. It sets their values in tenantNames.
 func (s *shardImage) retainUsage(tenantNames, newTenantNames map[string]bool) {
@@ -171,17 +192,22 @@ func (s *shardImage) retainUsage(tenantNames, newTenantNames map[string]bool) {
 }
 
 func (c *clusterImage) applyDeletions() (err error) {
-	specs := make([]map[collection.ID]shardproto.CollectionSpec, len(c.shards))
+	specs := make([]map[collection.ID]shardproto.ForkSpec, len(c.shards))
 	for index := range specs {
-		specs[index] = map[collection.ID]shardproto.CollectionSpec{}
+		specs[index] = map[collection.ID]shardproto.ForkSpec{}
 	}
+	var releasedDatabases []collection.DatabaseID
 	for index, dataShard := range c.shards[1:] {
 		for _, spec := range dataShard.catalog.ApplyDeletions(statemachine.ShardID(index+1), c) {
 			specs[shardclient.SelectShard(spec.Reference.ID, len(c.shards)-1)][spec.Reference.ID] = spec
 		}
+		releasedDatabases = append(releasedDatabases, dataShard.catalog.ListDatabasesOfDeletedTenants(c)...)
 	}
 	for index, dataShard := range c.shards[1:] {
 		err = errors.Join(err, dataShard.collections.SetCollections(specs[index+1]))
+		for _, id := range releasedDatabases {
+			dataShard.collections.ReleaseDatabase(id)
+		}
 	}
 	return err
 }
@@ -210,5 +236,27 @@ func (c *clusterImage) IsDatabaseDeleted(id collection.DatabaseID) bool {
 }
 
 func (c *clusterImage) IsCollectionDeleted(spec *shardproto.CollectionSpec) bool {
-	return c.omitted[spec.Reference.ID] || c.shards[shardclient.SelectShard(spec.Reference.ID, len(c.shards)-1)].collections.IsCollectionDeleted(spec)
+	return c.omitted[spec.Reference.ID] || c.selectShard(spec.Reference.ID).IsCollectionDeleted(spec)
+}
+
+func (c *clusterImage) IsTenantRecycled(incarnation uint64) bool {
+	return c.shards[statemachine.SystemShard].tenants.IsRecycled(incarnation)
+}
+
+func (c *clusterImage) IsDatabaseHidden(id collection.DatabaseID) bool {
+	return slices.ContainsFunc(c.shards[1:], func(image *shardImage) bool {
+		return image.collections.IsDatabaseHidden(id)
+	})
+}
+
+func (c *clusterImage) IsCollectionHidden(id collection.ID) bool {
+	return c.selectShard(id).IsDatabaseHidden(collection.DatabaseID(id))
+}
+
+func (c *clusterImage) HasCollection(id collection.ID) bool {
+	return c.selectShard(id).HasCollection(id)
+}
+
+func (c *clusterImage) selectShard(id collection.ID) *shardimage.Image {
+	return c.shards[shardclient.SelectShard(id, len(c.shards)-1)].collections
 }

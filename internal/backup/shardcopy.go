@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"time"
 
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -32,7 +33,7 @@ func (h Hold) ReadCopy(ctx context.Context, checkpoint Checkpoint, read func(*sh
 }
 
 func (h Hold) readImage(ctx context.Context, store objectstore.Store, keys File, payloads statemachine.PayloadReader, read func(*shardclient.Client) error) error {
-	image, err := loadShardImage(ctx, store, h.request.Shard, keys)
+	image, err := loadShardImage(ctx, store, h.request.Shard, keys, time.Time{})
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,8 @@ func TestTenantAboveItsQuotaWritesAgainSoonAfterDeleting(t *testing.T) {
 	for _, largeBytes := range []int64{0, 64 << 10} {
 		t.Run(fmt.Sprint("large_bytes=", largeBytes), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				log := statemachinetest.NewCluster(1, shard.NewService(shard.Config{LargeBytes: largeBytes}), catalog.NewService(), tenant.NewService(catalog.DeleteTenantData))
+				log := statemachinetest.NewCluster(1, shard.NewService(shard.Config{LargeBytes: largeBytes}),
+					catalog.NewService(time.Hour), catalog.NewTenantService(time.Hour))
 				t.Cleanup(log.Close)
 				f := &fixture{TB: t, cluster: log, client: shardclient.NewClient(log), store: objectstore.NewMemory()}
 				tenants := tenant.NewClient(tenant.Config{Client: log, GetStoredBytes: catalog.NewClient(log).GetStoredBytes})

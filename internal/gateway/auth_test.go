@@ -17,6 +17,7 @@ var validBodies = map[string][]string{
 	"update": {`{"ids":["secret-other"],"metadatas":[{"k":2}]}`},
 	"delete": {`{"ids":["secret-other"]}`, `{"where":{"k":1}}`, `{"where":{"k":1},"limit":0}`, `{}`},
 
+	"fork":              {`{"new_name":"forked"}`},
 	"update_collection": {`{"new_name":"renamed"}`, `{}`},
 	"create_collection": {`{"name":"created"}`, `{"name":"created","get_or_create":true}`, `{"name":"notes"}`},
 }
@@ -82,7 +83,8 @@ func TestReadOnlyKeyChangesNothing(t *testing.T) {
 	forEachRequest(s, owner, owner, func(r *route, method, path, body string) {
 		switch {
 		case r.method == anyMethod:
-		case r.name == "query" || r.name == "get" || (method == "GET" && r.name != "list_tenants" && r.name != "list_keys" && r.name != "routes"):
+		case r.name == "query" || r.name == "get" ||
+			(method == "GET" && !strings.HasSuffix(r.name, "_tenants") && r.name != "list_keys" && r.name != "routes"):
 			s.requireResponse(owner.readOnlyKey, method, path, body, 200)
 		default:
 			s.requireResponse(owner.readOnlyKey, method, path, body, 403)

@@ -121,5 +121,47 @@ func (g *Gateway) admitCollectionUpdate(ctx context.Context, e *exchange, reques
 }
 
 func (g *Gateway) deleteCollection(ctx context.Context, e *exchange) error {
-	return g.config.Catalog.DeleteCollection(ctx, e.owner, e.reference.Database, e.resourceName)
+	isPermanent, err := e.parsePermanentHeader()
+	if err != nil {
+		return err
+	}
+	if isPermanent {
+		return g.config.Catalog.DeleteCollection(ctx, e.owner, e.reference.Database, e.resourceName)
+	}
+	return g.config.Catalog.RecycleCollection(ctx, e.owner, e.reference.Database, e.resourceName)
+}
+
+func (g *Gateway) forkCollection(ctx context.Context, e *exchange) error {
+	name, err := e.parser.ParseForkName(e.requestBody)
+	if err != nil {
+		return err
+	}
+	owner, err := g.config.Tenants.ReadLatestVersion(ctx, e.owner)
+	if err == nil {
+		err = g.config.Tenants.AdmitWrite(owner)
+	}
+	if err != nil {
+		return err
+	}
+	entry, err := g.config.Catalog.ForkCollection(ctx, owner, e.reference.Database, e.reference.ID, name)
+	if err == nil {
+		g.setCollectionResponse(e, &entry)
+	}
+	return err
+}
+
+func (g *Gateway) countForks(ctx context.Context, e *exchange) error {
+	forkCount, err := g.config.Catalog.CountForks(ctx, e.owner, e.reference.Database, e.reference.ID)
+	if err != nil {
+		return err
+	}
+	return e.setJSONResponse(map[string]int{"count": forkCount})
+}
+
+func (g *Gateway) swapCollections(ctx context.Context, e *exchange) error {
+	names, err := e.parser.ParseSwapNames(e.requestBody)
+	if err != nil {
+		return err
+	}
+	return g.config.Catalog.SwapCollections(ctx, e.owner, e.reference.Database, names)
 }

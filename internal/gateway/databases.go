@@ -45,7 +45,14 @@ func (g *Gateway) listDatabases(ctx context.Context, e *exchange) error {
 }
 
 func (g *Gateway) deleteDatabase(ctx context.Context, e *exchange) error {
-	return g.config.Catalog.DeleteDatabase(ctx, e.owner, e.reference.Database)
+	isPermanent, err := e.parsePermanentHeader()
+	if err != nil {
+		return err
+	}
+	if isPermanent {
+		return g.config.Catalog.DeleteDatabase(ctx, e.owner, e.reference.Database)
+	}
+	return g.config.Catalog.RecycleDatabase(ctx, e.owner, e.reference.Database)
 }
 
 // convertList never returns nil, which would be rendered as null.

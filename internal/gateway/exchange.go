@@ -50,10 +50,12 @@ type request struct {
 	method, path, rawQuery     string
 	hasQuery                   bool // also for an empty rawQuery after "?"
 	chromaToken, authorization string
-	contentLength              int
-	bodyReader                 io.Reader
-	connection                 *connection
-	isHead, isHTTP11           bool
+	// permanentHeaderValue is read only for a DELETE.
+	permanentHeaderValue string
+	contentLength        int
+	bodyReader           io.Reader
+	connection           *connection
+	isHead, isHTTP11     bool
 	// isLast says that the connection ends after the response.
 	isLast bool
 }
@@ -76,7 +78,7 @@ type scope struct {
 	route *route
 	// reference has the path's tenant, database and collection ID, as far as the route has them.
 	reference collection.Reference
-	// resourceName is the path's collection name or key ID.
+	// resourceName is the path's collection name, key ID or ID in a recycle bin.
 	resourceName string
 	// principal is the zero value for the admin key.
 	principal tenant.Principal

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/state/catalog"
@@ -58,7 +59,8 @@ func startServer(t testing.TB, config Config) *testServer {
 }
 
 func startServerOn(t testing.TB, config Config, listener net.Listener, transport *http.Transport) *testServer {
-	log := statemachinetest.NewCluster(2, shard.NewService(shard.Config{}), catalog.NewService(), tenant.NewService(catalog.DeleteTenantData))
+	log := statemachinetest.NewCluster(2, shard.NewService(shard.Config{}),
+		catalog.NewService(time.Hour), catalog.NewTenantService(time.Hour))
 	blobs, err := blobcache.Open(blobcache.Config{Store: objectstore.NewMemory()})
 	requireNoError(t, err)
 	config.AdminKey, config.Shards, config.Catalog = testAdminKey, shardclient.NewClient(log), catalog.NewClient(log)

@@ -51,6 +51,9 @@ func (c *connection) readRequestHeader() (request, error) {
 	if incoming.chromaToken == "" {
 		incoming.authorization = aliasString(header.Peek(fasthttp.HeaderAuthorization))
 	}
+	if header.IsDelete() {
+		incoming.permanentHeaderValue = string(header.Peek(permanentHeader))
+	}
 	target := string(header.RequestURI())
 	if !strings.HasPrefix(target, "/") {
 		absolute, err := url.ParseRequestURI(target)

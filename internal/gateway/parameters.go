@@ -14,11 +14,14 @@ var pageParameterNames = []string{"limit", "offset"}
 
 // parameterNamesByRoute holds the valid query parameters by route name. Every other route has none.
 var parameterNamesByRoute = map[string][]string{
-	"count":            {"read_level"},
-	"list_collections": pageParameterNames,
-	"list_databases":   pageParameterNames,
-	"list_tenants":     pageParameterNames,
-	"routes":           {"version"},
+	"count":                    {"read_level"},
+	"list_collections":         pageParameterNames,
+	"list_databases":           pageParameterNames,
+	"list_tenants":             pageParameterNames,
+	"list_deleted_collections": pageParameterNames,
+	"list_deleted_databases":   pageParameterNames,
+	"list_deleted_tenants":     pageParameterNames,
+	"routes":                   {"version"},
 	// Version 2 of the JavaScript client repeats n_results.
 	"query": {"limit"},
 	// The asynchronous Python client repeats the tenant of the path.

@@ -86,7 +86,7 @@ func TestStorageQuotaDoesNotRefuseFromAnExpiredMeasurement(t *testing.T) {
 		s.requireResponse(testAdminKey, "PUT", owner.path+"/quota", `{"max_stored_bytes":100000}`, 200)
 		s.requireResponse(owner.key, "POST", owner.collectionPath+"/upsert", formatUpsert(6000), 200)
 		s.measureStoredBytes(owner.collectionPath)
-		s.requireResponse(owner.key, "DELETE", owner.databasePath+"/collections/notes", "", 200)
+		s.deleteWithHeader(owner.key, owner.databasePath+"/collections/notes", "true", 200)
 		s.requireResponse(testAdminKey, "PUT", owner.path+"/quota", `{"max_stored_bytes":1000}`, 200)
 		s.requireResponse(owner.key, "POST", s.createCollection(owner.databasePath)+"/upsert", formatUpsert(1), 200)
 	})

@@ -56,7 +56,8 @@ func (g *Gateway) formatLoggedPath(e *exchange) string {
 			segment = g.hashName(e.resourceName)
 		case segment == "{collection_id}":
 			segment = e.reference.ID.String()
-		case segment == "{key_id}" && keyIDPattern.MatchString(e.resourceName):
+		case segment == "{key_id}" && keyIDPattern.MatchString(e.resourceName),
+			segment == "{deleted_id}" && deletedIDPattern.MatchString(e.resourceName):
 			segment = e.resourceName
 		}
 		path.WriteString("/" + segment)

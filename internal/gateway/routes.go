@@ -17,10 +17,13 @@ import (
 )
 
 const (
-	apiPath        = "/api/v2"
-	tenantPath     = apiPath + "/tenants/{tenant}"
-	databasePath   = tenantPath + "/databases/{database}"
-	collectionPath = databasePath + "/collections/{collection_id}"
+	apiPath           = "/api/v2"
+	tenantPath        = apiPath + "/tenants/{tenant}"
+	databasePath      = tenantPath + "/databases/{database}"
+	collectionPath    = databasePath + "/collections/{collection_id}"
+	tenantBinPath     = apiPath + "/deleted_tenants"
+	databaseBinPath   = tenantPath + "/deleted_databases"
+	collectionBinPath = databasePath + "/deleted_collections"
 	// anyMethod as a route's method matches every method, and every path that starts with its pattern.
 	anyMethod = "*"
 	// maxSegmentCount exceeds the segments of every pattern.
@@ -53,9 +56,10 @@ func (g *Gateway) createRoutes() []route {
 			method: method, pattern: pattern, name: name, access: required, handleRequest: handleRequest,
 			segments:  strings.Split(pattern[1:], "/"),
 			hasTenant: strings.HasPrefix(pattern, tenantPath), hasCollectionID: strings.Contains(pattern, "{collection_id}"),
-			hasBody:   method == http.MethodPost || method == http.MethodPut || method == http.MethodPatch,
-			isAudited: method == http.MethodDelete || ((required == accessAdmin || pattern == tenantPath) && method != http.MethodGet),
-			metrics:   g.metrics.createRouteMetrics(name), parameterNames: parameterNamesByRoute[name],
+			hasBody: method == http.MethodPost || method == http.MethodPut || method == http.MethodPatch,
+			isAudited: method == http.MethodDelete || strings.Contains(pattern, "{deleted_id}") ||
+				((required == accessAdmin || pattern == tenantPath) && method != http.MethodGet),
+			metrics: g.metrics.createRouteMetrics(name), parameterNames: parameterNamesByRoute[name],
 		})
 	}
 	addRoute("POST", collectionPath+"/query", "query", accessRead, g.queryRecords)
@@ -76,6 +80,9 @@ func (g *Gateway) createRoutes() []route {
 	addRoute("GET", databasePath+"/collections/by-id/{collection_id}", "get_collection_by_id", accessRead, g.getCollectionByID)
 	addRoute("PUT", collectionPath, "update_collection", accessWrite, g.updateCollection)
 	addRoute("DELETE", databasePath+"/collections/{name}", "delete_collection", accessWrite, g.deleteCollection)
+	addRoute("POST", databasePath+"/swap_collections", "swap_collections", accessWrite, g.swapCollections)
+	addRoute("POST", collectionPath+"/fork", "fork", accessWrite, g.forkCollection)
+	addRoute("GET", collectionPath+"/fork_count", "fork_count", accessRead, g.countForks)
 
 	addRoute("GET", databasePath, "get_database", accessRead, g.getDatabase)
 	addRoute("DELETE", databasePath, "delete_database", accessWrite, g.deleteDatabase)
@@ -97,6 +104,16 @@ func (g *Gateway) createRoutes() []route {
 	addRoute("PATCH", tenantPath+"/quota", "update_quota", accessAdmin, g.updateQuota)
 	addRoute("GET", tenantPath+"/usage", "get_usage", accessRead, g.getUsage)
 
+	addRoute("GET", collectionBinPath, "list_deleted_collections", accessRead, g.listDeletedCollections)
+	addRoute("POST", collectionBinPath+"/{deleted_id}/restore", "restore_collection", accessWrite, g.restoreCollection)
+	addRoute("POST", collectionBinPath+"/{deleted_id}/purge", "purge_collection", accessWrite, g.purgeCollection)
+	addRoute("GET", databaseBinPath, "list_deleted_databases", accessRead, g.listDeletedDatabases)
+	addRoute("POST", databaseBinPath+"/{deleted_id}/restore", "restore_database", accessWrite, g.restoreDatabase)
+	addRoute("POST", databaseBinPath+"/{deleted_id}/purge", "purge_database", accessWrite, g.purgeDatabase)
+	addRoute("GET", tenantBinPath, "list_deleted_tenants", accessAdmin, g.listDeletedTenants)
+	addRoute("POST", tenantBinPath+"/{deleted_id}/restore", "restore_tenant", accessAdmin, g.restoreTenant)
+	addRoute("POST", tenantBinPath+"/{deleted_id}/purge", "purge_tenant", accessAdmin, g.purgeTenant)
+
 	addRoute("GET", apiPath+"/heartbeat", "heartbeat", accessPublic, getHeartbeat)
 	addRoute("GET", apiPath, "heartbeat", accessPublic, getHeartbeat)
 	addRoute("GET", apiPath+"/version", "version", accessPublic, getVersion)
@@ -107,7 +124,7 @@ func (g *Gateway) createRoutes() []route {
 	addRoute("GET", routetable.Path, "routes", accessAdmin, g.getRouteTable)
 	addRoute("POST", apiPath+"/reset", "reset", accessAdmin, g.resetCluster)
 
-	for _, operation := range []string{"search", "fork", "fork_count", "conditional", "functions", "attached_functions"} {
+	for _, operation := range []string{"search", "conditional", "functions", "attached_functions"} {
 		addRoute(anyMethod, collectionPath+"/"+operation, "not_implemented", accessRead, rejectCloudRoute)
 	}
 	addRoute(anyMethod, apiPath+"/collections/{name}", "not_implemented", accessRead, rejectCloudRoute)
@@ -171,7 +188,7 @@ func (e *exchange) bindParameters(segments []string) (collectionID string) {
 			e.reference.Database = segments[index]
 		case "{collection_id}":
 			collectionID = segments[index]
-		case "{name}", "{key_id}":
+		case "{name}", "{key_id}", "{deleted_id}":
 			e.resourceName = segments[index]
 		}
 	}

@@ -69,7 +69,14 @@ func (g *Gateway) updateTenant(ctx context.Context, e *exchange) error {
 }
 
 func (g *Gateway) deleteTenant(ctx context.Context, e *exchange) error {
-	return g.config.Catalog.DeleteTenant(ctx, g.config.Tenants, e.owner)
+	isPermanent, err := e.parsePermanentHeader()
+	if err != nil {
+		return err
+	}
+	if isPermanent {
+		return g.config.Catalog.DeleteTenant(ctx, g.config.Tenants, e.owner)
+	}
+	return g.config.Catalog.RecycleTenant(ctx, g.config.Tenants, e.owner)
 }
 
 func (g *Gateway) createKey(ctx context.Context, e *exchange) error {

@@ -14,7 +14,6 @@ import (
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard"
-	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/identity"
 )
@@ -73,6 +72,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		MaxSweepInterval: purgeInterval, LeaseDuration: leaseDuration,
 	})
 	restored := &backup.InitialLoader{Store: config.Store, ShardCount: initialCluster.ShardCount, Logger: config.Logger}
+	recycleAge := config.Policy.GetRecycleAge()
 	logNode, err := lognode.Start(lognode.Config{
 		Name: config.Name, Zone: config.Zone, Machine: config.Machine, Address: config.Address, ListenAddress: config.ListenAddress,
 		InitialCluster: config.InitialCluster, Seeds: config.Seeds,
@@ -81,7 +81,9 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		WALBytes: config.WALBytes, CacheBytes: config.CacheBytes, CheckpointInterval: config.CheckpointInterval, ReplacementDelay: config.ReplacementDelay,
 		RetentionPeriod: config.RetentionPeriod, PurgeInterval: purgeInterval, BatchInterval: config.BatchInterval,
 		Logger: config.Logger, Registerer: config.Registerer,
-		Services:        []statemachine.Service{shard.NewService(config.Policy), catalog.NewService(), tenant.NewService(catalog.DeleteTenantData), backups},
+		Services: []statemachine.Service{
+			shard.NewService(config.Policy), catalog.NewService(recycleAge), catalog.NewTenantService(recycleAge), backups,
+		},
 		LoadInitialKeys: restored.LoadKeys,
 		ClaimFounding:   node.store.ClaimFounding,
 		RegisterHandlers: func(logNode *lognode.Node, server *rpc.Server) {

@@ -4,15 +4,12 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
-const (
-	// minSpreadRangeCount gives each of 1,000 standalone query nodes eight ranges on average. It is constant, so that the
-	// boundaries stay when nodes are added.
-	minSpreadRangeCount = 8192
-	// maxSpreadOwnerCount is an owner, its standby and one more choice.
-	maxSpreadOwnerCount = 3
-)
+// maxSpreadOwnerCount is an owner, its standby and one more choice.
+const maxSpreadOwnerCount = 3
 
 // assignRanges gives each shard to the query nodes on the machines of its replicas, and spreads the other shards
 // over the standalone query nodes.
@@ -64,7 +61,7 @@ func (m *Map) listColocatedOwners(shard *Shard) []*Member {
 // that restarts gets back the ranges in its disk cache, a node that joins takes only its share, and the ranges of a
 // node that leaves go to their standbys.
 func spreadOverNodes(shardCount int, nodes []*Member) []Range {
-	ranges := make([]Range, (minSpreadRangeCount+shardCount-1)/shardCount*shardCount)
+	ranges := make([]Range, collection.CountHashSlots(shardCount))
 	seeds := make([]uint64, len(nodes))
 	for index, node := range nodes {
 		seeds[index] = xxhash.Sum64String(node.Name)

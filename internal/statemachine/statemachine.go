@@ -109,6 +109,12 @@ type Query struct {
 	Log              LogStatus
 }
 
+// IsClockEntryDue reports whether the leader should log an entry, so that an election postpones a timer of timeout by
+// at most a 256th of it, or a second.
+func (q *Query) IsClockEntryDue(timeout time.Duration) bool {
+	return q.UnloggedDuration >= max(timeout/256, time.Second)
+}
+
 // PayloadReader reads byte ranges of retained Raft entries.
 type PayloadReader interface {
 	// AppendPayload appends the range to destination, or returns errcode.Truncated or errcode.Corruption.

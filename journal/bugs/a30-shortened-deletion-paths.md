@@ -64,4 +64,6 @@ No reply separates them either: the URL library has dropped the name before the 
 |---|---|
 | Refuse to delete a database that has collections, or require the admin key | Breaks the valid `delete_database`, whose callers have no other method |
 | Use the connection's history: Python's `HttpClient` starts with `GET /auth/identity`, and `AdminClient` does not | Both can share a session, an idle connection is replaced, and a proxy mixes clients on one connection |
-| Keep the deleted data for an undelete | The deletion still happens. A [backup](../../docs/backup.md) is that undelete |
+
+Keeping the deleted data was rejected at first too, because the deletion still happens and a backup can undo it. A backup lacks the last hour,
+so the [recycle bin](../decisions/recycle-bin.md) now keeps it. The script restores the database and the tenant, and reads the record with the old key.

@@ -98,7 +98,8 @@ func TestDeletedDataLeavesEveryDisk(t *testing.T) {
 		}, nil)
 	}
 	livePath := createCollection(nodetest.DefaultCollectionsPath, "live collection")
-	upsertRecord(createCollection(nodetest.DefaultCollectionsPath, "deleted collection"), "a", "record of a deleted collection")
+	parentPath := createCollection(nodetest.DefaultCollectionsPath, "deleted collection")
+	upsertRecord(parentPath, "a", "record of a deleted collection")
 	upsertRecord(createCollection(apiPrefix+databasePath+"/temporary/collections", "collection of a deleted database"), "a", "record of a deleted database")
 	upsertRecord(livePath, "kept", "live record")
 	upsertRecord(livePath, "deleted", "deleted record")
@@ -119,8 +120,11 @@ func TestDeletedDataLeavesEveryDisk(t *testing.T) {
 		return len(unseenStorage) == 0
 	})
 
+	api.RequireSuccess(t, http.MethodPost, parentPath+"/fork", nodetest.Object{"new_name": "deleted-fork"}, nil)
+	api.RequireSuccess(t, http.MethodDelete, nodetest.DefaultCollectionsPath+"/deleted-fork", nil, nil)
 	api.RequireSuccess(t, http.MethodPost, livePath+"/delete", nodetest.Object{"ids": []string{"deleted"}}, nil)
 	upsertRecord(livePath, "overwritten", "live replacement")
+	api.RequireSuccess(t, http.MethodPost, livePath+"/fork", nodetest.Object{"new_name": "live-fork"}, nil)
 	api.RequireSuccess(t, http.MethodDelete, nodetest.DefaultCollectionsPath+"/"+markers["deleted collection name"], nil, nil)
 	api.RequireSuccess(t, http.MethodDelete, apiPrefix+databasePath+"/temporary", nil, nil)
 	deleteTime := time.Now()

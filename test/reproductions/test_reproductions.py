@@ -26,12 +26,12 @@ KNOWN_ISSUES = {
     "B65": "writes/interrupted_deletion_stops_listings.py",
     "E21": "search/new_leader_grants_another_burst.py",
     "E22": "search/large_scans_exceed_half_of_processors.py",
-    "A30": "clients/python_client_dot_segment_deletes_parent.py",
     "F47": "clients/javascript_large_floats_are_refused.py",
     "A1": "writes/late_request_resurrects_deleted_record.py",
 }
 # Scripts of fixed bugs that no Go test repeats on real processes.
 FIXED_COMMANDS = [
+    "clients/python_client_dot_segment_deletes_parent.py",
     "operations/inaccessible_manifest_keeps_other_backups.py",
     "operations/killed_export_keeps_deleted_data.py",
     "operations/restore_keeps_usage_of_recreated_tenant.py",

@@ -153,14 +153,17 @@ func (c *cluster) checkCompaction() error {
 	return errors.Join(err, c.checkCatalog(infos))
 }
 
-// checkCatalog requires that the catalog names exactly the collections that the data shards hold.
+// checkCatalog requires that the catalog names exactly the collections that the data shards hold outside
+// the recycle bin.
 func (c *cluster) checkCatalog(infos []shardproto.CollectionInfo) error {
 	namedIDs, storedIDs := map[string]bool{}, map[string]bool{}
 	if err := c.collectNamedIDs(namedIDs, "/tenants", "databases", "collections"); err != nil {
 		return err
 	}
 	for _, info := range infos {
-		storedIDs[info.Reference.ID.String()] = true
+		if !info.IsHidden {
+			storedIDs[info.Reference.ID.String()] = true
+		}
 	}
 	if !maps.Equal(namedIDs, storedIDs) {
 		return fmt.Errorf("the catalog has collections=%v, but the data shards have %v", namedIDs, storedIDs)
@@ -195,8 +198,8 @@ func (c *cluster) listWALFiles() (names []string) {
 	return names
 }
 
-// waitForConvergence is called after the last write. It requires full replication, a finished compaction, and
-// the deletion of every WAL file but the newest of each node.
+// waitForConvergence is called after the last write. It requires full replication, a finished compaction before
+// and after a purge of the recycle bins, and the deletion of every WAL file but the newest of each node.
 func (c *cluster) waitForConvergence() {
 	c.t.Helper()
 	oldFiles := c.listWALFiles()
@@ -204,6 +207,8 @@ func (c *cluster) waitForConvergence() {
 		c.t.Fatalf("directory=%s has no file with suffix=%s on any node", walDirectory, walSuffix)
 	}
 	c.waitUntil(c.checkReplication)
+	c.waitUntil(c.checkCompaction)
+	c.waitUntil(c.removeHiddenCollections)
 	c.waitUntil(c.checkCompaction)
 	c.waitUntil(func() error {
 		files := c.listWALFiles()

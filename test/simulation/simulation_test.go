@@ -31,6 +31,8 @@ func TestSimulation(t *testing.T) {
 	requiredCounters := append(listCompactionCounters(), "lost store reply", "late store request", "fatal error", "checked operations")
 	requiredCounters = append(requiredCounters, "crash during creation", "outcome 503", "outcome 504")
 	requiredCounters = append(requiredCounters, "deletion of collection success", "deletion of database success", "deletion of tenant success")
+	requiredCounters = append(requiredCounters,
+		"restored tenants", "restored databases", "restored collections", "purged source of a fork")
 	requiredCounters = slices.Concat(requiredCounters, countedMetrics, countedMessages, keyedWriteCounters)
 	for _, kind := range faultKinds {
 		requiredCounters = append(requiredCounters, kind.name)
@@ -79,6 +81,8 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 	ctx, stopClients := context.WithCancel(c.t.Context())
 	var clients sync.WaitGroup
 	clients.Go(func() { recorder.Run(ctx) })
+	recycler := c.createRecyclingClient(deriveRandom(c.noise))
+	clients.Go(func() { recycler.sendRequests(ctx) })
 	clients.Go(func() { c.monitorManifests(ctx) })
 	clients.Go(func() {
 		for clock.SleepFor(ctx, drawDuration(model.random, c.ThinkTime/2)) {
@@ -103,6 +107,8 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 	}
 	c.waitUntil(model.compareAllRows)
 	c.waitUntil(model.writeRandomBatch)
+	c.waitUntil(recycler.runPendingSteps)
+	c.waitUntil(recycler.compareAllRows)
 	c.waitForConvergence()
 
 	// The audit reads only what has reached the object store, because the caches and the WAL are empty.
@@ -113,6 +119,7 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 	if err := errors.Join(recorder.Audit(auditContext), pollUntil(auditContext, model.compareEveryRead)); err != nil {
 		c.reportViolation("%v", err)
 	}
+	c.waitUntil(recycler.compareEveryRead)
 	if c.auditOverflow != nil {
 		c.waitUntil(c.auditOverflow)
 	}

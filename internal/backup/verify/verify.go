@@ -37,12 +37,14 @@ type Damage struct {
 	Collection shardproto.CollectionSpec
 	// CollectionName is empty unless the caller of the check sets it.
 	CollectionName string
+	IsInRecycleBin bool
 	Segment        collection.Segment
 	Err            error
 }
 
 // Report is the result of a check.
 type Report struct {
+	// CollectionCount omits the collections in the recycle bin, whose segments are checked too.
 	CollectionCount, SegmentCount int
 	SegmentBytes                  int64
 	Damages                       []Damage
@@ -104,17 +106,19 @@ func checkLiveCollections(ctx context.Context, shards *shardclient.Client, store
 			suspectsByCollection[suspect.Collection] = append(suspectsByCollection[suspect.Collection], suspect)
 		}
 		for spec, suspects := range suspectsByCollection {
-			tail, err := shards.ReadTail(ctx, shardproto.TailRequest{Reference: spec.Reference, StartAtManifest: true, OmitBatches: true})
-			if errcode.GetCode(err) == errcode.NotFound {
-				continue
-			} else if err != nil {
+			current, err := shards.FindCollection(ctx, spec.Reference.ID)
+			if err != nil {
 				return report, err
+			} else if current == nil {
+				continue
 			}
 			confirmed := slices.DeleteFunc(suspects, func(suspect Damage) bool {
-				return !slices.ContainsFunc(tail.Manifest.Segments, func(entry collection.Segment) bool { return compareSegments(entry, suspect.Segment) == 0 })
+				return !slices.ContainsFunc(current.Manifest.Segments, func(entry collection.Segment) bool {
+					return compareSegments(entry, suspect.Segment) == 0
+				})
 			})
 			if report.Damages = append(report.Damages, confirmed...); len(confirmed) == 0 {
-				changed = append(changed, shardproto.CollectionInfo{CollectionSpec: spec, Manifest: *tail.Manifest})
+				changed = append(changed, *current)
 			}
 		}
 		var repeated Report
@@ -131,17 +135,28 @@ func compareSegments(left, right collection.Segment) int {
 
 // CheckCollections reads every segment of manifests of one shard. An unavailable store is an error, not damage.
 func CheckCollections(ctx context.Context, store objectstore.Store, infos []shardproto.CollectionInfo) (Report, error) {
-	// A candidate is a Damage without an error.
-	var candidates []Damage
+	// A reference is a Damage without an error. Forks share segments, so only the first reference to each is read.
+	var references []Damage
+	var report Report
 	for index := range infos {
-		for _, entry := range infos[index].Manifest.Segments {
-			candidates = append(candidates, Damage{Collection: infos[index].CollectionSpec, Segment: entry})
+		info := &infos[index]
+		if !info.IsHidden {
+			report.CollectionCount++
+		}
+		for _, entry := range info.Manifest.Segments {
+			references = append(references,
+				Damage{Collection: info.CollectionSpec, IsInRecycleBin: info.IsHidden, Segment: entry})
 		}
 	}
-	slices.SortFunc(candidates, func(left, right Damage) int { return compareSegments(left.Segment, right.Segment) })
-	candidates = slices.CompactFunc(candidates, func(left, right Damage) bool { return compareSegments(left.Segment, right.Segment) == 0 })
+	slices.SortStableFunc(references, compareDamages)
+	references = slices.CompactFunc(references, func(left, right Damage) bool {
+		return compareDamages(left, right) == 0 && left.Collection == right.Collection
+	})
+	candidates := slices.CompactFunc(slices.Clone(references), func(left, right Damage) bool {
+		return compareDamages(left, right) == 0
+	})
+	report.SegmentCount = len(candidates)
 
-	report := Report{CollectionCount: len(infos), SegmentCount: len(candidates)}
 	var mutex sync.Mutex // guards report
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(readConcurrency)
@@ -165,7 +180,7 @@ func CheckCollections(ctx context.Context, store objectstore.Store, infos []shar
 			for _, checked := range run {
 				report.SegmentBytes += int64(checked.Segment.Length)
 				if IsDamage(checked.Err) {
-					report.Damages = append(report.Damages, checked)
+					report.Damages = appendDamages(report.Damages, references, checked)
 				} else {
 					err = cmp.Or(err, checked.Err)
 				}
@@ -175,6 +190,21 @@ func CheckCollections(ctx context.Context, store objectstore.Store, infos []shar
 	}
 	err := reads.Wait()
 	return report, err
+}
+
+func compareDamages(left, right Damage) int { return compareSegments(left.Segment, right.Segment) }
+
+// appendDamages reports the error of checked for each of the sorted references to its segment.
+func appendDamages(damages, references []Damage, checked Damage) []Damage {
+	firstIndex, _ := slices.BinarySearchFunc(references, checked, compareDamages)
+	for _, damage := range references[firstIndex:] {
+		if compareDamages(damage, checked) != 0 {
+			break
+		}
+		damage.Err = checked.Err
+		damages = append(damages, damage)
+	}
+	return damages
 }
 
 // IsDamage reports whether a read found a missing or corrupt object, as opposed to an unavailable store.

@@ -46,16 +46,18 @@ func (p *Parser) parseRequiredField(body []byte, fieldName string, readValue fun
 
 // ParseTenantName decodes the body that creates a tenant.
 func (p *Parser) ParseTenantName(body []byte) (string, error) {
-	return p.parseRequiredField(body, "name", func() string {
-		name := string(p.readText(maxNameLength))
-		// The Rust client does not escape a name, so with URL syntax it would address another tenant.
-		unescaped, err := url.PathUnescape(name)
-		hasURLSyntax := strings.ContainsAny(name, `/\?#`) || err == nil && unescaped != name
-		if len(name) < minNameLength || hasURLSyntax || strings.ContainsFunc(name, unicode.IsControl) {
-			p.decoder.Failf(`expected at least %d characters without a slash, a backslash, "?", "#", percent-encoding or a control character, got %.40q`, minNameLength, name)
-		}
-		return name
-	})
+	return p.parseRequiredField(body, "name", p.readTenantName)
+}
+
+func (p *Parser) readTenantName() string {
+	name := string(p.readText(maxNameLength))
+	// The Rust client does not escape a name, so with URL syntax it would address another tenant.
+	unescaped, err := url.PathUnescape(name)
+	hasURLSyntax := strings.ContainsAny(name, `/\?#`) || err == nil && unescaped != name
+	if len(name) < minNameLength || hasURLSyntax || strings.ContainsFunc(name, unicode.IsControl) {
+		p.decoder.Failf(`expected at least %d characters without a slash, a backslash, "?", "#", percent-encoding or a control character, got %.40q`, minNameLength, name)
+	}
+	return name
 }
 
 // ValidatePathName checks what the names of all resources have in common.
@@ -74,6 +76,62 @@ func (p *Parser) ParseDatabaseName(body []byte) (string, error) {
 // ParseResourceName decodes the body that updates a tenant.
 func (p *Parser) ParseResourceName(body []byte) (string, error) {
 	return p.parseRequiredField(body, "resource_name", func() string { return string(p.readText(maxNameLength)) })
+}
+
+// ParseForkName decodes the body that forks a collection.
+func (p *Parser) ParseForkName(body []byte) (string, error) {
+	return p.parseRequiredField(body, "new_name", p.readName)
+}
+
+// ParseSwapNames decodes the body that exchanges the names of two collections.
+func (p *Parser) ParseSwapNames(body []byte) ([2]string, error) {
+	var names []string
+	_, err := p.parseRequiredField(body, "names", func() string {
+		for range p.decoder.IterateArray() {
+			names = append(names, p.readName())
+		}
+		return ""
+	})
+	if err != nil {
+		return [2]string{}, err
+	}
+	if len(names) != 2 || names[0] == names[1] {
+		return [2]string{}, newInvalidError("names: expected two different names, got %.40q", names[:min(len(names), 3)])
+	}
+	return [2]string(names), nil
+}
+
+// ParseRestoreName decodes the optional body that restores a collection or a database. The name may be empty.
+func (p *Parser) ParseRestoreName(body []byte) (restoredName string, err error) {
+	if len(body) == 0 {
+		return "", nil
+	}
+	err = p.parseSettings(body, []string{"name"}, func(name []byte) bool {
+		if string(name) == "name" {
+			restoredName = p.readName()
+		}
+		return string(name) == "name"
+	})
+	return restoredName, err
+}
+
+// ParseRestoreTenant decodes the optional body that restores a tenant.
+func (p *Parser) ParseRestoreTenant(body []byte) (request tenant.RestoreRequest, err error) {
+	if len(body) == 0 {
+		return request, nil
+	}
+	err = p.parseSettings(body, []string{"name", "restore_keys"}, func(name []byte) bool {
+		switch string(name) {
+		case "name":
+			request.Name = p.readTenantName()
+		case "restore_keys":
+			request.RestoresKeys = p.decoder.ReadBool()
+		default:
+			return false
+		}
+		return true
+	})
+	return request, err
 }
 
 // readName reads the name of a collection or a database.

@@ -22,6 +22,8 @@ type API struct {
 	Endpoint, Key string
 	// IdempotencyKey, if not empty, is sent with IssueTime in every request.
 	IdempotencyKey, IssueTime string
+	// SkipsRecycleBin makes deletions permanent.
+	SkipsRecycleBin bool
 }
 
 // SendRequest sends body, unless nil, to a path below /api/v2, and decodes a successful response into
@@ -43,6 +45,9 @@ func (a API) SendRequest(ctx context.Context, method, path string, body, result 
 	}
 	request.Header.Set("Authorization", "Bearer "+a.Key)
 	request.Header.Set("Content-Type", "application/json")
+	if a.SkipsRecycleBin {
+		request.Header.Set("x-logvec-permanent", "true")
+	}
 	response, err := a.HTTPClient.Do(request)
 	if err != nil {
 		return 0, err
@@ -66,6 +71,13 @@ func (a API) RequireSuccess(t testing.TB, method, path string, body, result any)
 	if _, err := a.SendRequest(t.Context(), method, path, body, result); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// DeletePermanently deletes a collection, database or tenant without the recycle bin.
+func (a API) DeletePermanently(t testing.TB, path string) {
+	t.Helper()
+	a.SkipsRecycleBin = true
+	a.RequireSuccess(t, http.MethodDelete, path, nil, nil)
 }
 
 // GetOrCreateCollection returns the path of a collection in the default database.

@@ -17,6 +17,8 @@ const (
 	Histories
 	// IdempotencyKeys adds keyed appends, and the table of idempotency keys in each data shard.
 	IdempotencyKeys
+	// RecycleBin adds forks, and keeps deleted collections, databases and tenants for a restore.
+	RecycleBin
 
 	endOfList
 )

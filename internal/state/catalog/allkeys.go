@@ -16,6 +16,15 @@ func (m *machine) MarkAllKeysChanged() {
 	for _, sequence := range m.intents.Keys() {
 		m.markDirty(keyIntent, encodeKeyNumber(sequence))
 	}
+	for id := range m.bin.byDatabaseID {
+		m.markDirty(keyBinEntry, id)
+	}
+	for root := range m.forkTrees {
+		m.markDirty(keyForkTree, root)
+	}
+	for id := range m.lineages {
+		m.markDirty(keyLineage, id)
+	}
 	for incarnation := range m.deletedTenants {
 		m.markDirty(keyDeletedTenant, encodeKeyNumber(incarnation))
 	}

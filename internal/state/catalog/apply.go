@@ -1,7 +1,11 @@
 package catalog
 
 import (
+	"slices"
+
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -21,8 +25,9 @@ const (
 func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
 	maxDiskUsage := statemachine.MaxWriteDiskUsage
 	switch command.Kind {
-	case commandCreateDatabase, commandCreateCollection, commandUpdateCollection:
-	case commandDeleteDatabase, commandDeleteCollection:
+	case commandCreateDatabase, commandCreateCollection, commandUpdateCollection, commandForkCollection,
+		commandRestoreCollection, commandRestoreDatabase, commandImportBinEntry, commandRestorePage, commandSwapCollections:
+	case commandDeleteDatabase, commandDeleteCollection, commandPurgeBinEntry:
 		maxDiskUsage = statemachine.MaxCatalogDeletionDiskUsage
 	default:
 		return statemachine.Admission{}, nil
@@ -38,53 +43,72 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 		admission.Tenant = arguments.Tenant
 		return admission, err
 	}
-	if awaitsCheckpoint && m.changesLargeAttribute(&arguments.Collection) {
+	if awaitsCheckpoint && (m.changesLargeAttribute(&arguments.Collection) || m.movesLargeAttributes(&arguments)) {
 		return statemachine.Admission{Retry: true, Delay: checkpointPollInterval, Tenant: arguments.Tenant}, nil
 	}
 	return log.AdmitTenantWrite(arguments.Tenant, len(command.Body), maxDiskUsage), nil
 }
 
-// Apply implements statemachine.Machine.
-func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
-	if command.Kind == deletelock.CommandLock || command.Kind == deletelock.CommandUnlock {
-		return nil, m.locks.ApplyCommand(command)
+// commandFunc executes a command. Its error becomes part of the reply.
+type commandFunc func(arguments *request, result *reply, command *statemachine.Command) error
+
+func (m *machine) registerCommands() {
+	for _, kind := range []statemachine.Kind{deletelock.CommandLock, deletelock.CommandUnlock} {
+		m.AddCommand(kind, version.Base, func(command *statemachine.Command) ([]byte, error) {
+			return nil, m.locks.ApplyCommand(command)
+		})
 	}
+	for kind, execute := range map[statemachine.Kind]commandFunc{
+		commandCreateDatabase:    m.createDatabase,
+		commandDeleteDatabase:    m.deleteDatabase,
+		commandDeleteTenant:      m.deleteTenant,
+		commandCreateCollection:  m.createCollection,
+		commandUpdateCollection:  m.updateCollection,
+		commandDeleteCollection:  m.deleteCollection,
+		commandFinishIntents:     m.forgetExpiredResults,
+		commandAbortDeletions:    m.abortDeletions,
+		commandRecycleTenant:     m.deleteTenant,
+		commandRestoreCollection: m.restoreCollection,
+		commandRestoreDatabase:   m.restoreDatabase,
+		commandImportBinEntry:    m.importBinEntry,
+		commandRestorePage:       m.restorePage,
+		commandPurgeBinEntry:     m.purgeRequestedEntry,
+		commandExpireBinEntries:  m.expireBinEntries,
+		commandForkCollection:    m.forkCollection,
+		commandSwapCollections:   m.swapCollections,
+	} {
+		m.AddCommand(kind, getCommandVersion(kind), func(command *statemachine.Command) ([]byte, error) {
+			return m.applyCommand(command, execute)
+		})
+	}
+}
+
+func (m *machine) applyCommand(command *statemachine.Command, execute commandFunc) ([]byte, error) {
 	var arguments request
 	if err := wire.Unmarshal(command.Body, &arguments); err != nil {
 		return nil, err
 	}
-	result := reply{Count: m.finishIntents(arguments.FinishedIntents)}
-	switch command.Kind {
-	case commandCreateDatabase:
-		result.setError(m.createDatabase(&arguments))
-	case commandDeleteDatabase:
-		database, err := m.findDatabase(&arguments)
-		if err == nil {
-			err = m.checkLock(&arguments, database.ID)
-		}
-		if result.setError(err); err == nil {
-			m.deleteDatabase(database)
-		}
-	case commandDeleteTenant:
-		m.deleteTenant(arguments.Incarnation)
-	case commandCreateCollection:
-		result.setError(m.createCollection(&arguments, &result))
-	case commandUpdateCollection:
-		result.setError(m.updateCollection(&arguments))
-	case commandDeleteCollection:
-		result.setError(m.deleteCollection(&arguments))
-	case commandAbortDeletions:
-		m.abortDeletions(arguments.Incarnation, arguments.Epoch)
-	case commandFinishIntents:
-		m.hasResults = m.hasResults && !m.hasExpiredResults(command.Time)
-	default:
-		result.setError(errcode.Errorf(errcode.Internal, "unknown catalog command kind=%d", command.Kind))
+	if command.Version < version.RecycleBin {
+		arguments.DeletedAt = 0
 	}
-	result.Intents, result.NextIntent = m.selectDeletions(&arguments, command.Kind == commandDeleteTenant), m.nextIntent
-	if len(result.Intents) > 0 || len(result.Collections) > 0 || result.ErrorCode != errcode.OK {
+	result := reply{Count: m.finishIntents(arguments.FinishedIntents)}
+	result.setError(execute(&arguments, &result, command))
+	for _, blocking := range m.selectRevealedIntents(&arguments, false) {
+		isIncluded := func(listed *intent) bool { return listed == blocking || slices.Contains(listed.Forks, blocking) }
+		if !slices.ContainsFunc(result.Intents, isIncluded) {
+			result.Intents = append(result.Intents, blocking)
+		}
+	}
+	result.NextIntent = m.nextIntent
+	if len(result.Intents) > 0 || len(result.Collections) > 0 || result.Restore != nil || result.ErrorCode != errcode.OK {
 		m.hasResults, m.resultTime = true, command.Time
 	}
 	return wire.Marshal(&result), nil
+}
+
+func (m *machine) forgetExpiredResults(_ *request, _ *reply, command *statemachine.Command) error {
+	m.hasResults = m.hasResults && !m.hasExpiredResults(command.Time)
+	return nil
 }
 
 // hasExpiredResults reports that the leader should log an empty command. The log stores results for retries, and drops
@@ -93,13 +117,13 @@ func (m *machine) hasExpiredResults(now statemachine.Time) bool {
 	return m.hasResults && now-m.resultTime > statemachine.Time(2*statemachine.RequestTimeout)
 }
 
-func (m *machine) createDatabase(arguments *request) error {
+func (m *machine) createDatabase(arguments *request, _ *reply, _ *statemachine.Command) error {
 	state, err := m.findTenant(arguments)
 	if err != nil {
 		return err
 	}
-	if _, exists := state.databases.Get(arguments.Database); exists || m.databases[arguments.DatabaseID] != nil {
-		return errcode.Errorf(errcode.AlreadyExists, "Database [%s] already exists", arguments.Database)
+	if err := m.checkDatabaseName(state, arguments); err != nil {
+		return err
 	}
 	m.insertDatabase(&databaseState{
 		Database:   Database{ID: arguments.DatabaseID, Name: arguments.Database},
@@ -118,78 +142,148 @@ func (m *machine) checkLock(arguments *request, id [16]byte) error {
 	return nil
 }
 
-// abortDeletions refuses the commits of a tenant's deletions up to epoch.
-func (m *machine) abortDeletions(incarnation uint64, epoch deletelock.Epoch) {
+// abortDeletions refuses the commits of a tenant's deletions up to arguments.Epoch.
+func (m *machine) abortDeletions(arguments *request, _ *reply, _ *statemachine.Command) error {
+	incarnation, epoch := arguments.Incarnation, arguments.Epoch
 	if _, isDeleted := m.deletedTenants[incarnation]; !isDeleted && m.deletionEpochs[incarnation] <= epoch {
 		m.deletionEpochs[incarnation] = epoch + 1
 		m.markDirty(keyDeletionEpoch, encodeKeyNumber(incarnation))
 	}
+	return nil
 }
 
-// deleteDatabase frees the name. The entries stay, unreachable, until the intent finishes.
-func (m *machine) deleteDatabase(database *databaseState) {
-	state := m.tenants[database.incarnation]
-	state.databases.Delete(database.Name)
-	state.changeVersion++
-	state.collectionCount -= int64(database.entries.Len())
-	state.attributeBytes -= database.attributeBytes
-	database.isDeleted = true
-	m.markDirty(keyDatabase, database.ID)
+func (m *machine) deleteDatabase(arguments *request, _ *reply, command *statemachine.Command) error {
+	database, err := m.findDatabase(arguments)
+	if err == nil {
+		err = m.checkLock(arguments, database.ID)
+	}
+	switch {
+	case err != nil:
+	case arguments.DeletedAt != 0:
+		m.recycleDatabase(database, arguments.DeletedAt, command.Time)
+	default:
+		m.deleteDatabasePermanently(database)
+	}
+	return err
+}
+
+// deleteDatabasePermanently frees the name. The entries stay, unreachable, until the intent finishes.
+func (m *machine) deleteDatabasePermanently(database *databaseState) {
+	m.unlinkDatabase(database)
 	m.recordIntent(intentDeleteDatabase, database, nil)
 }
 
-// deleteTenant refuses the incarnation from now on, and deletes some of its databases. The caller
-// repeats it until the tenant has no deletion intent.
-func (m *machine) deleteTenant(incarnation uint64) {
+// deleteTenant refuses the incarnation from now on, and deletes some of its databases. commandRecycleTenant moves
+// them to the bin, and commandDeleteTenant also purges the bin. The caller repeats it until it returns no intent.
+func (m *machine) deleteTenant(arguments *request, result *reply, command *statemachine.Command) error {
+	incarnation, isPermanent := arguments.Incarnation, command.Kind == commandDeleteTenant
+	m.refuseTenant(incarnation)
+	state := m.getOrCreateTenant(incarnation)
+	for _, running := range m.listRestores(incarnation) {
+		m.abortRestore(running)
+	}
+	for state.databases.Len() > 0 && state.blockingIntents.Len() < maxDeletedDatabases {
+		if _, database, _ := state.databases.Min(); isPermanent {
+			m.deleteDatabasePermanently(database)
+		} else {
+			m.recycleDatabase(database, 0, command.Time)
+		}
+	}
+	for isPermanent && state.blockingIntents.Len() < maxDeletedDatabases {
+		purged := m.bin.findFirstEntry(incarnation, collection.DatabaseID{})
+		if purged == nil {
+			break
+		}
+		m.purgeBinEntry(purged)
+	}
+	if state.blockingIntents.Len() == 0 {
+		delete(m.tenants, incarnation)
+	}
+	result.Intents = state.blockingIntents.Values()
+	return nil
+}
+
+func (m *machine) refuseTenant(incarnation uint64) {
 	m.deletedTenants[incarnation] = struct{}{}
 	m.markDirty(keyDeletedTenant, encodeKeyNumber(incarnation))
 	delete(m.deletionEpochs, incarnation)
 	m.markDirty(keyDeletionEpoch, encodeKeyNumber(incarnation))
-	state := m.getOrCreateTenant(incarnation)
-	for state.databases.Len() > 0 && state.deletions.Len() < maxDeletedDatabases {
-		_, database, _ := state.databases.Min()
-		m.deleteDatabase(database)
-	}
-	if state.deletions.Len() == 0 {
-		delete(m.tenants, incarnation)
-	}
 }
 
-func (m *machine) createCollection(arguments *request, result *reply) error {
+func (m *machine) createCollection(arguments *request, result *reply, _ *statemachine.Command) error {
 	database, err := m.findDatabase(arguments)
 	if err != nil {
 		return err
 	}
 	result.DatabaseID = database.ID
-	created := &arguments.Collection
-	existing := m.findEntryByName(database, created.Name)
-	switch {
-	case existing != nil && arguments.GetOrCreate &&
-		(!arguments.RereadsLargeAttributes || max(existing.getMetadataBytes(), existing.configuration.length) <= maxSmallAttributeBytes):
+	existing := m.findEntryByName(database, arguments.Collection.Name)
+	if existing != nil && arguments.GetOrCreate &&
+		(!arguments.RereadsLargeAttributes ||
+			max(existing.getMetadataBytes(), existing.configuration.length) <= maxSmallAttributeBytes) {
 		described, err := existing.readCollection(m.store)
 		result.Collections = []Collection{described}
 		return err
-	case existing != nil || m.findEntryByID(created.ID) != nil:
-		return newCollectionExistsError(created.Name)
-	case arguments.MaxCollections > 0 && m.tenants[database.incarnation].collectionCount >= arguments.MaxCollections:
+	}
+	if err := m.checkBinAllowance(arguments); err != nil && existing == nil {
+		return err
+	}
+	added, err := m.addCollection(database, arguments)
+	if err == nil {
+		result.Sequence = m.recordIntent(intentCreateCollection, database, added).Sequence
+	}
+	return err
+}
+
+// addCollection is addEntry after the checks of a creation. The caller records the intent.
+func (m *machine) addCollection(database *databaseState, arguments *request) (*entry, error) {
+	added := &arguments.Collection
+	if m.findEntryByName(database, added.Name) != nil || m.findEntryByID(added.ID) != nil {
+		return nil, newCollectionExistsError(added.Name)
+	}
+	if err := m.checkCollectionQuota(arguments, 1); err != nil {
+		return nil, err
+	}
+	if m.intents.Len() >= maxUnfinishedIntents {
+		return nil, errcode.Errorf(errcode.Overloaded,
+			"catalog has unfinished_intents=%d, which is its limit", m.intents.Len())
+	}
+	return m.addEntry(database, added), nil
+}
+
+// checkCollectionQuota also counts the collections of unfinished restores.
+func (m *machine) checkCollectionQuota(arguments *request, addedCount int64) error {
+	if arguments.MaxCollections <= 0 || addedCount == 0 {
+		return nil
+	}
+	collectionCount := m.tenants[arguments.Incarnation].collectionCount
+	for _, running := range m.listRestores(arguments.Incarnation) {
+		collectionCount += running.Restore.CollectionCount
+	}
+	switch {
+	case collectionCount >= arguments.MaxCollections:
 		return errcode.Errorf(errcode.QuotaExceeded,
 			"Quota exceeded: tenant [%s] has reached max_collections=%d", arguments.Tenant, arguments.MaxCollections)
-	case m.intents.Len() >= maxUnfinishedIntents:
-		return errcode.Errorf(errcode.Overloaded, "catalog has unfinished_intents=%d, which is its limit", m.intents.Len())
+	case collectionCount+addedCount > arguments.MaxCollections:
+		return errcode.Errorf(errcode.QuotaExceeded,
+			"Quota exceeded: tenant [%s] has collection_count=%d and max_collections=%d, and the database has %d",
+			arguments.Tenant, collectionCount, arguments.MaxCollections, addedCount)
 	}
-	inserted := &entry{
-		id: created.ID, name: created.Name, space: created.Space,
-		database: database, configuration: m.internConfiguration(created.Configuration),
-	}
-	m.setMetadata(inserted, created.Metadata)
-	m.insertEntry(inserted)
-	m.countDirtyAttribute(inserted.largeMetadata)
-	m.markDirty(keyEntry, inserted.id)
-	result.Sequence = m.recordIntent(intentCreateCollection, database, inserted)
 	return nil
 }
 
-func (m *machine) updateCollection(arguments *request) error {
+func (m *machine) addEntry(database *databaseState, described *Collection) *entry {
+	added := &entry{
+		id: described.ID, name: described.Name, space: described.Space,
+		database: database, configuration: m.internConfiguration(described.Configuration),
+	}
+	m.setMetadata(added, described.Metadata)
+	m.insertEntry(added)
+	m.countDirtyAttribute(added.largeMetadata)
+	m.markDirty(keyEntry, added.id)
+	return added
+}
+
+func (m *machine) updateCollection(arguments *request, _ *reply, _ *statemachine.Command) error {
 	current, err := m.findEntry(arguments)
 	if err != nil {
 		return err
@@ -209,6 +303,7 @@ func (m *machine) updateCollection(arguments *request) error {
 			return errcode.Errorf(errcode.Fenced, "configuration of collection [%s] changed concurrently", current.id)
 		}
 		updated.configuration = m.internConfiguration(changes.Configuration)
+		m.releaseConfiguration(current.configuration)
 	}
 	if updated.name != current.name {
 		current.database.orderVersion++
@@ -216,74 +311,21 @@ func (m *machine) updateCollection(arguments *request) error {
 	m.unlinkEntry(current)
 	m.insertEntry(&updated)
 	m.countDirtyAttribute(updated.largeMetadata)
-	m.releaseConfiguration(current.configuration)
 	return nil
 }
 
-func (m *machine) deleteCollection(arguments *request) error {
+func (m *machine) deleteCollection(arguments *request, _ *reply, command *statemachine.Command) error {
 	deleted, err := m.findEntry(arguments)
 	if err == nil {
 		err = m.checkLock(arguments, deleted.id)
 	}
-	if err != nil {
-		return err
+	switch {
+	case err != nil:
+	case arguments.DeletedAt != 0:
+		m.recycleCollection(deleted, arguments.DeletedAt, command.Time)
+	default:
+		m.removeEntry(deleted)
+		m.recordIntent(intentDeleteCollection, deleted.database, deleted)
 	}
-	m.removeEntry(deleted)
-	m.recordIntent(intentDeleteCollection, deleted.database, deleted)
-	return nil
-}
-
-// recordIntent adds an intent for a database, or for one of its entries if target is not nil.
-func (m *machine) recordIntent(kind intentKind, database *databaseState, target *entry) intentSequence {
-	recorded := &intent{
-		Sequence: m.nextIntent, Kind: kind,
-		Tenant: database.tenantName, Incarnation: database.incarnation, Database: database.Database,
-	}
-	if target != nil {
-		recorded.CollectionID, recorded.CollectionName, recorded.Space = target.id, target.name, target.space
-	}
-	m.nextIntent++
-	m.insertIntent(recorded)
-	if kind == intentDeleteCollection {
-		recorded.FinishedBefore, _, _ = m.intents.Min()
-	}
-	m.markDirty(keyIntent, encodeKeyNumber(recorded.Sequence))
-	return recorded.Sequence
-}
-
-func (m *machine) insertIntent(inserted *intent) {
-	m.intents.Set(inserted.Sequence, inserted)
-	if inserted.Kind != intentCreateCollection {
-		m.getOrCreateTenant(inserted.Incarnation).deletions.Set(inserted.Sequence, inserted)
-	}
-}
-
-// finishIntents removes intents that the data shards have applied. The intent of a deleted database
-// stays until repeated calls have purged all its entries; the result counts such intents.
-func (m *machine) finishIntents(sequences []intentSequence) (remainingCount int) {
-	purgeBudget := maxPurgedEntries
-	for _, sequence := range sequences {
-		finished, exists := m.intents.Get(sequence)
-		if !exists {
-			continue
-		}
-		if database := m.databases[finished.Database.ID]; finished.Kind == intentDeleteDatabase && database != nil {
-			for ; purgeBudget > 0 && database.entries.Len() > 0; purgeBudget-- {
-				purged, _ := database.entries.Max()
-				m.removeEntry(m.getEntry(purged))
-			}
-			if database.entries.Len() > 0 {
-				remainingCount++
-				continue
-			}
-			delete(m.databases, database.ID)
-			m.markDirty(keyDatabase, database.ID)
-		}
-		m.intents.Delete(sequence)
-		m.markDirty(keyIntent, encodeKeyNumber(sequence))
-		if finished.Kind != intentCreateCollection {
-			m.tenants[finished.Incarnation].deletions.Delete(sequence)
-		}
-	}
-	return remainingCount
+	return err
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -96,6 +97,14 @@ func (m *machine) countDirtyAttribute(changed *attribute) {
 // changesLargeAttribute reports whether a command can add to dirtyAttributeBytes. A rename rewrites the metadata.
 func (m *machine) changesLargeAttribute(changes *Collection) bool {
 	return max(len(changes.Metadata), len(changes.Configuration)) > maxSmallAttributeBytes || m.largeMetadata[changes.ID] != nil
+}
+
+// movesLargeAttributes is changesLargeAttribute for a move to the bin, a swap, and a page of a restore.
+func (m *machine) movesLargeAttributes(arguments *request) bool {
+	return arguments.DeletedAt != 0 && m.largeMetadata[arguments.LockedID] != nil || arguments.OtherName != "" ||
+		slices.ContainsFunc(arguments.Page, func(restored restoredCollection) bool {
+			return m.changesLargeAttribute(&restored.Collection)
+		})
 }
 
 // setMetadata sets the metadata of an entry that is about to be inserted.

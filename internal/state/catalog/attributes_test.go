@@ -45,7 +45,7 @@ func TestLargeAttributesLeaveMemoryAndSurviveRestarts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const collectionCount, attributeBytes, residentLimitBytes = 40, 20_000, 50_000
 		var residentBytes atomic.Int64
-		service := NewService()
+		service := NewService(recycleAge)
 		service.NewMachine = func(statemachine.ShardID) statemachine.Machine {
 			m := newMachine()
 			m.maxResidentBytes = residentLimitBytes

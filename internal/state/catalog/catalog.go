@@ -4,7 +4,8 @@
 //
 // A collection's log is in another shard. Creation and deletion therefore change the catalog and record
 // an intent in one command, then change the data shard, then finish the intent (see intent.go). A
-// deletion first locks its target in the data shards (see deletion.go).
+// deletion first locks its target in the data shards (see deletion.go), and usually moves it to the recycle bin
+// (see bin.go).
 //
 // Invariants:
 //   - Every operation takes effect at its catalog command or read. A client reveals a collection's ID

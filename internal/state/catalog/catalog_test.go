@@ -17,6 +17,7 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/shard"
@@ -27,6 +28,8 @@ import (
 
 // usageDelay covers the time for which data shards still count the unreachable collections of a deleted database.
 const usageDelay = 5 * time.Second
+
+const recycleAge = 10 * time.Minute
 
 var defaultTenant = &tenant.Tenant{Name: tenant.DefaultName, Incarnation: tenant.DefaultIncarnation}
 
@@ -39,7 +42,8 @@ type fixture struct {
 
 func runWithFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := statemachinetest.NewCluster(3, shard.NewService(shard.Config{}), NewService(), tenant.NewService(DeleteTenantData))
+		cluster := statemachinetest.NewCluster(3, shard.NewService(shard.Config{}),
+			NewService(recycleAge), NewTenantService(recycleAge))
 		defer cluster.Close()
 		tenants := tenant.NewClient(tenant.Config{Client: cluster})
 		defer tenants.Close()
@@ -319,9 +323,12 @@ func TestResetLeavesOnlyTheEmptyDefaultDatabase(t *testing.T) {
 func FuzzMachine(f *testing.F) {
 	create := newRequest(defaultTenant, DefaultDatabaseName)
 	create.Collection, create.FinishedIntents = Collection{ID: collection.ID{1}, Name: "notes"}, []intentSequence{1}
-	for kind := range commandAbortDeletions + 1 {
+	for kind := range commandSwapCollections + 1 {
 		f.Add(uint8(kind), wire.Marshal(create))
 	}
+	recycle := *create
+	recycle.LockedID, recycle.DeletedAt = create.Collection.ID, 1
+	f.Add(uint8(commandDeleteCollection), wire.Marshal(&recycle))
 	f.Add(uint8(deletelock.CommandLock), wire.Marshal(defaultTenant.CreateLock(time.Second)))
 	f.Fuzz(func(t *testing.T, kind uint8, data []byte) {
 		key := checkpointKey{kind}
@@ -329,7 +336,9 @@ func FuzzMachine(f *testing.F) {
 		m := newMachine()
 		requireCode(t, m.FinishLoad(), errcode.OK)
 		_, _ = m.Apply(&statemachine.Command{Kind: commandCreateCollection, Body: wire.Marshal(create)})
-		_, _ = m.Apply(&statemachine.Command{Kind: statemachine.Kind(kind), Body: data})
+		if statemachine.CheckCommand(m, statemachine.Kind(kind), version.Binary) == nil {
+			_, _ = m.Apply(&statemachine.Command{Kind: statemachine.Kind(kind), Body: data, Version: version.Binary})
+		}
 		_, _ = m.Read(&statemachine.Query{Kind: statemachine.Kind(kind), Body: data})
 		referenceCount := 0
 		for _, shared := range m.configurations {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -19,13 +20,19 @@ import (
 //
 //	1 header         0                   -> format version (1 byte), next intent sequence (uvarint)
 //	2 configuration  hash                -> configuration (string)
-//	3 database       database ID         -> tenant (string), incarnation (uvarint), name (string), is deleted (1 byte)
+//	3 database       database ID         -> tenant (string), incarnation (uvarint), name (string), is deleted (1 byte),
+//	                                        bin ID (16 bytes) unless that is the database ID
 //	4 entry          collection ID       -> database ID (16 bytes), configuration hash (16 bytes), space (1 byte),
 //	                                        name (string), metadata (string)
 //	5 intent         sequence            -> intent (CBOR)
 //	6 deleted tenant incarnation         -> 1 (1 byte)
 //	7 deletion epoch incarnation         -> epoch (uvarint)
 //	8 locks          0                   -> deletelock.Table
+//	9 bin entry      database ID         -> binEntry (CBOR)
+//	10 fork tree     collection ID       -> fork count (uvarint)
+//	11 lineage       collection ID       -> lineage (CBOR)
+//
+// Kinds 9 to 11 and the bin ID need version.RecycleBin.
 const formatVersion = 1
 
 const (
@@ -37,6 +44,9 @@ const (
 	keyDeletedTenant
 	keyDeletionEpoch
 	keyLocks
+	keyBinEntry
+	keyForkTree
+	keyLineage
 )
 
 const identifierLength = 16
@@ -69,8 +79,17 @@ func (m *machine) markDirty(kind byte, identifier [identifierLength]byte) {
 	m.dirtyKeys[makeKey(kind, identifier)] = struct{}{}
 }
 
-// WriteChanges implements statemachine.Machine.
-func (m *machine) WriteChanges(writer statemachine.ChangeWriter) {
+func (m *machine) registerKeyTypes() {
+	m.AddKeyType(keyHeader, version.Base, m.writeChangedKeys, m.loadKey)
+	for kind := keyConfiguration; kind <= keyLocks; kind++ {
+		m.AddKeyType(kind, version.Base, nil, m.loadKey)
+	}
+	for kind := keyBinEntry; kind <= keyLineage; kind++ {
+		m.AddKeyType(kind, version.RecycleBin, nil, m.loadKey)
+	}
+}
+
+func (m *machine) writeChangedKeys(writer statemachine.ChangeWriter) {
 	m.locks.WriteChanges(writer, (&checkpointKey{keyLocks})[:])
 	if len(m.dirtyKeys) == 0 {
 		return
@@ -107,6 +126,9 @@ func (m *machine) appendValue(value []byte, kind byte, identifier [identifierLen
 		if database := m.databases[identifier]; database != nil {
 			value = wire.AppendUvarint(wire.AppendString(value, database.tenantName), database.incarnation)
 			value = wire.AppendBool(wire.AppendString(value, database.Name), database.isDeleted)
+			if database.binID != database.ID {
+				value = append(value, database.binID[:]...)
+			}
 		}
 	case keyEntry:
 		if handle, exists := m.entries[identifier]; exists {
@@ -125,18 +147,29 @@ func (m *machine) appendValue(value []byte, kind byte, identifier [identifierLen
 		if epoch, exists := m.deletionEpochs[decodeKeyNumber(identifier)]; exists {
 			value = wire.AppendUvarint(value, uint64(epoch))
 		}
+	case keyBinEntry:
+		if recycled := m.bin.byDatabaseID[identifier]; recycled != nil {
+			value = append(value, wire.Marshal(recycled)...)
+		}
+	case keyForkTree:
+		if tree, exists := m.forkTrees[identifier]; exists {
+			value = wire.AppendUvarint(value, uint64(tree.forkCount))
+		}
+	case keyLineage:
+		if stored, exists := m.lineages[identifier]; exists {
+			value = append(value, wire.Marshal(stored)...)
+		}
 	}
 	return value, suffix
 }
 
-// LoadKey implements statemachine.Machine.
-func (m *machine) LoadKey(key, value []byte) error {
+func (m *machine) loadKey(key, value []byte) error {
 	reader := wire.NewReader(value)
 	if len(key) != len(checkpointKey{}) {
 		reader.Fail()
 	} else if key[0] == keyHeader {
-		if version := reader.ReadUint8(); version != formatVersion {
-			return errcode.Errorf(errcode.Corruption, "catalog checkpoint has format_version=%d, expected %d", version, formatVersion)
+		if err := version.CheckFormat("the catalog checkpoint", reader.ReadUint8(), formatVersion); err != nil {
+			return err
 		}
 		m.nextIntent = intentSequence(reader.ReadUvarint())
 	} else {
@@ -153,10 +186,14 @@ func (m *machine) loadValue(reader *wire.Reader, kind byte, identifier [identifi
 	case keyConfiguration:
 		m.insertConfiguration(identifier, reader.ReadBytes())
 	case keyDatabase:
-		m.insertDatabase(&databaseState{
+		loaded := &databaseState{
 			tenantName: reader.ReadString(), incarnation: reader.ReadUvarint(),
 			Database: Database{ID: identifier, Name: reader.ReadString()}, isDeleted: reader.ReadBool(),
-		})
+		}
+		if reader.Len() > 0 {
+			loaded.binID = readIdentifier(reader)
+		}
+		m.insertDatabase(loaded)
 	case keyEntry:
 		loaded := m.readEntry(identifier, reader)
 		if loaded.database == nil || loaded.configuration == nil {
@@ -164,6 +201,7 @@ func (m *machine) loadValue(reader *wire.Reader, kind byte, identifier [identifi
 			return
 		}
 		m.setMetadata(loaded, loaded.metadata)
+		loaded.configuration.referenceCount++
 		m.insertEntry(loaded)
 	case keyIntent:
 		loaded := &intent{}
@@ -180,8 +218,21 @@ func (m *machine) loadValue(reader *wire.Reader, kind byte, identifier [identifi
 		if m.locks.LoadLocks(reader.PeekRemaining()) != nil {
 			reader.Fail()
 		}
-	default:
-		reader.Fail()
+	case keyBinEntry:
+		loaded := &binEntry{}
+		if wire.Unmarshal(reader.PeekRemaining(), loaded) != nil || m.databases[loaded.DatabaseID] == nil {
+			reader.Fail()
+			return
+		}
+		m.insertBinEntry(loaded)
+	case keyForkTree:
+		m.forkTrees[identifier] = forkTree{forkCount: int(reader.ReadUvarint())}
+	case keyLineage:
+		var loaded lineage
+		if wire.Unmarshal(reader.PeekRemaining(), &loaded) != nil {
+			reader.Fail()
+		}
+		m.insertLineage(identifier, loaded)
 	}
 }
 
@@ -195,5 +246,5 @@ func (m *machine) FinishLoad() error {
 	m.nextIntent = 1
 	return m.createDatabase(&request{
 		Tenant: tenant.DefaultName, Incarnation: tenant.DefaultIncarnation, Database: DefaultDatabaseName, DatabaseID: defaultDatabaseID,
-	})
+	}, nil, nil)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -20,6 +21,7 @@ type Client struct {
 	log      statemachine.Client
 	data     *shardclient.Client
 	deferred deferredIntents
+	versions statemachine.VersionCache
 	// These are nil in a client that only executes intents.
 	dimensions    *dimensionCache
 	largeRequests *overload.LimiterSet
@@ -100,7 +102,7 @@ func (c *Client) findCollection(ctx context.Context, owner *tenant.Tenant, datab
 	arguments := newRequest(owner, database)
 	arguments.Collection = selector
 	for {
-		result, err := c.lookUpCollection(ctx, *arguments)
+		result, err := c.lookUpCollection(ctx, readCollection, *arguments)
 		if err != nil {
 			return Collection{}, err
 		}
@@ -132,7 +134,7 @@ func (c *Client) UpdateCollection(ctx context.Context, owner *tenant.Tenant, dat
 		arguments := newRequest(owner, database)
 		arguments.Collection = Collection{ID: id}
 		if update.UpdateConfiguration != nil {
-			result, err := c.lookUpCollection(ctx, *arguments)
+			result, err := c.lookUpCollection(ctx, readCollection, *arguments)
 			if err != nil {
 				return err
 			}
@@ -152,8 +154,8 @@ func (c *Client) UpdateCollection(ctx context.Context, owner *tenant.Tenant, dat
 	}
 }
 
-// Reset deletes every database and every tenant but the default one, and creates the default database.
-// It is meant for test suites, and is not atomic.
+// Reset deletes every database and every tenant but the default one, empties the recycle bin, and creates the
+// default database. It is meant for test suites, and is not atomic.
 func (c *Client) Reset(ctx context.Context, tenants *tenant.Client) error {
 	if err := tenants.DeleteAllTenants(ctx, c.lockTenant); err != nil {
 		return err
@@ -164,6 +166,9 @@ func (c *Client) Reset(ctx context.Context, tenants *tenant.Client) error {
 		if err == nil || errcode.GetCode(err) == errcode.NotFound {
 			err = c.DeleteDatabase(ctx, owner, database.Name)
 		}
+	}
+	if err == nil || errcode.GetCode(err) == errcode.NotFound {
+		err = c.purgeAllEntries(ctx, tenants, owner)
 	}
 	if err == nil || errcode.GetCode(err) == errcode.NotFound {
 		err = c.CreateDatabase(ctx, owner, DefaultDatabaseName)
@@ -246,9 +251,20 @@ func (c *Client) selectShard(tenantName string) statemachine.ShardID {
 	return statemachine.SelectShard(xxhash.Sum64String(tenantName), c.log.GetShardCount())
 }
 
-// proposeCommand applies a command, and completes the deletions that its answer depends on.
+// requireVersion keeps a request from a leader of release 52382ff, which would log a command that it does not know.
+func (c *Client) requireVersion(ctx context.Context, shardID statemachine.ShardID, required version.Version) error {
+	if required == version.Base {
+		return nil
+	}
+	return c.versions.RequireVersion(ctx, c.log, shardID, required, "this operation")
+}
+
+// proposeCommand applies a command, and completes the intents that its answer depends on.
 func (c *Client) proposeCommand(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
 	shardID, cost := c.selectShard(arguments.Tenant), 0
+	if err := c.requireVersion(ctx, shardID, getCommandVersion(kind)); err != nil {
+		return reply{}, err
+	}
 	if len(arguments.Collection.Metadata)+len(arguments.Collection.Configuration) > maxSmallMessageBytes {
 		cost = maxLargeReadCount / 2 // A command costs far more than a read, so a tenant sends one at a time.
 	}
@@ -265,9 +281,12 @@ func (c *Client) proposeCommand(ctx context.Context, kind statemachine.Kind, arg
 	return result, result.getError()
 }
 
-// sendRead is a linearizable read that completes the deletions that its answer depends on.
+// sendRead is a linearizable read that completes the intents that its answer depends on.
 func (c *Client) sendRead(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
 	shardID, send, cost := c.selectShard(arguments.Tenant), c.log.Read, 0
+	if err := c.requireVersion(ctx, shardID, getReadVersion(kind)); err != nil {
+		return reply{}, err
+	}
 	if arguments.MaxReplyBytes > maxSmallMessageBytes {
 		send, cost = c.log.ReadBulk, min(1+arguments.MaxReplyBytes/MaxAttributeBytes, maxLargeReadCount/2)
 	}

@@ -14,9 +14,26 @@ import (
 const collectionIDVersion = 8
 
 func generateCollectionID(owner *tenant.Tenant) collection.ID {
-	id := uuid.New()
+	return stampCollectionID(uuid.New(), owner.Incarnation)
+}
+
+// deriveForkID returns an ID in the hash slot of source. Stored intents depend on the result for equal arguments.
+func deriveForkID(source collection.ID, seed [16]byte, incarnation uint64, shardCount int) collection.ID {
+	slotCount := collection.CountHashSlots(shardCount)
+	slot, id := source.GetHashSlot(slotCount), stampCollectionID(uuid.NewSHA1(seed, source[:]), incarnation)
+	// The search varies bytes 9 to 11, which the stamp leaves free. They give about 2,000 IDs per slot.
+	secondHalf := binary.LittleEndian.Uint64(id[8:])
+	for counter := uint64(1); id.GetHashSlot(slotCount) != slot; counter++ {
+		binary.LittleEndian.PutUint64(id[8:], secondHalf^counter<<8)
+	}
+	return id
+}
+
+// stampCollectionID sets the version, the variant and the incarnation of a random id.
+func stampCollectionID(id uuid.UUID, incarnation uint64) collection.ID {
+	id[8] = 0x80 | id[8]&0x3f
 	id[6] = collectionIDVersion<<4 | id[6]&0x0f
-	binary.BigEndian.PutUint32(id[12:], binary.BigEndian.Uint32(id[:])^uint32(owner.Incarnation))
+	binary.BigEndian.PutUint32(id[12:], binary.BigEndian.Uint32(id[:])^uint32(incarnation))
 	return collection.ID(id)
 }
 

@@ -25,7 +25,7 @@ type storedAttributeFixture struct {
 }
 
 func createStoredAttributes(t *testing.T) *storedAttributeFixture {
-	service := NewService()
+	service := NewService(recycleAge)
 	service.NewMachine = func(statemachine.ShardID) statemachine.Machine {
 		m := newMachine()
 		m.maxResidentBytes = 0

@@ -20,12 +20,23 @@ import (
 // The coordinator's own log orders its other commands after the commit. A read does not wait for a commit with an
 // unknown outcome, so a deletion that reads no target still sends its commit, whose "not found" is ordered.
 
-// DeleteCollection deletes a collection by name.
+// DeleteCollection deletes a collection by name, permanently.
 func (c *Client) DeleteCollection(ctx context.Context, owner *tenant.Tenant, database, name string) error {
+	return c.deleteCollection(ctx, owner, database, name, 0)
+}
+
+// RecycleCollection moves a collection to the recycle bin.
+func (c *Client) RecycleCollection(ctx context.Context, owner *tenant.Tenant, database, name string) error {
+	return c.deleteCollection(ctx, owner, database, name, time.Now().Unix())
+}
+
+func (c *Client) deleteCollection(
+	ctx context.Context, owner *tenant.Tenant, database, name string, deletedAt int64,
+) error {
 	return deletelock.RunDeletion(ctx, func(ctx context.Context, lockTimeout time.Duration) error {
 		arguments := newRequest(owner, database)
-		arguments.Collection.Name = name
-		found, err := c.lookUpCollection(ctx, *arguments)
+		arguments.Collection.Name, arguments.DeletedAt = name, deletedAt
+		found, err := c.lookUpCollection(ctx, readCollection, *arguments)
 		if err == nil {
 			id := found.Collections[0].ID
 			arguments.LockedID, arguments.Epoch = id, found.Epoch
@@ -36,10 +47,20 @@ func (c *Client) DeleteCollection(ctx context.Context, owner *tenant.Tenant, dat
 	})
 }
 
-// DeleteDatabase deletes a database and its collections.
+// DeleteDatabase deletes a database and its collections permanently, also those in its recycle bin.
 func (c *Client) DeleteDatabase(ctx context.Context, owner *tenant.Tenant, name string) error {
+	return c.deleteDatabase(ctx, owner, name, 0)
+}
+
+// RecycleDatabase moves a database to the recycle bin.
+func (c *Client) RecycleDatabase(ctx context.Context, owner *tenant.Tenant, name string) error {
+	return c.deleteDatabase(ctx, owner, name, time.Now().Unix())
+}
+
+func (c *Client) deleteDatabase(ctx context.Context, owner *tenant.Tenant, name string, deletedAt int64) error {
 	return deletelock.RunDeletion(ctx, func(ctx context.Context, lockTimeout time.Duration) error {
 		arguments := newRequest(owner, name)
+		arguments.DeletedAt = deletedAt
 		found, err := c.sendRead(ctx, readDatabase, arguments)
 		if err == nil {
 			arguments.LockedID, arguments.Epoch = found.DatabaseID, found.Epoch
@@ -65,9 +86,14 @@ func (r *request) createLock(timeout time.Duration) deletelock.Lock {
 	}
 }
 
-// DeleteTenant deletes a tenant with its keys and all its data.
+// DeleteTenant deletes a tenant with its keys and all its data, permanently.
 func (c *Client) DeleteTenant(ctx context.Context, tenants *tenant.Client, target *tenant.Tenant) error {
 	return tenants.DeleteTenant(ctx, target, c.lockTenant)
+}
+
+// RecycleTenant moves a tenant to the recycle bin.
+func (c *Client) RecycleTenant(ctx context.Context, tenants *tenant.Client, target *tenant.Tenant) error {
+	return tenants.RecycleTenant(ctx, target, c.lockTenant)
 }
 
 // lockTenant is the tenant.LockFunc.
@@ -75,16 +101,31 @@ func (c *Client) lockTenant(ctx context.Context, lock deletelock.Lock) error {
 	return deletelock.AcquireLocks(ctx, c.log, c.listTenantParticipants(lock.Target.Tenant), lock)
 }
 
-// DeleteTenantData is the tenant.DeleteDataFunc that deletes the databases of a tenant, maxDeletedDatabases per call.
-func DeleteTenantData(ctx context.Context, log statemachine.Client, owner *tenant.Tenant) error {
-	client := newIntentClient(log)
-	result, err := client.proposeCommand(ctx, commandDeleteTenant, newRequest(owner, ""))
-	if err != nil {
-		return err
+// NewTenantService returns the system shard's tenant service, which keeps a deleted tenant for recycleAge.
+func NewTenantService(recycleAge time.Duration) statemachine.Service {
+	operations := tenant.DataOperations{Delete: deleteTenantData, Purge: deleteTenantDatabases, Restore: restoreTenantData}
+	return tenant.NewService(operations, recycleAge)
+}
+
+// deleteTenantDatabases deletes or recycles maxDeletedDatabases per call.
+func deleteTenantDatabases(ctx context.Context, log statemachine.Client, owner *tenant.Tenant) error {
+	kind := commandDeleteTenant
+	if owner.IsRecycled {
+		kind = commandRecycleTenant
 	}
-	if len(result.Intents) > 0 {
+	result, err := newIntentClient(log).proposeCommand(ctx, kind, newRequest(owner, ""))
+	if err == nil && len(result.Intents) > 0 {
 		return tenant.ErrDataRemains
 	}
+	return err
+}
+
+// deleteTenantData is deleteTenantDatabases that finally releases the locks.
+func deleteTenantData(ctx context.Context, log statemachine.Client, owner *tenant.Tenant) error {
+	if err := deleteTenantDatabases(ctx, log, owner); err != nil {
+		return err
+	}
+	client := newIntentClient(log)
 	lock := owner.CreateLock(0)
 	lock.IsFinished = true
 	return deletelock.ReleaseLocks(ctx, log, client.listTenantParticipants(owner.Name), lock)

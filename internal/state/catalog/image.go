@@ -3,6 +3,7 @@ package catalog
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -17,12 +18,15 @@ type Image struct {
 	// Machine loads the keys, and writes the edits.
 	statemachine.Machine
 	machine *machine
+	// now is the shard time of the checkpoint, and deletedAt the Unix time of the deletions that the edits repeat.
+	now       statemachine.Time
+	deletedAt int64
 }
 
-// NewImage returns an empty Image.
-func NewImage() *Image {
+// NewImage returns an empty Image of a checkpoint with the shard time now, in a backup that ended at endTime.
+func NewImage(now statemachine.Time, endTime time.Time) *Image {
 	m := newMachine()
-	return &Image{Machine: m, machine: m}
+	return &Image{Machine: m, machine: m, now: now, deletedAt: endTime.Unix()}
 }
 
 // GetCollectionName returns an empty name if the catalog lacks id.
@@ -35,58 +39,116 @@ func (i *Image) GetCollectionName(id collection.ID) string {
 
 // Deletions reports what the other checkpoints of a backup have deleted.
 type Deletions interface {
+	// IsTenantDeleted is also true for a tenant that IsTenantRecycled.
 	IsTenantDeleted(incarnation uint64) bool
+	IsTenantRecycled(incarnation uint64) bool
+	// IsDatabaseDeleted and IsCollectionDeleted report permanent deletions.
 	IsDatabaseDeleted(id collection.DatabaseID) bool
 	IsCollectionDeleted(spec *shardproto.CollectionSpec) bool
+	IsDatabaseHidden(id collection.DatabaseID) bool
+	// IsCollectionHidden is false for a collection that is hidden only with its database.
+	IsCollectionHidden(id collection.ID) bool
+	HasCollection(id collection.ID) bool
 }
 
-// ListDeletedTenants returns the names of the deleted tenants that still have a database in this checkpoint.
+// ListDeletedTenants returns the names of the deleted tenants that still have a database outside the bin in
+// this checkpoint.
 func (i *Image) ListDeletedTenants(deletions Deletions) (names []string) {
 	for _, database := range i.machine.databases {
-		if deletions.IsTenantDeleted(database.incarnation) {
+		if deletions.IsTenantDeleted(database.incarnation) && i.machine.bin.byDatabaseID[database.ID] == nil {
 			names = append(names, database.tenantName)
 		}
 	}
 	return names
 }
 
-// ApplyDeletions repeats deletions that followed this checkpoint, and returns the remaining collections.
-// The caller creates those in the data shards. The restored cluster finishes the intents of deletions.
-func (i *Image) ApplyDeletions(shardID statemachine.ShardID, deletions Deletions) (specs []shardproto.CollectionSpec) {
+// ListDatabasesOfDeletedTenants returns the IDs of the databases in the bins of deleted tenants.
+func (i *Image) ListDatabasesOfDeletedTenants(deletions Deletions) (ids []collection.DatabaseID) {
+	for id, recycled := range i.machine.bin.byDatabaseID {
+		if deletions.IsTenantDeleted(recycled.Incarnation) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// ApplyDeletions repeats deletions that followed this checkpoint, and returns the remaining collections, with those
+// in the bin. The caller creates them in the data shards. The restored cluster finishes the intents of deletions.
+func (i *Image) ApplyDeletions(shardID statemachine.ShardID, deletions Deletions) (specs []shardproto.ForkSpec) {
 	m := i.machine
 	m.locks.RemoveAllLocks()
-	// A create intent can outlast its collection's deletion, of which an earlier data shard checkpoint has no tombstone.
-	var creations []intentSequence
-	m.intents.Scan(func(sequence intentSequence, unfinished *intent) bool {
-		if unfinished.Kind == intentCreateCollection {
-			creations = append(creations, sequence)
-		}
-		return true
-	})
-	m.finishIntents(creations)
+	i.removeCreationIntents()
 	position := shardproto.IntentPosition{Catalog: shardID, Sequence: uint64(m.nextIntent)}
 	// A later checkpoint of a data shard refuses the sequences that it has seen finished.
 	m.nextIntent += skippedIntentCount
 	m.markDirty(keyHeader, [identifierLength]byte{})
-	for _, database := range slices.Collect(maps.Values(m.databases)) {
-		if !database.isDeleted && (deletions.IsTenantDeleted(database.incarnation) || deletions.IsDatabaseDeleted(database.ID)) {
-			m.deleteDatabase(database)
+	ids := slices.Collect(maps.Keys(m.entries))
+	for _, id := range ids {
+		if stored := m.findEntryByID(id); !stored.database.isDeleted && deletions.IsCollectionHidden(id) {
+			m.recycleCollection(stored, i.deletedAt, i.now)
 		}
 	}
-	for id := range m.entries {
+	for _, database := range slices.Collect(maps.Values(m.databases)) {
+		i.applyDatabaseDeletion(database, deletions)
+	}
+	for _, id := range ids {
 		stored := m.findEntryByID(id)
-		database := stored.database
-		spec := shardproto.CollectionSpec{
+		if stored == nil {
+			continue
+		}
+		database, recycled, origin := stored.database, m.bin.byDatabaseID[stored.database.ID], m.lineages[id]
+		spec := shardproto.ForkSpec{StaysHidden: recycled != nil, CollectionSpec: shardproto.CollectionSpec{
 			Reference:  collection.Reference{Tenant: database.tenantName, Database: database.Name, ID: id},
 			DatabaseID: database.ID, Space: stored.space, Position: position,
+		}}
+		// An earlier state of the source is an earlier state of a restored collection, but was never that of a fork.
+		if origin.IsRestored && deletions.HasCollection(origin.Source) {
+			spec.Source = origin.Source
 		}
+		lacksRecords := spec.Source != origin.Source && !deletions.HasCollection(id)
 		switch {
-		case database.isDeleted:
-		case deletions.IsCollectionDeleted(&spec):
-			m.removeEntry(stored)
-		default:
+		case database.isDeleted && recycled == nil:
+		case !lacksRecords && !deletions.IsCollectionDeleted(&spec.CollectionSpec):
 			specs = append(specs, spec)
+		case recycled != nil && recycled.isCollection():
+			m.purgeBinEntry(recycled)
+		default:
+			m.removeEntry(stored)
 		}
 	}
 	return specs
+}
+
+// removeCreationIntents leaves creations and forks to the caller of ApplyDeletions, and undoes unfinished restores.
+// A create intent can outlast its collection's deletion, of which an earlier data shard checkpoint has no tombstone.
+func (i *Image) removeCreationIntents() {
+	m := i.machine
+	for _, unfinished := range m.intents.Values() {
+		switch {
+		case unfinished.Kind == intentCreateCollection || unfinished.Kind == intentForkCollection:
+			m.removeIntent(unfinished)
+		case unfinished.Kind == intentRestoreDatabase:
+			m.abortRestore(unfinished)
+		case len(unfinished.Forks) > 0:
+			unfinished.Forks = nil
+			m.markDirty(keyIntent, encodeKeyNumber(unfinished.Sequence))
+		}
+	}
+}
+
+func (i *Image) applyDatabaseDeletion(database *databaseState, deletions Deletions) {
+	m, isTenantRecycled := i.machine, deletions.IsTenantRecycled(database.incarnation)
+	isPermanent := deletions.IsTenantDeleted(database.incarnation) && !isTenantRecycled ||
+		deletions.IsDatabaseDeleted(database.ID)
+	switch recycled := m.bin.byDatabaseID[database.ID]; {
+	case isPermanent && recycled != nil:
+		m.purgeBinEntry(recycled)
+	case database.isDeleted:
+	case isPermanent:
+		m.deleteDatabasePermanently(database)
+	case isTenantRecycled:
+		m.recycleDatabase(database, 0, i.now)
+	case deletions.IsDatabaseHidden(database.ID):
+		m.recycleDatabase(database, i.deletedAt, i.now)
+	}
 }

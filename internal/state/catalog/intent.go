@@ -35,6 +35,12 @@ type intent struct {
 	Space          collection.Space `cbor:"8,keyasint,omitempty"`
 	// FinishedBefore was the oldest unfinished intent when this deletion was recorded.
 	FinishedBefore intentSequence `cbor:"9,keyasint,omitempty"`
+	// Source belongs to a fork. Forks are the unfinished forks of a deleted collection, which are executed first.
+	Source collection.ID `cbor:"10,keyasint,omitzero"`
+	Forks  []*intent     `cbor:"11,keyasint,omitempty"`
+	// IsPurge marks the deletion of something that no request can reach, so no other request waits for it.
+	IsPurge bool        `cbor:"12,keyasint,omitempty"`
+	Restore *restoreJob `cbor:"13,keyasint,omitempty"`
 }
 
 // intentSequence identifies an intent within one shard. It is never reused.
@@ -47,6 +53,11 @@ const (
 	intentCreateCollection intentKind = iota + 1
 	intentDeleteCollection
 	intentDeleteDatabase
+	// The following kinds need version.RecycleBin.
+	intentHideCollection
+	intentHideDatabase
+	intentForkCollection
+	intentRestoreDatabase
 )
 
 const (
@@ -57,11 +68,16 @@ const (
 	maxDeferredIntents = 4096
 )
 
-// NewService returns the catalog service of the data shards.
-func NewService() statemachine.Service {
+// NewService returns the catalog service of the data shards. While this node leads a shard, it purges the bin entries
+// that are older than recycleAge.
+func NewService(recycleAge time.Duration) statemachine.Service {
 	return statemachine.Service{
-		ID:         statemachine.ServiceCatalog,
-		NewMachine: func(statemachine.ShardID) statemachine.Machine { return newMachine() },
+		ID: statemachine.ServiceCatalog,
+		NewMachine: func(statemachine.ShardID) statemachine.Machine {
+			m := newMachine()
+			m.recycleAge = recycleAge
+			return m
+		},
 		RunLeader: func(ctx context.Context, shardID statemachine.ShardID, log statemachine.Client) {
 			client := newIntentClient(log)
 			var resolvers sync.WaitGroup
@@ -74,7 +90,7 @@ func NewService() statemachine.Service {
 			var end intentSequence
 			for {
 				// Intents younger than one interval are left to their clients.
-				end = client.resumeIntents(ctx, shardID, end)
+				end = client.resumeIntents(ctx, shardID, end, recycleAge)
 				if !clock.SleepUntilNextPoll(ctx, resumeInterval) {
 					return
 				}
@@ -83,9 +99,11 @@ func NewService() statemachine.Service {
 	}
 }
 
-// resumeIntents executes and finishes the intents before end, and returns the shard's next sequence.
-// The next call repeats whatever fails.
-func (c *Client) resumeIntents(ctx context.Context, shardID statemachine.ShardID, end intentSequence) intentSequence {
+// resumeIntents executes and finishes the intents before end, expires bin entries, and returns the shard's next
+// sequence. The next call repeats whatever fails.
+func (c *Client) resumeIntents(
+	ctx context.Context, shardID statemachine.ShardID, end intentSequence, recycleAge time.Duration,
+) intentSequence {
 	for start := intentSequence(0); ; {
 		result, err := sendRequest(ctx, c.log.ReadHint, shardID, readIntents, &request{StartIntent: start, EndIntent: end, Limit: resumeBatchSize})
 		if err != nil {
@@ -95,10 +113,22 @@ func (c *Client) resumeIntents(ctx context.Context, shardID statemachine.ShardID
 			if result.HasExpiredResults {
 				_, _ = sendRequest(ctx, c.log.Propose, shardID, commandFinishIntents, &request{})
 			}
+			if result.IsBinCommandDue {
+				c.expireBinEntries(ctx, shardID, recycleAge)
+			}
 			return result.NextIntent
 		}
 		_ = c.completeIntents(ctx, shardID, result.Intents)
 		start = result.Intents[len(result.Intents)-1].Sequence + 1
+	}
+}
+
+func (c *Client) expireBinEntries(ctx context.Context, shardID statemachine.ShardID, recycleAge time.Duration) {
+	for {
+		result, err := sendRequest(ctx, c.log.Propose, shardID, commandExpireBinEntries, &request{RecycleAge: recycleAge})
+		if err != nil || c.completeIntents(ctx, shardID, result.Intents) != nil || len(result.Intents) < maxExpiredEntries {
+			return
+		}
 	}
 }
 
@@ -135,16 +165,37 @@ func (c *Client) completeIntents(ctx context.Context, shardID statemachine.Shard
 }
 
 func (c *Client) executeIntent(ctx context.Context, executed *intent) error {
+	for _, fork := range executed.Forks {
+		if err := c.executeIntent(ctx, fork); err != nil {
+			return err
+		}
+	}
 	switch executed.Kind {
 	case intentCreateCollection:
 		_, err := c.createInDataShard(ctx, executed.Tenant, executed.Database, executed.CollectionID, executed.Space, executed.Sequence+1)
 		return err
-	case intentDeleteCollection:
-		return c.data.ExecuteDeleteIntent(ctx, shardproto.DeleteIntent{
+	case intentDeleteCollection, intentHideCollection:
+		execute := c.data.ExecuteDeleteIntent
+		if executed.Kind == intentHideCollection {
+			execute = c.data.HideCollection
+		}
+		return execute(ctx, shardproto.DeleteIntent{
 			ID: executed.CollectionID, Position: c.getPosition(executed.Tenant, executed.Sequence), FinishedBefore: uint64(executed.FinishedBefore),
 		})
 	case intentDeleteDatabase:
 		return c.data.DeleteDatabase(ctx, executed.Database.ID)
+	case intentHideDatabase:
+		hidden := shardproto.DatabaseSpec{ID: executed.Database.ID, Tenant: executed.Tenant, Name: executed.Database.Name}
+		return c.data.HideDatabase(ctx, hidden)
+	case intentForkCollection:
+		spec := c.createSpec(executed.Tenant, executed.Database, executed.CollectionID, executed.Space, executed.Sequence+1)
+		err := c.data.ForkCollections(ctx, []shardproto.ForkSpec{{CollectionSpec: spec, Source: executed.Source}})
+		if errcode.GetCode(err) == errcode.NotFound {
+			return nil // The fork or its database was deleted in the meantime.
+		}
+		return err
+	case intentRestoreDatabase:
+		return c.runRestore(ctx, executed)
 	default:
 		return errcode.Errorf(errcode.Corruption, "intent sequence=%d has unknown kind=%d", executed.Sequence, executed.Kind)
 	}
@@ -159,14 +210,20 @@ func (c *Client) getPosition(tenantName string, sequence intentSequence) shardpr
 func (c *Client) createInDataShard(
 	ctx context.Context, tenantName string, database Database, id collection.ID, space collection.Space, nextIntent intentSequence,
 ) (bool, error) {
-	err := c.data.CreateCollection(ctx, shardproto.CollectionSpec{
-		Reference: collection.Reference{Tenant: tenantName, Database: database.Name, ID: id}, DatabaseID: database.ID, Space: space,
-		Position: c.getPosition(tenantName, nextIntent),
-	})
+	err := c.data.CreateCollection(ctx, c.createSpec(tenantName, database, id, space, nextIntent))
 	if errcode.GetCode(err) == errcode.NotFound {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+func (c *Client) createSpec(
+	tenantName string, database Database, id collection.ID, space collection.Space, nextIntent intentSequence,
+) shardproto.CollectionSpec {
+	return shardproto.CollectionSpec{
+		Reference:  collection.Reference{Tenant: tenantName, Database: database.Name, ID: id},
+		DatabaseID: database.ID, Space: space, Position: c.getPosition(tenantName, nextIntent),
+	}
 }
 
 // deferredIntents holds executed intents until the next command to their shard.

@@ -18,10 +18,11 @@ const (
 	maxSmallMessageBytes = 16 << 10
 	listingPageBytes     = 256 << 10
 	// maxListingBytes bounds a listing. A larger one is refused, never truncated.
-	maxListingBytes      = 48 << 20
-	pageGrowthFactor     = 4
-	elementOverheadBytes = 40
-	maxLargeReadCount    = 8
+	maxListingBytes       = 48 << 20
+	pageGrowthFactor      = 4
+	elementOverheadBytes  = 40
+	binEntryOverheadBytes = 100
+	maxLargeReadCount     = 8
 	// A page that fails with less than minPageTimeout left does not show that the shard is unavailable.
 	minPageTimeout = time.Second
 	// replyCopyCount counts a reply and its decoded form, which has more bytes per element.
@@ -148,12 +149,12 @@ func (l *listing) addElement(name string, attributeBytes int) error {
 }
 
 // lookUpCollection reads one collection. One with large attributes takes a second, large read.
-func (c *Client) lookUpCollection(ctx context.Context, arguments request) (reply, error) {
+func (c *Client) lookUpCollection(ctx context.Context, kind statemachine.Kind, arguments request) (reply, error) {
 	arguments.MaxReplyBytes = maxSmallMessageBytes
-	result, err := c.sendRead(ctx, readCollection, &arguments)
+	result, err := c.sendRead(ctx, kind, &arguments)
 	if err == nil && result.IsIncomplete {
 		arguments.MaxReplyBytes = 2*MaxAttributeBytes + maxSmallMessageBytes
-		return c.sendLargeRead(ctx, readCollection, &arguments)
+		return c.sendLargeRead(ctx, kind, &arguments)
 	}
 	return result, err
 }
@@ -176,7 +177,7 @@ func (c *Client) sendLargeRead(ctx context.Context, kind statemachine.Kind, argu
 // limitRequest calls send with capacity of the tenant's shard, unless cost is 0. send must wait for no other shard,
 // whose outage would then block all tenants of this one.
 func (c *Client) limitRequest(ctx context.Context, tenantName string, cost int, send func() (reply, error)) (reply, error) {
-	if cost > 0 {
+	if cost > 0 && c.largeRequests != nil {
 		release, err := c.largeRequests.GetLimiter(int(c.selectShard(tenantName))).AcquireCapacity(ctx, tenantName, cost)
 		if err != nil {
 			return reply{}, err

@@ -1,8 +1,11 @@
 package catalog
 
 import (
+	"time"
+
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -17,6 +20,16 @@ const (
 	commandDeleteCollection
 	commandFinishIntents
 	commandAbortDeletions
+	// The following kinds need version.RecycleBin.
+	commandRecycleTenant
+	commandRestoreCollection
+	commandRestoreDatabase
+	commandImportBinEntry
+	commandRestorePage
+	commandPurgeBinEntry
+	commandExpireBinEntries
+	commandForkCollection
+	commandSwapCollections
 )
 
 // Reads. Each takes a CBOR request and returns a CBOR reply.
@@ -28,7 +41,27 @@ const (
 	readCollectionCount
 	readTenantCollectionCount
 	readIntents
+	// The following kinds need version.RecycleBin.
+	readBinPage
+	readTenantBinPage
+	readRecycledCollection
+	readRecycledPage
+	readForkCount
 )
+
+func getCommandVersion(kind statemachine.Kind) version.Version {
+	if kind >= commandRecycleTenant {
+		return version.RecycleBin
+	}
+	return version.Base
+}
+
+func getReadVersion(kind statemachine.Kind) version.Version {
+	if kind >= readBinPage {
+		return version.RecycleBin
+	}
+	return version.Base
+}
 
 // request holds the arguments of every command and read. Each kind uses a subset.
 type request struct {
@@ -46,7 +79,7 @@ type request struct {
 	FinishedIntents []intentSequence `cbor:"9,keyasint,omitempty"`
 	Offset          int              `cbor:"10,keyasint,omitempty"`
 	Limit           int              `cbor:"11,keyasint,omitempty"`
-	// StartIntent and EndIntent are the half-open range of readIntents.
+	// StartIntent and EndIntent are the half-open range of readIntents. StartIntent is also that of commandRestorePage.
 	StartIntent intentSequence `cbor:"12,keyasint,omitempty"`
 	EndIntent   intentSequence `cbor:"13,keyasint,omitempty"`
 	// LockedID is the collection or database that a deletion has locked with Epoch, or zero if it found none.
@@ -58,6 +91,24 @@ type request struct {
 	AfterName string `cbor:"17,keyasint,omitempty"`
 	// RereadsLargeAttributes lets GetOrCreate fail with errcode.AlreadyExists, which keeps them out of the recorded result.
 	RereadsLargeAttributes bool `cbor:"18,keyasint,omitempty"`
+	// DeletedAt, in Unix seconds, moves the target of a deletion to the recycle bin.
+	// Below version.RecycleBin it is ignored.
+	DeletedAt int64 `cbor:"19,keyasint,omitempty"`
+	// ListedID selects an entry of the tenant's bin, or with IsCollectionBin an entry of the bin of Database.
+	ListedID        [16]byte `cbor:"20,keyasint,omitzero"`
+	IsCollectionBin bool     `cbor:"21,keyasint,omitempty"`
+	// BinEntry, if not nil, replaces Offset: the page starts at its position.
+	BinEntry *binEntry `cbor:"22,keyasint,omitempty"`
+	// RecycleAge belongs to commandExpireBinEntries, Source to a fork, and Restore to commandImportBinEntry.
+	RecycleAge time.Duration `cbor:"23,keyasint,omitempty"`
+	Source     collection.ID `cbor:"24,keyasint,omitzero"`
+	Restore    *restoreJob   `cbor:"25,keyasint,omitempty"`
+	// Page, IsLastPage and IsSourceMissing belong to commandRestorePage.
+	Page            []restoredCollection `cbor:"26,keyasint,omitempty"`
+	IsLastPage      bool                 `cbor:"27,keyasint,omitempty"`
+	IsSourceMissing bool                 `cbor:"28,keyasint,omitempty"`
+	// OtherName is exchanged with Collection.Name by commandSwapCollections.
+	OtherName string `cbor:"29,keyasint,omitempty"`
 }
 
 // reply holds the results of every command and read. An error is part of it, because an answer such as
@@ -86,6 +137,16 @@ type reply struct {
 	AttributeBytes int64  `cbor:"14,keyasint,omitempty"`
 	// Pages with equal OrderVersion and ChangeVersion belong to one state of their listing.
 	ChangeVersion uint64 `cbor:"15,keyasint,omitempty"`
+	// BinEntries, NextBinEntry, RecycleAge and the shard's Time describe a page of a bin.
+	BinEntries   []*binEntry       `cbor:"16,keyasint,omitempty"`
+	NextBinEntry *binEntry         `cbor:"17,keyasint,omitempty"`
+	RecycleAge   time.Duration     `cbor:"18,keyasint,omitempty"`
+	Time         statemachine.Time `cbor:"19,keyasint,omitempty"`
+	// IsBinCommandDue belongs to readIntents, and Restore to commandRestorePage.
+	IsBinCommandDue bool        `cbor:"20,keyasint,omitempty"`
+	Restore         *restoreJob `cbor:"21,keyasint,omitempty"`
+	// ForkTrees has an element for each of the Collections of readRecycledPage.
+	ForkTrees []forkTreeState `cbor:"22,keyasint,omitempty"`
 }
 
 func (r *reply) setError(err error) {

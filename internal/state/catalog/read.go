@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -20,10 +22,14 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		return statemachine.Reply{}, err
 	}
 	result := reply{NextIntent: m.nextIntent, Epoch: m.deletionEpochs[arguments.Incarnation]}
-	result.Intents = m.selectDeletions(&arguments, query.Kind == readCollectionPage || query.Kind == readCollectionCount)
+	listsCollections := query.Kind == readCollectionPage || query.Kind == readCollectionCount || arguments.IsCollectionBin
+	result.Intents = m.selectRevealedIntents(&arguments, listsCollections)
 	switch query.Kind {
-	case readCollection:
+	case readCollection, readRecycledCollection:
 		found, err := m.findEntry(&arguments)
+		if query.Kind == readRecycledCollection {
+			found, err = m.findRecycledCollection(&arguments, &result)
+		}
 		result.IsIncomplete = err == nil && arguments.exceedsReplyLimit(estimateReadBytes(found))
 		if result.setError(err); err == nil && !result.IsIncomplete {
 			result.DatabaseID = found.database.ID
@@ -46,7 +52,21 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		result.Count, result.AttributeBytes = int(state.collectionCount), state.attributeBytes
 		result.Databases, result.IsIncomplete = state.listDatabases(&arguments)
 		result.ChangeVersion = state.changeVersion
+	case readForkCount:
+		_, err := m.findEntry(&arguments)
+		result.setError(err)
+		result.Count = m.getForkTree(arguments.Collection.ID).ForkCount
+	case readBinPage:
+		result.RecycleAge = m.recycleAge
+		result.setError(m.listBinEntries(&arguments, &result))
+	case readTenantBinPage:
+		result.Time = query.Time
+		first := cmp.Or(arguments.BinEntry, &binEntry{Incarnation: arguments.Incarnation, Order: math.MaxUint64})
+		m.fillBinPage(first, &arguments, &result, func(*binEntry) bool { return true })
+	case readRecycledPage:
+		return m.readSourcePage(&arguments, result)
 	case readIntents:
+		result.IsBinCommandDue = m.isBinCommandDue(query)
 		result.HasExpiredResults = m.hasExpiredResults(query.Time)
 		m.intents.Ascend(arguments.StartIntent, func(sequence intentSequence, unfinished *intent) bool {
 			if sequence >= arguments.EndIntent || len(result.Intents) >= arguments.Limit {
@@ -78,6 +98,9 @@ func (m *machine) readEntryPage(database *databaseState, arguments *request, res
 			}
 			listed := m.getEntry(handle)
 			page, pageBytes = append(page, listed.detachEntry()), pageBytes+listed.getReplyBytes()
+			if database.isDeleted {
+				result.ForkTrees = append(result.ForkTrees, m.getForkTree(listed.id))
+			}
 			return pageBytes <= maxListingBytes && len(page) != arguments.Limit
 		})
 	}
@@ -126,24 +149,4 @@ func (t *tenantState) listDatabases(arguments *request) (page []Database, isInco
 		})
 	}
 	return page, isIncomplete
-}
-
-// selectDeletions returns the unfinished deletions that the answer to a request can reveal: those of
-// its database (any database if it names none), and those of its collection (any collection of that
-// database if includesAllCollections).
-func (m *machine) selectDeletions(arguments *request, includesAllCollections bool) (selected []*intent) {
-	state := m.tenants[arguments.Incarnation]
-	if state == nil {
-		return nil
-	}
-	state.deletions.Scan(func(_ intentSequence, deletion *intent) bool {
-		matchesDatabase := arguments.Database == "" || deletion.Database.Name == arguments.Database
-		matchesCollection := deletion.Kind == intentDeleteDatabase || includesAllCollections ||
-			deletion.CollectionName == arguments.Collection.Name || deletion.CollectionID == arguments.Collection.ID
-		if matchesDatabase && matchesCollection {
-			selected = append(selected, deletion)
-		}
-		return true
-	})
-	return selected
 }

@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"math/rand/v2"
+	"time"
 
 	"github.com/tidwall/btree"
 
@@ -16,6 +18,7 @@ import (
 
 // machine is the catalog of one shard.
 type machine struct {
+	statemachine.Registry
 	// tenants is keyed by incarnation. An entry is created by its first database.
 	tenants        map[uint64]*tenantState
 	deletedTenants map[uint64]struct{}
@@ -29,6 +32,11 @@ type machine struct {
 	records        slab.Store
 	configurations map[configurationHash]*configuration
 	intents        btree.Map[intentSequence, *intent]
+	bin            binIndex
+	lineages       map[collection.ID]lineage
+	forkTrees      map[collection.ID]forkTree
+	// recycleAge is this node's policy, so only reads use it.
+	recycleAge time.Duration
 	// nextIntent is zero only before the load.
 	nextIntent intentSequence
 	dirtyKeys  map[checkpointKey]struct{}
@@ -51,17 +59,21 @@ type tenantState struct {
 	collectionCount int64
 	// changeVersion changes with databases. It differs between replicas, and only reads see it.
 	changeVersion uint64
-	// attributeBytes is the sum over the live databases.
+	// attributeBytes is the sum over the live databases and the recycle bin.
 	attributeBytes int64
-	// deletions holds the tenant's unfinished deletion intents.
-	deletions btree.Map[intentSequence, *intent]
+	// blockingIntents holds the tenant's unfinished deletions and forks.
+	blockingIntents btree.Map[intentSequence, *intent]
+	restores        btree.Map[intentSequence, *intent]
 }
 
 type databaseState struct {
 	Database
 	tenantName  string
 	incarnation uint64
-	isDeleted   bool
+	// isDeleted says that no name refers to the database: it is in the bin, or is being restored or purged.
+	isDeleted bool
+	// binID is the Parent of the database's deleted collections. It is the first ID that the database had.
+	binID collection.DatabaseID
 	// attributeBytes is the sum of getAttributeBytes over entries.
 	attributeBytes int64
 	// orderVersion changes with each rename. It starts at a random value on each replica, and only reads see it.
@@ -83,7 +95,7 @@ type configuration struct {
 }
 
 func newMachine() *machine {
-	return &machine{
+	m := &machine{
 		tenants:          map[uint64]*tenantState{},
 		deletedTenants:   map[uint64]struct{}{},
 		deletionEpochs:   map[uint64]deletelock.Epoch{},
@@ -93,7 +105,13 @@ func newMachine() *machine {
 		maxResidentBytes: maxResidentBytes,
 		largeMetadata:    map[collection.ID]*attribute{},
 		dirtyKeys:        map[checkpointKey]struct{}{},
+		bin:              newBinIndex(),
+		lineages:         map[collection.ID]lineage{},
+		forkTrees:        map[collection.ID]forkTree{},
 	}
+	m.registerCommands()
+	m.registerKeyTypes()
+	return m
 }
 
 func hashConfiguration(data []byte) configurationHash {
@@ -101,7 +119,7 @@ func hashConfiguration(data []byte) configurationHash {
 	return configurationHash(sum[:len(configurationHash{})])
 }
 
-// internConfiguration returns the shared copy of data. The caller must insert an entry that uses it.
+// internConfiguration returns the shared copy of data, with one more reference.
 func (m *machine) internConfiguration(data []byte) *configuration {
 	hash := hashConfiguration(data)
 	shared := m.configurations[hash]
@@ -110,6 +128,7 @@ func (m *machine) internConfiguration(data []byte) *configuration {
 		m.countDirtyAttribute(shared.attribute)
 		m.markDirty(keyConfiguration, hash)
 	}
+	shared.referenceCount++
 	return shared
 }
 
@@ -140,11 +159,37 @@ func (m *machine) getOrCreateTenant(incarnation uint64) *tenantState {
 func (m *machine) insertDatabase(database *databaseState) {
 	database.entries = btree.NewBTreeGOptions(m.isNameBefore, btree.Options{NoLocks: true})
 	m.databases[database.ID], database.orderVersion = database, rand.Uint64()
+	database.binID = cmp.Or(database.binID, database.ID)
 	if !database.isDeleted {
-		state := m.getOrCreateTenant(database.incarnation)
-		state.databases.Set(database.Name, database)
-		state.changeVersion = rand.Uint64()
+		m.linkDatabase(database)
 	}
+}
+
+// linkDatabase gives a database its name, and counts its entries for its tenant.
+func (m *machine) linkDatabase(database *databaseState) {
+	state := m.getOrCreateTenant(database.incarnation)
+	state.databases.Set(database.Name, database)
+	state.changeVersion = rand.Uint64()
+	state.collectionCount += int64(database.entries.Len())
+	state.attributeBytes += database.attributeBytes
+	database.isDeleted = false
+}
+
+// unlinkDatabase reverses linkDatabase. The entries stay, unreachable.
+func (m *machine) unlinkDatabase(database *databaseState) {
+	state := m.tenants[database.incarnation]
+	state.databases.Delete(database.Name)
+	state.changeVersion++
+	state.collectionCount -= int64(database.entries.Len())
+	state.attributeBytes -= database.attributeBytes
+	database.isDeleted = true
+	m.markDirty(keyDatabase, database.ID)
+}
+
+// removeDatabase is for a deleted database without entries.
+func (m *machine) removeDatabase(database *databaseState) {
+	delete(m.databases, database.ID)
+	m.markDirty(keyDatabase, database.ID)
 }
 
 func (m *machine) insertEntry(inserted *entry) {
@@ -154,7 +199,6 @@ func (m *machine) insertEntry(inserted *entry) {
 		m.largeMetadata[inserted.id] = inserted.largeMetadata
 	}
 	inserted.database.entries.Set(handle)
-	inserted.configuration.referenceCount++
 	m.countEntry(inserted, 1)
 }
 
@@ -169,7 +213,7 @@ func (m *machine) countEntry(counted *entry, sign int64) {
 	}
 }
 
-// unlinkEntry reverses insertEntry, except for the configuration's reference count.
+// unlinkEntry reverses insertEntry. Neither changes the configuration's reference count.
 func (m *machine) unlinkEntry(unlinked *entry) {
 	handle := m.entries[unlinked.id]
 	delete(m.entries, unlinked.id)
@@ -183,6 +227,7 @@ func (m *machine) unlinkEntry(unlinked *entry) {
 func (m *machine) removeEntry(removed *entry) {
 	m.unlinkEntry(removed)
 	m.releaseConfiguration(removed.configuration)
+	m.removeLineage(removed.id)
 }
 
 // findTenant returns an empty state for a tenant that has no database yet.

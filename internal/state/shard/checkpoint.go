@@ -59,7 +59,7 @@ func (m *Machine) loadCollection(identifier, value []byte) error {
 		if m.blobs.FindObject(entries[index].Object) == nil {
 			return checkpoint.ErrInconsistentKey
 		}
-		m.blobs.AddReference(c.Slot, &entries[index])
+		m.blobs.AddReference(c, &entries[index])
 	}
 	m.queues.UpdateQueues(c, entries)
 	return nil

@@ -28,7 +28,7 @@ func (m *Machine) replaceEntries(c *registry.Collection, oldEntries, entries []m
 	oldEntries, changed := manifest.TrimEqualPartitions(oldEntries, entries)
 	for index := range changed {
 		if !manifest.ContainsEntry(oldEntries, &changed[index]) {
-			m.blobs.AddReference(c.Slot, &changed[index])
+			m.blobs.AddReference(c, &changed[index])
 		}
 	}
 	for partition := range manifest.IteratePartitions(oldEntries) {
@@ -38,17 +38,20 @@ func (m *Machine) replaceEntries(c *registry.Collection, oldEntries, entries []m
 		}
 		for index := range partition {
 			if !manifest.ContainsEntry(changed, &partition[index]) {
-				m.blobs.RemoveReference(&partition[index], deadRowTime, now)
+				m.blobs.RemoveReference(c, &partition[index], min(deadRowTime, c.GetDeleteTime(now)), now)
 			}
 		}
 	}
-	m.feed.PublishChange(c, oldEntries, changed, entries)
+	m.feed.PublishChange(c, oldEntries, changed, entries, m.blobs.HasSharedReference)
 	c.SetEntries(entries)
 	c.UpdateSizes(entries)
 }
 
 // RemoveCollection releases the tail and the segments. Running jobs find the collection missing when they commit.
 func (m *Machine) removeCollection(c *registry.Collection, now statemachine.Time) {
+	if c.IsHidden() && len(c.GetTasks()) > 0 {
+		m.jobs.RecordDeletion(c.ID, c.GetDeleteTime(now))
+	}
 	m.uploads.RemoveCollection(c.ID)
 	m.replaceEntries(c, c.GetEntries(), nil, now)
 	m.queues.RemoveCollection(c)
@@ -64,5 +67,15 @@ func (m *Machine) executeDeleteIntent(intent shardproto.DeleteIntent, now statem
 		m.removeCollection(c, now)
 	}
 	m.registry.RecordDeletion(intent)
+	return shardproto.Empty{}, nil
+}
+
+// hideCollection deletes a collection whose creation has not arrived, because that has no records.
+func (m *Machine) hideCollection(intent shardproto.DeleteIntent, now statemachine.Time) (shardproto.Empty, error) {
+	c := m.registry.FindVisible(intent.ID)
+	if c == nil {
+		return m.executeDeleteIntent(intent, now)
+	}
+	m.registry.HideCollection(c, now)
 	return shardproto.Empty{}, nil
 }

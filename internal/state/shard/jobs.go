@@ -173,7 +173,7 @@ func (m *Machine) CommitJob(request shardproto.CommitRequest, now statemachine.T
 		m.endTask(job, index, installed, now)
 	}
 	for _, object := range objects {
-		m.blobs.ReviewObject(object, now, now)
+		m.blobs.ReviewObject(object, job.GetDeadRowTime(now), now)
 	}
 	m.blobs.FinishDeletions(job.Plan.DeleteBefore)
 	m.registry.TrimHistory(0, now, 2*len(tasks))

@@ -12,7 +12,8 @@
 //  1. compactedOffset <= headOffset, both only grow, and the tail index covers the range between them.
 //  2. Every manifest entry has the hash range of exactly one partition. The entries of a partition cover
 //     [0, compactedOffset) without gap or overlap, indexed segments first.
-//  3. A manifest changes only when a running job commits. The first commit or revocation ends a job.
+//  3. A manifest starts empty or as a fork, and changes only when a running job commits.
+//     The first commit or revocation ends a job.
 //  4. A key enters the deletion queue only when no manifest or hold refers to it and its job has ended.
 //  5. Config never decides replicated state. Planning and admission are reads on the leader; a command
 //     carries the decision, and Apply validates it. The work queues are derived, so replicas may differ in them.
@@ -162,6 +163,9 @@ func (m *Machine) registerHandlers(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandRevokeJob, version.Base, m.revokeJob)
 	dispatch.AddCommand(table, shardproto.CommandStartHistory, version.Histories, m.startHistory)
 	dispatch.AddCommand(table, shardproto.CommandMaintain, version.Base, m.applyMaintenance)
+	dispatch.AddCommand(table, shardproto.CommandForkCollections, version.RecycleBin, m.ForkCollections)
+	dispatch.AddCommand(table, shardproto.CommandHideCollection, version.RecycleBin, m.hideCollection)
+	dispatch.AddRead(table, shardproto.ReadForkAdmission, m.admitFork)
 	table.AddRawRead(shardproto.ReadTail, m.readTail)
 	table.AddRawRead(shardproto.ReadLogRanges, m.readLogRanges)
 	dispatch.AddRead(table, shardproto.ReadJob, m.getJob)

@@ -27,7 +27,7 @@ func (m *Machine) planMaintenance(_ shardproto.Empty, query *statemachine.Query)
 		}
 	}
 	slices.Sort(work.ExpiredJobs)
-	work.Removals = m.registry.ListHiddenCollections(maxMaintenanceRemovals)
+	work.Removals = m.registry.ListDeletedCollections(maxMaintenanceRemovals)
 	keyCutoffTime, isKeyExpiryDue := m.writeKeys.PlanExpiry(query)
 	work.KeyCutoffTime = keyCutoffTime
 	return shardproto.MaintenanceReply{

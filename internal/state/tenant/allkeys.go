@@ -5,6 +5,9 @@ func (m *machine) MarkAllKeysChanged() {
 	for _, name := range m.live.Keys() {
 		m.dirtyNames[name] = struct{}{}
 	}
+	for incarnation := range m.bin {
+		m.dirtyBinEntries[incarnation] = struct{}{}
+	}
 	for name := range m.deleting {
 		m.dirtyNames[name] = struct{}{}
 	}

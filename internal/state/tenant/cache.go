@@ -229,12 +229,16 @@ func (c *cache) storeTenant(tenant *Tenant) {
 	}
 }
 
-// deleteKeys removes the keys of tenant, which may be nil, except retainedKeys.
+// deleteKeys removes the keys of tenant, which may be nil, except retainedKeys and those that a restore has moved
+// to another name.
 func (c *cache) deleteKeys(tenant *Tenant, retainedKeys []Key) {
 	if tenant == nil {
 		return
 	}
 	for _, key := range tenant.Keys {
+		if principal, exists := c.lookUpKey(key.Hash); exists && principal.Tenant.Name != tenant.Name {
+			continue
+		}
 		if !slices.ContainsFunc(retainedKeys, func(retained Key) bool { return retained.Hash == key.Hash }) {
 			c.principals.Delete(key.Hash)
 		}

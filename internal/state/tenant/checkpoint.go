@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -13,14 +14,15 @@ import (
 //
 //	"h"       -> format version (1 byte), machine version (uvarint)
 //	"t" name  -> 1 if the tenant is being deleted, otherwise 0 (1 byte), Tenant (CBOR)
+//	"b" incarnation (8 bytes) -> BinEntry (CBOR), from version.RecycleBin
 const (
 	formatVersion   = 1
 	headerKey       = "h"
 	tenantKeyPrefix = 't'
+	binKeyPrefix    = 'b'
 )
 
-// WriteChanges implements statemachine.Machine.
-func (m *machine) WriteChanges(writer statemachine.ChangeWriter) {
+func (m *machine) writeTenants(writer statemachine.ChangeWriter) {
 	if len(m.dirtyNames) == 0 {
 		return
 	}
@@ -40,13 +42,33 @@ func (m *machine) WriteChanges(writer statemachine.ChangeWriter) {
 	m.dirtyNames = map[string]struct{}{}
 }
 
-// LoadKey implements statemachine.Machine.
-func (m *machine) LoadKey(key, value []byte) error {
+func (m *machine) writeBinEntries(writer statemachine.ChangeWriter) {
+	for incarnation := range m.dirtyBinEntries {
+		key := wire.AppendUint64([]byte{binKeyPrefix}, incarnation)
+		if stored := m.bin[incarnation]; stored != nil {
+			writer.SetKey(key, wire.Marshal(stored))
+		} else {
+			writer.DeleteKey(key)
+		}
+	}
+	clear(m.dirtyBinEntries)
+}
+
+func (m *machine) loadBinEntry(key, value []byte) error {
+	loaded := &BinEntry{}
+	if wire.Unmarshal(value, loaded) != nil || loaded.Tenant == nil {
+		return errcode.Errorf(errcode.Corruption, "tenant checkpoint entry is malformed: key=%q", key)
+	}
+	m.insertBinEntry(loaded)
+	return nil
+}
+
+func (m *machine) loadKey(key, value []byte) error {
 	reader := wire.NewReader(value)
 	switch {
 	case string(key) == headerKey:
-		if version := reader.ReadUint8(); version != formatVersion {
-			return errcode.Errorf(errcode.Corruption, "tenant checkpoint has format_version=%d, expected %d", version, formatVersion)
+		if err := version.CheckFormat("the tenant checkpoint", reader.ReadUint8(), formatVersion); err != nil {
+			return err
 		}
 		m.version = reader.ReadUvarint()
 	case len(key) > 1 && key[0] == tenantKeyPrefix:

@@ -35,8 +35,9 @@ type Config struct {
 // Client changes tenants through the system shard, and answers lookups from a copy of all tenants.
 // A change never reaches a later tenant with the name of its target, unless target.Incarnation is zero.
 type Client struct {
-	config Config
-	cache  *cache
+	config   Config
+	cache    *cache
+	versions statemachine.VersionCache
 	// lifetime ends at Close.
 	lifetime      context.Context
 	measurements  singleflight.Group
@@ -99,7 +100,8 @@ func (c *Client) RenewPrincipal(ctx context.Context, earlier Principal, needsRef
 		}
 		principal, exists = c.cache.lookUpKey(earlier.keyHash)
 	}
-	if !exists {
+	// A restore can move a key to another name, and the request was authorized for the earlier one.
+	if !exists || earlier.Tenant != nil && earlier.Tenant.Name != principal.Tenant.Name {
 		return Principal{}, errUnknownKey
 	}
 	return principal, nil

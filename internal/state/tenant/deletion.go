@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -19,8 +18,8 @@ import (
 // Once its data is locked (see package deletelock), a tenant is deleted in three steps. A crash after any of them
 // is resumed by the system shard's leader.
 //
-//  1. commandStartDeletion, the commit, hides the tenant and drops its keys. The name stays reserved.
-//  2. The leader calls DeleteDataFunc, which also makes the catalog refuse this incarnation.
+//  1. commandStartDeletion, the commit, hides the tenant and its keys, and may add a BinEntry. The name stays reserved.
+//  2. The leader calls DataOperations.Delete, which also makes the catalog refuse this incarnation.
 //  3. commandFinishDeletion frees the name.
 const (
 	deletionPollInterval = 250 * time.Millisecond
@@ -35,70 +34,85 @@ const (
 // LockFunc acquires lock on every machine that accepts writes of its tenant.
 type LockFunc func(ctx context.Context, lock deletelock.Lock) error
 
-// DeleteDataFunc deletes all data of a tenant, prevents the creation of more, and releases its locks. It is idempotent.
+// DataOperations changes the data of tenants.
+type DataOperations struct {
+	// Delete moves the data to the recycle bin if Tenant.IsRecycled, and finally releases the tenant's locks.
+	// Purge deletes what Delete has moved.
+	Delete, Purge DeleteDataFunc
+	Restore       RestoreDataFunc
+}
+
+// DeleteDataFunc deletes all data of a tenant, and prevents the creation of more. It is idempotent.
 // One call does a bounded amount of work, and returns ErrDataRemains if that was not all.
 type DeleteDataFunc func(ctx context.Context, client statemachine.Client, tenant *Tenant) error
 
 // ErrDataRemains asks for another call of the DeleteDataFunc.
 var ErrDataRemains = errors.New("the tenant has more data to delete")
 
-// NewService returns the system shard's tenant service.
-func NewService(deleteData DeleteDataFunc) statemachine.Service {
+// NewService returns the system shard's tenant service. While this node leads, it purges the bin entries that are
+// older than recycleAge.
+func NewService(data DataOperations, recycleAge time.Duration) statemachine.Service {
 	return statemachine.Service{
-		ID:         statemachine.ServiceTenants,
-		IsSystem:   true,
-		NewMachine: func(statemachine.ShardID) statemachine.Machine { return newMachine() },
+		ID:       statemachine.ServiceTenants,
+		IsSystem: true,
+		NewMachine: func(statemachine.ShardID) statemachine.Machine {
+			m := newMachine()
+			m.recycleAge = recycleAge
+			return m
+		},
 		RunLeader: func(ctx context.Context, _ statemachine.ShardID, client statemachine.Client) {
-			runDeletions(ctx, client, deleteData)
+			// A long restore must not take the slots of deletions, for which clients wait.
+			var loops sync.WaitGroup
+			loops.Go(func() { newJobRunner(client, data).runDeletions(ctx) })
+			loops.Go(func() { newJobRunner(client, data).runBinJobs(ctx, recycleAge) })
+			loops.Wait()
 		},
 	}
 }
 
 // runDeletions runs steps 2 and 3 of every committed deletion until ctx ends. The next poll repeats whatever fails.
-func runDeletions(ctx context.Context, client statemachine.Client, deleteData DeleteDataFunc) {
-	var runningIncarnations sync.Map
-	var deletions errgroup.Group
-	deletions.SetLimit(deletionBatchSize)
-	// The semaphore is first in, first out, so the tenants' calls of deleteData run round-robin.
-	slots := semaphore.NewWeighted(deletionConcurrency)
-	runDeletion := func(tenant *Tenant) {
-		reservationEnd, err := time.Now().Add(nameReservation), ErrDataRemains
-		for errors.Is(err, ErrDataRemains) && slots.Acquire(ctx, 1) == nil {
-			err = deleteData(ctx, client, tenant)
-			slots.Release(1)
-		}
-		if err == nil && clock.SleepFor(ctx, time.Until(reservationEnd)) {
-			_, _ = client.Propose(ctx, getAddress(commandFinishDeletion), wire.Marshal(request{Name: tenant.Name, Incarnation: tenant.Incarnation}))
-		}
-	}
+func (r *jobRunner) runDeletions(ctx context.Context) {
+	defer r.waitForJobs()
 	for clock.SleepFor(ctx, deletionPollInterval) {
 		// A stale answer is safe: a committed deletion is never aborted, and both steps name the incarnation.
-		tenants, err := decodeTenants(client.ReadHint(ctx, getAddress(readDeletions), wire.Marshal(request{Limit: deletionBatchSize})))
+		arguments := wire.Marshal(request{Limit: deletionBatchSize})
+		tenants, err := decodeTenants(r.client.ReadHint(ctx, getAddress(readDeletions), arguments))
 		if err != nil {
 			continue
 		}
 		for _, tenant := range tenants {
-			if _, isRunning := runningIncarnations.LoadOrStore(tenant.Incarnation, nil); !isRunning {
-				deletions.Go(func() error {
-					defer runningIncarnations.Delete(tenant.Incarnation)
-					runDeletion(tenant)
-					return nil
-				})
-			}
+			r.startJob(tenant.Incarnation, func() { r.runDeletion(ctx, tenant) })
 		}
 	}
-	_ = deletions.Wait()
 }
 
-// DeleteTenant deletes a tenant with its keys and all its data. If that is committed and outlasts the request
-// timeout, it returns errcode.UnknownOutcome, and the deletion continues while the locks refuse the tenant's writes.
+func (r *jobRunner) runDeletion(ctx context.Context, tenant *Tenant) {
+	reservationEnd := time.Now().Add(nameReservation)
+	err := r.repeatOperation(ctx, func() error { return r.data.Delete(ctx, r.client, tenant) })
+	if err == nil && clock.SleepFor(ctx, time.Until(reservationEnd)) {
+		arguments := request{Name: tenant.Name, Incarnation: tenant.Incarnation}
+		_, _ = r.client.Propose(ctx, getAddress(commandFinishDeletion), wire.Marshal(arguments))
+	}
+}
+
+// DeleteTenant deletes a tenant with its keys and all its data, permanently. If that is committed and outlasts the
+// request timeout, it returns errcode.UnknownOutcome, and the deletion continues while the locks refuse all writes.
 func (c *Client) DeleteTenant(ctx context.Context, target *Tenant, lockData LockFunc) error {
+	return c.deleteTenant(ctx, target, lockData, 0)
+}
+
+// RecycleTenant is DeleteTenant that moves the tenant to the recycle bin.
+func (c *Client) RecycleTenant(ctx context.Context, target *Tenant, lockData LockFunc) error {
+	return c.deleteTenant(ctx, target, lockData, time.Now().Unix())
+}
+
+func (c *Client) deleteTenant(ctx context.Context, target *Tenant, lockData LockFunc, deletedAt int64) error {
 	if target.Name == DefaultName {
 		return errcode.Errorf(errcode.InvalidArgument, "Tenant [%s] cannot be deleted", target.Name)
 	}
 	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
-	if err := c.commitDeletion(ctx, target, lockData); err != nil {
+	if err := c.commitDeletion(ctx, target, lockData, deletedAt); err != nil {
 		return err
 	}
 	return c.finishDeletion(ctx, target.Name)
@@ -115,7 +129,7 @@ func (c *Client) DeleteAllTenants(ctx context.Context, lockData LockFunc) error 
 	for _, tenant := range tenants {
 		if tenant.Name != DefaultName {
 			group.Go(func() error {
-				if err := c.commitDeletion(ctx, tenant, lockData); errcode.GetCode(err) != errcode.NotFound {
+				if err := c.commitDeletion(ctx, tenant, lockData, 0); errcode.GetCode(err) != errcode.NotFound {
 					return err
 				}
 				return nil
@@ -128,12 +142,12 @@ func (c *Client) DeleteAllTenants(ctx context.Context, lockData LockFunc) error 
 	return c.finishDeletion(ctx, "")
 }
 
-func (c *Client) commitDeletion(ctx context.Context, target *Tenant, lockData LockFunc) error {
+func (c *Client) commitDeletion(ctx context.Context, target *Tenant, lockData LockFunc, deletedAt int64) error {
 	return deletelock.RunDeletion(ctx, func(ctx context.Context, lockTimeout time.Duration) error {
 		if err := c.cache.waitForRefresh(ctx); err != nil {
 			return err
 		}
-		commit := request{Name: target.Name}
+		commit := request{Name: target.Name, DeletedAt: deletedAt}
 		if tenant := c.cache.lookUpTenant(target.Name); tenant.isSuccessorOf(target.Incarnation) {
 			return NewNotFoundError(target.Name)
 		} else if tenant != nil {

@@ -9,7 +9,7 @@ import (
 
 // Image is a checkpoint of the tenants, loaded outside a cluster by a restore.
 type Image struct {
-	// Machine loads the keys.
+	// Machine loads the keys, and writes the edits.
 	statemachine.Machine
 	machine *machine
 }
@@ -22,6 +22,22 @@ func NewImage() *Image {
 
 // ListTenants returns the tenants that are not being deleted.
 func (i *Image) ListTenants() []*Tenant { return i.machine.live.Values() }
+
+// IsRecycled reports whether the recycle bin lists incarnation.
+func (i *Image) IsRecycled(incarnation uint64) bool {
+	recycled := i.machine.bin[incarnation]
+	return recycled != nil && !recycled.IsPurging
+}
+
+// AbortRestores leaves the tenants with an unfinished restore in the bin. Their successors then count as deleted.
+func (i *Image) AbortRestores() {
+	for _, recycled := range i.machine.bin {
+		aborted := *recycled
+		aborted.Successor, aborted.Seed = nil, [16]byte{}
+		i.machine.storeBinEntry(aborted)
+	}
+	clear(i.machine.reservedNames)
+}
 
 // ReadVersion returns a positive number that only the incarnations of tenants created after this linearizable read exceed.
 func ReadVersion(ctx context.Context, client statemachine.Client) (uint64, error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -20,6 +21,7 @@ const maxRecentChanges = 1 << 16
 // machine is the replicated state. A *Tenant is never modified once it is stored, so a Reply may
 // encode it after the lock is released.
 type machine struct {
+	statemachine.Registry
 	// updatingTenants has the names of the tenants with a commandSetResourceName in flight. It is not replicated.
 	updatingTenants sync.Map
 
@@ -32,10 +34,30 @@ type machine struct {
 	recentChanges []string
 	dirtyNames    map[string]struct{}
 	ledger        debtLedger
+
+	// bin and dirtyBinEntries are keyed by incarnation. reservedNames has the names of the entries' successors.
+	bin             map[uint64]*BinEntry
+	dirtyBinEntries map[uint64]struct{}
+	reservedNames   map[string]struct{}
+	// recycleAge is this node's policy, so only reads use it.
+	recycleAge time.Duration
 }
 
 func newMachine() *machine {
-	return &machine{deleting: map[string]*Tenant{}, dirtyNames: map[string]struct{}{}}
+	m := &machine{
+		deleting: map[string]*Tenant{}, dirtyNames: map[string]struct{}{},
+		bin: map[uint64]*BinEntry{}, dirtyBinEntries: map[uint64]struct{}{}, reservedNames: map[string]struct{}{},
+	}
+	for kind := commandCreate; kind <= commandRevokeKey; kind++ {
+		m.AddCommand(kind, version.Base, m.applyCommand)
+	}
+	for kind := commandStartRestore; kind <= commandExpireBinEntries; kind++ {
+		m.AddCommand(kind, version.RecycleBin, m.applyCommand)
+	}
+	m.AddKeyType(headerKey[0], version.Base, nil, m.loadKey)
+	m.AddKeyType(tenantKeyPrefix, version.Base, m.writeTenants, m.loadKey)
+	m.AddKeyType(binKeyPrefix, version.RecycleBin, m.writeBinEntries, m.loadBinEntry)
+	return m
 }
 
 func (m *machine) recordChange(name string) {
@@ -52,8 +74,7 @@ func (m *machine) storeTenant(tenant *Tenant) {
 	m.recordChange(tenant.Name)
 }
 
-// Apply implements statemachine.Machine.
-func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
+func (m *machine) applyCommand(command *statemachine.Command) ([]byte, error) {
 	var arguments request
 	if err := wire.Unmarshal(command.Body, &arguments); err != nil {
 		return nil, err
@@ -62,7 +83,7 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 	case commandCreate:
 		return nil, m.createTenant(arguments.Name)
 	case commandStartDeletion:
-		return nil, m.startDeletion(arguments.Name, arguments.Epoch)
+		return nil, m.startDeletion(&arguments, command)
 	case commandAbortDeletion:
 		return nil, m.abortDeletion(arguments.Name, arguments.Epoch)
 	case commandFinishDeletion:
@@ -71,12 +92,38 @@ func (m *machine) Apply(command *statemachine.Command) ([]byte, error) {
 			m.recordChange(tenant.Name)
 		}
 		return nil, nil
+	case commandStartRestore:
+		restored, err := m.startRestore(&arguments)
+		if err != nil {
+			return nil, err
+		}
+		return wire.Marshal(restored), nil
+	case commandStartPurge:
+		return nil, m.startPurge(arguments.DeletedIncarnation)
+	case commandFinishRestore:
+		m.finishRestore(arguments.DeletedIncarnation)
+		return nil, nil
+	case commandFinishPurge:
+		m.finishPurge(arguments.DeletedIncarnation)
+		return nil, nil
+	case commandExpireBinEntries:
+		m.expireBinEntries(arguments.RecycleAge, command.Time)
+		return nil, nil
 	default:
 		return m.updateTenant(command.Kind, &arguments)
 	}
 }
 
 func (m *machine) createTenant(name string) error {
+	err := m.checkName(name)
+	if err == nil {
+		m.storeTenant(&Tenant{Name: name, Incarnation: m.version + 1})
+	}
+	return err
+}
+
+// checkName returns nil if a new tenant may have name.
+func (m *machine) checkName(name string) error {
 	if name == "" {
 		return errcode.Errorf(errcode.InvalidArgument, "tenant name is empty")
 	}
@@ -86,23 +133,34 @@ func (m *machine) createTenant(name string) error {
 	if m.deleting[name] != nil {
 		return errcode.Errorf(errcode.AlreadyExists, "Tenant [%s] already exists and is being deleted", name)
 	}
-	m.storeTenant(&Tenant{Name: name, Incarnation: m.version + 1})
+	if _, isReserved := m.reservedNames[name]; isReserved {
+		return errcode.Errorf(errcode.AlreadyExists, "Tenant [%s] already exists and is being restored", name)
+	}
 	return nil
 }
 
-func (m *machine) startDeletion(name string, epoch deletelock.Epoch) error {
+func (m *machine) startDeletion(arguments *request, command *statemachine.Command) error {
+	name, epoch := arguments.Name, arguments.Epoch
+	isRecycled := arguments.DeletedAt != 0 && command.Version >= version.RecycleBin
 	tenant, exists := m.live.Get(name)
 	switch {
-	case m.deleting[name] != nil:
+	case m.deleting[name] != nil && (isRecycled || !m.deleting[name].IsRecycled):
 		return nil
-	case !exists:
+	case !exists: // A permanent deletion must not report the success of a concurrent move to the bin.
 		return NewNotFoundError(name)
 	case tenant.getDeletionEpoch() != epoch:
 		return errcode.Errorf(errcode.Fenced, "deletion of tenant [%s] has epoch=%d, expected %d", name, epoch, tenant.getDeletionEpoch())
 	}
 	m.live.Delete(name)
-	m.deleting[name] = &Tenant{Name: name, Incarnation: tenant.Incarnation, AbortVersion: tenant.AbortVersion}
+	m.deleting[name] = &Tenant{
+		Name: name, Incarnation: tenant.Incarnation, AbortVersion: tenant.AbortVersion, IsRecycled: isRecycled,
+	}
 	m.recordChange(name)
+	if isRecycled {
+		m.storeBinEntry(BinEntry{
+			Tenant: tenant, Version: m.version, DeletedAt: arguments.DeletedAt, DeleteTime: command.Time,
+		})
+	}
 	return nil
 }
 
@@ -197,6 +255,12 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		return createReply(page, len(page)), nil
 	case readDebts:
 		return statemachine.Reply{Body: wire.Marshal(m.ledger.addCharges(arguments.Charges, query.Time))}, nil
+	case readBinPage:
+		page := m.collectBinPage(arguments.Offset, arguments.Limit)
+		return createReply(page, len(page)), nil
+	case readBinWork:
+		work := m.collectBinWork(query)
+		return createReply(work, len(work.Jobs)), nil
 	case readDeletions:
 		tenants := m.collectDeletions(arguments.Name, arguments.Limit)
 		return createReply(tenants, len(tenants)), nil

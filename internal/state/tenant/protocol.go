@@ -1,6 +1,8 @@
 package tenant
 
 import (
+	"time"
+
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -16,6 +18,12 @@ const (
 	commandCreateKey
 	commandRotateKey
 	commandRevokeKey
+	// The following kinds need version.RecycleBin.
+	commandStartRestore
+	commandStartPurge
+	commandFinishRestore
+	commandFinishPurge
+	commandExpireBinEntries
 )
 
 // Reads. Each body is a CBOR request.
@@ -28,6 +36,9 @@ const (
 	readDeletions
 	// readDebts adds Charges to the leader's ledger, and returns the debt of each of their tenants.
 	readDebts
+	// readBinPage returns BinItems, and readBinWork a binWork.
+	readBinPage
+	readBinWork
 )
 
 // request holds the arguments of every command and read. Each kind uses a subset.
@@ -45,6 +56,13 @@ type request struct {
 	Epoch deletelock.Epoch `cbor:"10,keyasint,omitempty"`
 	// IsVersionOnly omits the tenants from the reply to readChanges. Earlier releases ignore it.
 	IsVersionOnly bool `cbor:"11,keyasint,omitempty"`
+	// DeletedAt, in Unix seconds, moves a deleted tenant to the recycle bin. Below version.RecycleBin it is ignored.
+	DeletedAt int64 `cbor:"12,keyasint,omitempty"`
+	// DeletedIncarnation selects a BinEntry.
+	DeletedIncarnation uint64        `cbor:"13,keyasint,omitempty"`
+	RestoresKeys       bool          `cbor:"14,keyasint,omitempty"`
+	Seed               [16]byte      `cbor:"15,keyasint,omitzero"`
+	RecycleAge         time.Duration `cbor:"16,keyasint,omitempty"`
 }
 
 // changeSet brings a cache from the requested version to Version.

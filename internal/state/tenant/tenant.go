@@ -5,7 +5,7 @@
 //   - A secret is never stored or logged: only its SHA-256 hash leaves the node that generated it.
 //   - An incarnation number is never reused, so the keys and data of a deleted tenant never belong to a
 //     later tenant of the same name.
-//   - A tenant's name becomes free, and a lookup reports it as absent, only after all its data is deleted.
+//   - A tenant's name becomes free, and a lookup reports it as absent, only after all its data is deleted or hidden.
 //   - A cache miss is answered from a linearizable read that started after the miss. A cache hit is at
 //     most refreshInterval stale while the system shard has a leader, and a key at most Config.KeyCacheTimeout
 //     stale without one.
@@ -46,6 +46,8 @@ type Tenant struct {
 	Keys         []Key  `cbor:"5,keyasint,omitempty"`
 	// AbortVersion is the machine's version at the latest aborted deletion of this incarnation, or zero.
 	AbortVersion uint64 `cbor:"6,keyasint,omitempty"`
+	// IsRecycled is set in the record of an unfinished deletion that moves the data to the recycle bin.
+	IsRecycled bool `cbor:"7,keyasint,omitempty"`
 
 	// usage is set only in a Client's cache, and is shared by all versions of one incarnation.
 	usage *usage

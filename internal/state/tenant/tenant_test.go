@@ -30,13 +30,13 @@ type fixture struct {
 
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{}
-	f.cluster = statemachinetest.NewCluster(1, NewService(func(context.Context, statemachine.Client, *Tenant) error {
+	f.cluster = statemachinetest.NewCluster(1, NewService(DataOperations{Delete: func(context.Context, statemachine.Client, *Tenant) error {
 		if f.isDeleteFailing.Load() {
 			return errors.New("data shard is unavailable")
 		}
 		f.deleteCount.Add(1)
 		return nil
-	}))
+	}}, time.Hour))
 	config := Config{Client: f.cluster, GetStoredBytes: func(context.Context, *Tenant) Measurement { return Measurement{f.storedBytes.Load()} }}
 	f.local, f.remote = NewClient(config), NewClient(config)
 	t.Cleanup(func() {

@@ -67,7 +67,9 @@ func NewClusterAtVersion(initial version.Version, shardCount int, services ...st
 		})
 	}
 	cluster.Restart()
-	cluster.RaiseVersion(initial)
+	if initial > version.Base {
+		cluster.RaiseVersion(initial)
+	}
 	cluster.visitServices(func(shardID statemachine.ShardID, _ *shardState, service statemachine.Service) {
 		if service.RunLeader != nil {
 			cluster.goroutines.Go(func() { service.RunLeader(ctx, shardID, cluster) })

@@ -47,6 +47,10 @@ func (r *Recorder) sendRequest(endpoint, method, path string, body, answer any) 
 	request.GetBody = nil
 	request.Header.Set("X-Chroma-Token", r.config.Key)
 	request.Header.Set("Content-Type", "application/json")
+	// The history covers both kinds of deletion.
+	if method == http.MethodDelete && r.deletionCount.Add(1)%2 == 0 {
+		request.Header.Set("X-Logvec-Permanent", "true")
+	}
 	response, err := r.config.Transport.RoundTrip(request)
 	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
 		return outcomeRejected, err

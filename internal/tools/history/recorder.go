@@ -46,6 +46,8 @@ type Config struct {
 
 // Recorder runs the clients and keeps their history. Call Run, then Audit once the faults have ended, then Check.
 type Recorder struct {
+	deletionCount atomic.Uint64
+
 	config     Config
 	startTime  time.Time
 	lastWriter atomic.Uint32

@@ -160,7 +160,7 @@ func TestExportIsOneSnapshotUnderWritesMergesAndDeletion(t *testing.T) {
 			if round == 2 {
 				writer.Go(func() {
 					time.Sleep(time.Second)
-					cluster.GetAPI(0).RequireSuccess(t, http.MethodDelete, nodetest.DefaultCollectionsPath+"/notes", nil, nil)
+					cluster.GetAPI(0).DeletePermanently(t, nodetest.DefaultCollectionsPath+"/notes")
 				})
 			}
 			actual, snapshot := cluster.exportCollection(client, FormatJSONLines, 8*time.Second)
@@ -247,7 +247,7 @@ func TestDeletionDoesNotAffectExportOfLongTail(t *testing.T) {
 		client := cluster.openCollection("notes", "")
 		requireNoError(t, importBytes(t.Context(), FormatJSONLines, expected, client, ImportOptions{BatchSize: 1}))
 		deletion := time.AfterFunc(1800*time.Millisecond, func() {
-			cluster.GetAPI(0).RequireSuccess(t, http.MethodDelete, nodetest.DefaultCollectionsPath+"/notes", nil, nil)
+			cluster.GetAPI(0).DeletePermanently(t, nodetest.DefaultCollectionsPath+"/notes")
 		})
 		if actual, _ := cluster.exportCollection(client, FormatJSONLines, 0); deletion.Stop() || !bytes.Equal(actual, expected) {
 			t.Fatalf("the export ended before the deletion, or has other records:\n%s", actual)
@@ -319,7 +319,7 @@ func TestOpenSnapshotNeedsAndHoldsNoObject(t *testing.T) {
 		snapshot, err := OpenSnapshot(t.Context(), cluster.backups, table.CacheFetcher{Cache: cache}, reference, time.Hour)
 		requireNoError(t, err)
 		defer snapshot.Close()
-		cluster.GetAPI(0).RequireSuccess(t, http.MethodDelete, nodetest.DefaultCollectionsPath+"/notes", nil, nil)
+		cluster.GetAPI(0).DeletePermanently(t, nodetest.DefaultCollectionsPath+"/notes")
 		time.Sleep(time.Minute)
 		if objects, err := cluster.Store.ListObjects(t.Context(), collection.SegmentKeyPrefix, "", 1); err != nil || len(objects) > 0 {
 			t.Errorf("objects = %v, expected none; error = %v", objects, err)

@@ -3,7 +3,6 @@ package transfer
 import (
 	"bytes"
 	"context"
-	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -44,7 +43,7 @@ func startClusterWithShortLease(t *testing.T) (*testCluster, *Client) {
 
 func (c *testCluster) scheduleDeletion(delay time.Duration) *time.Timer {
 	return time.AfterFunc(delay, func() {
-		c.GetAPI(0).RequireSuccess(c.t, http.MethodDelete, nodetest.DefaultCollectionsPath+"/notes", nil, nil)
+		c.GetAPI(0).DeletePermanently(c.t, nodetest.DefaultCollectionsPath+"/notes")
 	})
 }
 
@@ -128,7 +127,7 @@ func TestDeletionDuringTheFirstReplyDoesNotAffectExport(t *testing.T) {
 			client, isDeleted := cluster.openCollection("notes", ""), false
 			requireNoError(t, importBytes(t.Context(), FormatJSONLines, expected, client, ImportOptions{BatchSize: 1, Concurrency: 1}))
 			cluster.backups.Log = observedLog{cluster.backups.Log, sync.OnceFunc(func() {
-				cluster.GetAPI(0).RequireSuccess(t, http.MethodDelete, nodetest.DefaultCollectionsPath+"/notes", nil, nil)
+				cluster.GetAPI(0).DeletePermanently(t, nodetest.DefaultCollectionsPath+"/notes")
 				isDeleted = true
 			})}
 			if actual, _ := cluster.exportCollection(client, FormatJSONLines, 0); !isDeleted || !bytes.Equal(actual, expected) {

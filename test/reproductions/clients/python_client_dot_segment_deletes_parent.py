@@ -1,13 +1,40 @@
 """Python's delete_collection("..") deletes the database, and delete_database("..") the tenant.
 
 Trigger: the chromadb client resolves ".." and removes the trailing slash, so its request equals a
-valid deletion. --control uses the invalid name "...", which the client sends unchanged.
+valid deletion. The promise is that the recycle bin undoes it, with the records and the key.
+--control uses the invalid name "...", which the client sends unchanged.
 """
 
 import chromadb
 from chromadb.config import Settings
 from chromadb.errors import ChromaError
 from cluster_support import run_script, start_cluster
+
+
+def restore_newest_entry(cluster, bin_path, body):
+    for entry in cluster.require_success("GET", bin_path + "?limit=1"):
+        cluster.require_success("POST", f"{bin_path}/{entry['id']}/restore", body)
+
+
+def read_record_ids(cluster, key, tenant):
+    """Return the IDs that the tenant's application sees, or its error."""
+    try:
+        return (
+            connect_client(cluster, key, tenant).get_collection("memories").get()["ids"]
+        )
+    except (ChromaError, ValueError) as error:
+        return str(error)[:80]
+
+
+def connect_client(cluster, key, tenant):
+    return chromadb.HttpClient(
+        "127.0.0.1",
+        cluster.ports[0],
+        headers={"x-chroma-token": key},
+        tenant=tenant,
+        database="main",
+        settings=Settings(anonymized_telemetry=False),
+    )
 
 
 def check_promise(arguments):
@@ -23,14 +50,7 @@ def check_promise(arguments):
                 "POST", collection_path + "/add", {"ids": ["a"], "embeddings": [[1, 0]]}
             )
             if operation == "delete_collection":
-                client = chromadb.HttpClient(
-                    "127.0.0.1",
-                    cluster.ports[0],
-                    headers={"x-chroma-token": key},
-                    tenant=operation,
-                    database="main",
-                    settings=Settings(anonymized_telemetry=False),
-                )
+                client = connect_client(cluster, key, operation)
                 call_arguments = (name,)
             else:
                 client = chromadb.AdminClient(
@@ -55,10 +75,24 @@ def check_promise(arguments):
                 raise RuntimeError(
                     f"count returned status={status} body={record_count}"
                 )
-            outcomes[operation] = {"client_error": client_error, "count_status": status}
+            if operation == "delete_collection":
+                bin_path = database_path.replace(
+                    "/databases/main", "/deleted_databases"
+                )
+                restore_newest_entry(cluster, bin_path, {})
+            else:
+                bin_path = database_path.partition("/tenants/")[0] + "/deleted_tenants"
+                restore_newest_entry(cluster, bin_path, {"restore_keys": True})
+            outcomes[operation] = {
+                "client_error": client_error,
+                "count_status": status,
+                "final_ids": read_record_ids(cluster, key, operation),
+            }
     return any(
-        outcome["count_status"] == 404 for outcome in outcomes.values()
-    ), f"name={name!r}: expected count_status=200; got {outcomes}"
+        outcome["final_ids"] != ["a"]
+        or (arguments.control and outcome["count_status"] != 200)
+        for outcome in outcomes.values()
+    ), f"name={name!r}: expected final_ids=['a']; got {outcomes}"
 
 
 if __name__ == "__main__":

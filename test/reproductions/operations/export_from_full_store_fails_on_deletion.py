@@ -72,7 +72,7 @@ def run_test(directory, options):
     )
     export.process.send_signal(signal.SIGSTOP)
     if not options.control:
-        api.call("DELETE", "/collections/notes")
+        api.call("DELETE", "/collections/notes", is_permanent=True)
     time.sleep(0.5)
     export.process.send_signal(signal.SIGCONT)
     status = export.process.wait(120)

@@ -55,7 +55,9 @@ def require(result, description):
     return result
 
 
-def send_request(port, method, path, body=None, key=None, timeout=30):
+def send_request(
+    port, method, path, body=None, key=None, timeout=30, is_permanent=False
+):
     """Returns (status, decoded body). Status -1 is a refused connection, and 0 a request without a response."""
     connection = http.client.HTTPConnection("127.0.0.1", port, timeout=timeout)
     try:
@@ -66,6 +68,7 @@ def send_request(port, method, path, body=None, key=None, timeout=30):
         headers = {
             "content-type": "application/json",
             **({"x-chroma-token": key} if key else {}),
+            **({"x-logvec-permanent": "true"} if is_permanent else {}),
         }
         connection.request(
             method, path, None if body is None else json.dumps(body), headers
@@ -86,22 +89,23 @@ class Api:
     def __init__(self, port, key):
         self.port, self.key = port, key
 
-    def send(self, method, path, body=None):
+    def send(self, method, path, body=None, **options):
         return send_request(
             self.port,
             method,
             path if path.startswith("/api") else DATABASE_PATH + path,
             body,
             self.key,
+            **options,
         )
 
-    def call(self, method, path, body=None):
+    def call(self, method, path, body=None, **options):
         """Returns the reply. Repeats the request for 60 s after 429 or 503, which apply nothing."""
         deadline = time.monotonic() + 60
-        status, reply = self.send(method, path, body)
+        status, reply = self.send(method, path, body, **options)
         while status in (429, 503) and time.monotonic() < deadline:
             time.sleep(0.2)
-            status, reply = self.send(method, path, body)
+            status, reply = self.send(method, path, body, **options)
         if status not in (200, 201):
             raise HarnessError(
                 f"{method} {path} on port={self.port}: status={status} {reply}"

@@ -35,6 +35,7 @@ type Table struct {
 	rewriteQueue *btree.BTreeG[*Object]
 	deletions    deletionQueue
 	history      checkpoint.History
+	sharedRanges rangeTable
 }
 
 // NewTable returns an empty table, which publishes its deleted blobs to changeFeed.
@@ -47,7 +48,7 @@ func NewTable(
 	return &Table{
 		jobs: runningJobs, shardID: shardID, config: config, feed: changeFeed,
 		objects: map[collection.ObjectID]*Object{}, heldObjects: map[collection.ObjectID]*Object{},
-		rewriteQueue: btree.NewG(rewriteQueueDegree, isRewrittenBefore),
+		rewriteQueue: btree.NewG(rewriteQueueDegree, isRewrittenBefore), sharedRanges: rangeTable{},
 	}
 }
 
@@ -113,20 +114,17 @@ func (t *Table) AddObject(id collection.ObjectID, size uint64, now statemachine.
 	return object
 }
 
-func (t *Table) AddReference(member registry.Slot, entry *manifest.Entry) {
-	object := t.objects[entry.Object]
-	object.referenceCount++
-	object.liveBytes += entry.GetByteShare()
-	if count := len(object.Members); count == 0 || object.Members[count-1] != member {
-		object.Members = append(object.Members, member)
+func (t *Table) AddReference(member *registry.Collection, entry *manifest.Entry) {
+	object := t.countReference(member, entry, 1)
+	if count := len(object.Members); count == 0 || object.Members[count-1] != member.Slot {
+		object.Members = append(object.Members, member.Slot)
 	}
 }
 
-func (t *Table) RemoveReference(entry *manifest.Entry, deadRowTime, now statemachine.Time) {
-	object := t.objects[entry.Object]
-	object.referenceCount--
-	object.liveBytes -= entry.GetByteShare()
-	t.ReviewObject(object, deadRowTime, now)
+func (t *Table) RemoveReference(
+	member *registry.Collection, entry *manifest.Entry, deadRowTime, now statemachine.Time,
+) {
+	t.ReviewObject(t.countReference(member, entry, -1), deadRowTime, now)
 }
 
 // ReviewObject queues a blob for deletion or for a rewrite after it has lost live bytes.

@@ -53,8 +53,10 @@ func AppendSegmentRecord(destination []byte, c *registry.Collection, added, remo
 }
 
 // PublishChange reports an entry as removed only once no partition refers to its bytes. changed is the part of entries
-// that replaces oldEntries.
-func (f *Feed) PublishChange(c *registry.Collection, oldEntries, changed, entries []manifest.Entry) {
+// that replaces oldEntries. isShared reports that another collection refers to the bytes.
+func (f *Feed) PublishChange(
+	c *registry.Collection, oldEntries, changed, entries []manifest.Entry, isShared func(*manifest.Entry) bool,
+) {
 	var addedBuffer, removedBuffer [256]byte
 	added, removed := addedBuffer[:0], removedBuffer[:0]
 	for index := range changed {
@@ -68,7 +70,7 @@ func (f *Feed) PublishChange(c *registry.Collection, oldEntries, changed, entrie
 	}
 	isUnreferenced := map[location]bool{}
 	for index := range oldEntries {
-		if old := &oldEntries[index]; !manifest.ContainsEntry(changed, old) {
+		if old := &oldEntries[index]; !manifest.ContainsEntry(changed, old) && !isShared(old) {
 			isUnreferenced[location{old.Object, old.Position}] = true
 		}
 	}

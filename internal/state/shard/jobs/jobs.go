@@ -22,6 +22,8 @@ const maxRecentCommits = 256
 type Job struct {
 	Plan      shardproto.JobPlan
 	RenewTime statemachine.Time
+	// DeleteTime is the earliest deletion of a hidden collection that was removed during the job, or nil.
+	DeleteTime *statemachine.Time `cbor:",omitempty"`
 	// StartTime is not stored.
 	StartTime statemachine.Time `cbor:"-"`
 }
@@ -80,6 +82,24 @@ func (t *Table) renewJob(epoch collection.FencingEpoch, now statemachine.Time) (
 		t.markJob(epoch)
 	}
 	return shardproto.Empty{}, err
+}
+
+// GetDeadRowTime returns the time from which the rejected outputs of a commit at now count as deleted.
+func (j *Job) GetDeadRowTime(now statemachine.Time) statemachine.Time {
+	if j.DeleteTime != nil {
+		return min(now, *j.DeleteTime)
+	}
+	return now
+}
+
+// RecordDeletion tells the jobs of a hidden collection that their outputs hold rows that were deleted at deleteTime.
+func (t *Table) RecordDeletion(id collection.ID, deleteTime statemachine.Time) {
+	for epoch, job := range t.running {
+		if slices.ContainsFunc(job.Plan.Tasks, func(task shardproto.Task) bool { return task.ID == id }) {
+			job.DeleteTime = new(job.GetDeadRowTime(deleteTime))
+			t.markJob(epoch)
+		}
+	}
 }
 
 // EndJob fences epoch.

@@ -13,8 +13,13 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// NoDelay as Config.DeletionDelay deletes objects at once.
+// NoDelay as Config.DeletionDelay deletes objects at once, and as Config.RecycleAge keeps the recycle bin empty.
 const NoDelay time.Duration = -1
+
+const (
+	defaultPurgeAge   = 24 * time.Hour
+	defaultRecycleAge = 12 * time.Hour
+)
 
 // Config is a log node's compaction and admission policy. Zero fields get defaults. Nodes may differ:
 // the policy of a shard is that of its leader.
@@ -26,6 +31,8 @@ type Config struct {
 	// PurgeAge is the time within which deleted and overwritten rows leave the object store. The last
 	// fifth of it is reserved for the rewrite and DeletionDelay. The default is 24 hours.
 	PurgeAge time.Duration
+	// RecycleAge is the time for which a deleted collection, database or tenant can be restored. See GetRecycleAge.
+	RecycleAge time.Duration
 	// LeaseDuration is how long a job may go without a renewal. The default is five seconds.
 	LeaseDuration time.Duration
 	// CompactionRate caps the records per second indexed for one collection. It gains nothing, and is off
@@ -60,7 +67,7 @@ type Config struct {
 func (c *Config) ApplyDefaults() {
 	c.FlushAge = cmp.Or(c.FlushAge, time.Minute)
 	c.DeletionDelay = max(0, cmp.Or(c.DeletionDelay, 10*time.Minute))
-	c.PurgeAge = cmp.Or(c.PurgeAge, 24*time.Hour)
+	c.PurgeAge = cmp.Or(c.PurgeAge, defaultPurgeAge)
 	c.IdempotencyAge = min(cmp.Or(c.IdempotencyAge, 10*time.Minute), c.PurgeAge/4)
 	c.MaxTenantIdempotencyKeys = cmp.Or(c.MaxTenantIdempotencyKeys, 250_000)
 	c.LeaseDuration = cmp.Or(c.LeaseDuration, 5*time.Second)
@@ -132,4 +139,10 @@ const maxSecondaryPollDelay = 5 * time.Second
 
 func (c *Config) GetSecondaryPollDelay() time.Duration {
 	return min(c.GetTakeoverDelay()/2, maxSecondaryPollDelay)
+}
+
+// GetRecycleAge returns RecycleAge, by default 12 hours. It is at most half of PurgeAge, which leaves the rest for
+// the rewrite of packs and checkpoints.
+func (c *Config) GetRecycleAge() time.Duration {
+	return max(0, min(cmp.Or(c.RecycleAge, defaultRecycleAge), cmp.Or(c.PurgeAge, defaultPurgeAge)/2))
 }

@@ -14,7 +14,22 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-type databaseRecord struct{ Tenant, Name string }
+type databaseRecord struct {
+	Tenant, Name string
+	// HideTime is set for a hidden database, from version.RecycleBin.
+	HideTime *statemachine.Time `cbor:",omitempty"`
+}
+
+func (d *Database) createRecord() databaseRecord {
+	stored := databaseRecord{Tenant: d.Tenant.Name, Name: d.name}
+	if d.isHidden {
+		stored.HideTime = &d.hideTime
+	}
+	return stored
+}
+
+// sharesRangesFlag is stored in the byte of the space, from version.RecycleBin.
+const sharesRangesFlag = 0x80
 
 // changeSet lists what changed since the last checkpoint. Duplicates are harmless.
 type changeSet struct {
@@ -62,7 +77,7 @@ func (r *Registry) WriteChanges(writer statemachine.ChangeWriter) {
 		if database := r.databases[id]; database != nil {
 			writer.SetKey(
 				checkpoint.MakeKey(checkpoint.KeyDatabase, id[:]),
-				checkpoint.EncodeRecord(databaseRecord{database.Tenant.Name, database.name}),
+				checkpoint.EncodeRecord(database.createRecord()),
 			)
 		} else {
 			writer.DeleteKey(checkpoint.MakeKey(checkpoint.KeyDatabase, id[:]))
@@ -98,7 +113,11 @@ func (r *Registry) writeCollections(writer statemachine.ChangeWriter, changes *c
 
 func (c *Collection) appendStored(destination []byte) []byte {
 	destination = append(append(destination, checkpoint.FormatVersion), c.GetDatabase().ID[:]...)
-	destination = append(destination, byte(c.Stored.Space), c.Stored.PartitionBits)
+	spaceAndFlag := byte(c.Stored.Space)
+	if c.Stored.SharesRanges {
+		spaceAndFlag |= sharesRangesFlag
+	}
+	destination = append(destination, spaceAndFlag, c.Stored.PartitionBits)
 	batches, _ := c.FindBatches(c.Stored.CompactedOffset)
 	fingerprint := uint64(c.GetFingerprint(len(batches)))
 	for _, value := range [...]uint64{fingerprint<<32 | uint64(c.Stored.Dimension), uint64(c.Stored.Version), uint64(c.Stored.CompactedOffset), uint64(c.Stored.LastFlushTime)} {
@@ -153,6 +172,9 @@ func (r *Registry) loadDatabase(identifier, value []byte) error {
 	}
 	database := r.newDatabase(id, stored.Tenant, stored.Name)
 	r.insertDatabase(database)
+	if stored.HideTime != nil {
+		database.markHidden(*stored.HideTime)
+	}
 	if _, database.isDeleted = r.deletedDatabases[id]; database.isDeleted {
 		r.collections.drainingDatabases[id] = database
 	}
@@ -167,7 +189,9 @@ func (r *Registry) LoadCollection(id collection.ID, value []byte) (*Collection, 
 		return nil, nil, checkpoint.ErrInconsistentKey
 	}
 	c := r.collections.insertCollection(id, database)
-	c.Stored.Space, c.Stored.PartitionBits = collection.Space(reader.ReadUint8()), reader.ReadUint8()
+	spaceAndFlag := reader.ReadUint8()
+	c.Stored.SharesRanges = spaceAndFlag&sharesRangesFlag != 0
+	c.Stored.Space, c.Stored.PartitionBits = collection.Space(spaceAndFlag&^sharesRangesFlag), reader.ReadUint8()
 	dimensionAndFingerprint := reader.ReadUvarint()
 	c.Stored.Dimension, c.Derived.trimmedFingerprint = uint32(dimensionAndFingerprint), uint32(dimensionAndFingerprint>>32)
 	c.Stored.Version, c.Stored.CompactedOffset = collection.ManifestVersion(

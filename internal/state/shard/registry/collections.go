@@ -19,6 +19,8 @@ type Tenant struct {
 	usage    shardproto.Usage
 	LogBytes uint64
 	isDirty  bool
+	// hiddenDatabases is nil for most tenants.
+	hiddenDatabases map[collection.DatabaseID]struct{}
 	// InFlightBytes belongs to admission.
 	InFlightBytes atomic.Int64
 }
@@ -28,10 +30,13 @@ type Database struct {
 	name   string
 	Tenant *Tenant
 	// firstSlot heads the list of the database's collections, whose order differs between replicas.
-	firstSlot Slot
-	isDeleted bool
+	firstSlot           Slot
+	collectionCount     uint32
+	isDeleted, isHidden bool
 	// index is the position in collectionTable.databases.
 	index uint32
+	// hideTime is when the user deleted a hidden database.
+	hideTime statemachine.Time
 }
 
 // Slot is the index of a collection in its collectionTable. Zero is no collection.
@@ -63,6 +68,8 @@ type StoredState struct {
 	databaseIndex, Dimension uint32
 	Space                    collection.Space
 	PartitionBits            uint8
+	// SharesRanges says that another collection may refer to the same byte ranges, since a fork.
+	SharesRanges bool
 }
 
 // DerivedState caches functions of the manifest entries and of the log.
@@ -88,8 +95,9 @@ type ScheduleState struct {
 // queueKeyCount is the number of the planner's queues.
 const queueKeyCount = 6
 
-// IsVisible is false from the deletion of the collection or of its database. It reads the database, which costs three
-// cache misses, only while one is being deleted.
+// IsVisible says that jobs see the collection, as they do a hidden one. It is false from the permanent deletion of the
+// collection or of its database. It reads the database, which costs three cache misses, only while one is
+// being deleted.
 func (c *Collection) IsVisible() bool {
 	return c.table != nil && (len(c.table.drainingDatabases) == 0 || !c.GetDatabase().isDeleted)
 }
@@ -174,28 +182,45 @@ func (t *collectionTable) insertCollection(id collection.ID, database *Database)
 		t.slotCount++
 	}
 	c := t.getSlot(index)
-	*c = Collection{ID: id, Slot: index, table: t, nextSlot: database.firstSlot}
-	c.Stored.databaseIndex, c.Stored.Version = database.index, 1
-	if c.nextSlot != 0 {
-		t.getSlot(c.nextSlot).previousSlot = index
-	}
-	database.firstSlot = index
-	database.Tenant.usage.CollectionCount++
+	*c = Collection{ID: id, Slot: index, table: t}
+	c.Stored.Version = 1
+	t.linkCollection(c, database)
 	t.byID[id] = index
 	t.ordered.ReplaceOrInsert(id)
 	return c
 }
 
-func (t *collectionTable) removeCollection(c *Collection) {
+// linkCollection adds c to the list and the counts of database.
+func (t *collectionTable) linkCollection(c *Collection, database *Database) {
+	c.Stored.databaseIndex, c.previousSlot, c.nextSlot = database.index, 0, database.firstSlot
+	if c.nextSlot != 0 {
+		t.getSlot(c.nextSlot).previousSlot = c.Slot
+	}
+	database.firstSlot = c.Slot
+	database.collectionCount++
+	if !database.isHidden {
+		database.Tenant.usage.CollectionCount++
+	}
+}
+
+func (t *collectionTable) unlinkCollection(c *Collection) {
+	database := c.GetDatabase()
 	if c.previousSlot != 0 {
 		t.getSlot(c.previousSlot).nextSlot = c.nextSlot
 	} else {
-		c.GetDatabase().firstSlot = c.nextSlot
+		database.firstSlot = c.nextSlot
 	}
 	if c.nextSlot != 0 {
 		t.getSlot(c.nextSlot).previousSlot = c.previousSlot
 	}
-	c.GetDatabase().Tenant.usage.CollectionCount--
+	database.collectionCount--
+	if !database.isHidden {
+		database.Tenant.usage.CollectionCount--
+	}
+}
+
+func (t *collectionTable) removeCollection(c *Collection) {
+	t.unlinkCollection(c)
 	delete(t.byID, c.ID)
 	t.active.removeCollection(c.ID)
 	t.ordered.Delete(c.ID)

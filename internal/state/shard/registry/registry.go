@@ -48,6 +48,16 @@ func (r *Registry) newDatabase(id collection.DatabaseID, tenantName, name string
 	return database
 }
 
+func (r *Registry) ensureDatabase(spec shardproto.DatabaseSpec) *Database {
+	database := r.databases[spec.ID]
+	if database == nil {
+		database = r.newDatabase(spec.ID, spec.Tenant, spec.Name)
+		r.insertDatabase(database)
+		r.changes.databases = append(r.changes.databases, spec.ID)
+	}
+	return database
+}
+
 func (r *Registry) insertDatabase(database *Database) {
 	t := &r.collections
 	if last := len(t.freeDatabaseIndexes) - 1; last >= 0 {
@@ -62,9 +72,10 @@ func (r *Registry) removeDatabase(database *Database) {
 	t := &r.collections
 	t.databases[database.index], t.freeDatabaseIndexes = nil, append(t.freeDatabaseIndexes, database.index)
 	delete(r.databases, database.ID)
+	delete(database.Tenant.hiddenDatabases, database.ID)
 }
 
-// FindCollection also returns a hidden collection. It returns nil for an unknown ID.
+// FindCollection also returns a collection of a deleted database. It returns nil for an unknown ID.
 func (r *Registry) FindCollection(id collection.ID) *Collection {
 	return r.collections.findCollection(id)
 }
@@ -72,13 +83,13 @@ func (r *Registry) FindCollection(id collection.ID) *Collection {
 // GetSlot returns the collection at index, which is not visible if the slot is free.
 func (r *Registry) GetSlot(index Slot) *Collection { return r.collections.getSlot(index) }
 
-// GetCollectionCount includes the hidden collections.
+// GetCollectionCount includes the collections of deleted databases.
 func (r *Registry) GetCollectionCount() int { return len(r.collections.byID) }
 
 // GetLogBytes returns the size of all tails.
 func (r *Registry) GetLogBytes() uint64 { return r.logBytes }
 
-// ListCollections returns every collection in ID order, also the hidden ones.
+// ListCollections returns every collection in ID order, also those of deleted databases.
 func (r *Registry) ListCollections() []*Collection {
 	listed := make([]*Collection, 0, r.collections.ordered.Len())
 	r.collections.ordered.Ascend(func(id collection.ID) bool {
@@ -88,8 +99,8 @@ func (r *Registry) ListCollections() []*Collection {
 	return listed
 }
 
-// ListHiddenCollections returns at most maxCount collections of deleted databases.
-func (r *Registry) ListHiddenCollections(maxCount int) (ids []collection.ID) {
+// ListDeletedCollections returns at most maxCount collections of deleted databases.
+func (r *Registry) ListDeletedCollections(maxCount int) (ids []collection.ID) {
 	for _, database := range r.collections.drainingDatabases {
 		for c := range r.iterateDatabase(database) {
 			if len(ids) == maxCount {
@@ -109,7 +120,7 @@ func (r *Registry) iterateDatabase(database *Database) iter.Seq[*Collection] {
 	}
 }
 
-// IterateTenant yields the collections of a tenant, also the hidden ones, in an unspecified order.
+// IterateTenant yields the collections of a tenant, also those of deleted databases, in an unspecified order.
 func (r *Registry) IterateTenant(tenantName string) iter.Seq[*Collection] {
 	return func(yield func(*Collection) bool) {
 		tenant := r.tenants[tenantName]
@@ -145,11 +156,12 @@ func (r *Registry) RemoveCollection(c *Collection) {
 	database := c.GetDatabase()
 	r.changes.removedCollections = append(r.changes.removedCollections, c.ID)
 	r.addLogBytes(c, -int64(c.GetTailSize(c.Stored.CompactedOffset).Bytes))
+	database.isDeleted = database.isDeleted || c.hasOwnDatabase()
 	r.collections.removeCollection(c)
 	r.releaseDatabase(database)
 }
 
-// FindVisible returns nil for an unknown ID and for a hidden collection, whose database is deleted.
+// FindVisible returns nil for an unknown ID and for a collection whose database is deleted.
 func (r *Registry) FindVisible(id collection.ID) *Collection {
 	if c := r.collections.findCollection(id); c != nil && c.IsVisible() {
 		return c
@@ -159,7 +171,7 @@ func (r *Registry) FindVisible(id collection.ID) *Collection {
 
 func (r *Registry) ResolveReference(reference *shardproto.EncodedReference) (*Collection, error) {
 	c := r.FindVisible(reference.ID)
-	if c == nil || c.GetDatabase().name != string(reference.Database) ||
+	if c == nil || c.IsHidden() || c.GetDatabase().name != string(reference.Database) ||
 		c.GetDatabase().Tenant.Name != string(reference.Tenant) {
 		return nil, shardproto.NewNotFoundError(reference.ID)
 	}
@@ -178,10 +190,10 @@ func (r *Registry) ensureTenant(name string) *Tenant {
 
 func (r *Registry) CreateCollection(spec shardproto.CollectionSpec, _ statemachine.Time) (shardproto.Empty, error) {
 	reference := spec.Reference
-	if r.IsCollectionDeleted(&spec) {
+	if r.IsCollectionDeleted(&spec) || r.IsDatabaseHidden(collection.DatabaseID(reference.ID)) {
 		return shardproto.Empty{}, shardproto.NewNotFoundError(reference.ID)
 	}
-	if r.IsDatabaseDeleted(spec.DatabaseID) {
+	if r.IsDatabaseDeleted(spec.DatabaseID) || r.IsDatabaseHidden(spec.DatabaseID) {
 		return shardproto.Empty{}, errcode.Errorf(errcode.NotFound, "Database [%s] does not exist", reference.Database)
 	}
 	database := r.databases[spec.DatabaseID]
@@ -200,18 +212,13 @@ func (r *Registry) CreateCollection(spec shardproto.CollectionSpec, _ statemachi
 		}
 		return shardproto.Empty{}, nil
 	}
-	if database == nil {
-		database = r.newDatabase(spec.DatabaseID, reference.Tenant, reference.Database)
-		r.insertDatabase(database)
-		r.changes.databases = append(r.changes.databases, database.ID)
-	}
-	c := r.collections.insertCollection(reference.ID, database)
+	c := r.collections.insertCollection(reference.ID, r.ensureDatabase(spec.GetDatabaseSpec()))
 	c.Stored.Space = spec.Space
 	r.MarkCollection(c)
 	return shardproto.Empty{}, nil
 }
 
-// deleteDatabase hides the collections of a database in constant time. Maintenance removes them.
+// deleteDatabase makes the collections of a database invisible in constant time. Maintenance removes them.
 func (r *Registry) deleteDatabase(id collection.DatabaseID, _ statemachine.Time) (shardproto.Empty, error) {
 	r.deletedDatabases[id] = struct{}{}
 	r.Locks.RemoveLock(deletelock.Target{ID: id})
@@ -272,7 +279,7 @@ func (r *Registry) scanCollections(
 	r.collections.ordered.AscendGreaterOrEqual(request.After, func(id collection.ID) bool {
 		if c := r.FindVisible(id); c != nil && id != request.After {
 			page = append(page, shardproto.PageEntry{
-				Spec:      c.GetSpec(),
+				Spec: c.GetSpec(), IsHidden: c.IsHidden(),
 				Dimension: int(c.Stored.Dimension), HeadOffset: c.Stored.HeadOffset, Manifest: c.AppendManifest(nil),
 			})
 		}

@@ -1,6 +1,10 @@
 package registry
 
 import (
+	"maps"
+	"slices"
+
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -22,8 +26,8 @@ func (r *Registry) applyUnlock(command *statemachine.Command) error {
 	return nil
 }
 
-// removeTenant frees the name of a tenant whose databases are all deleted. Their remaining collections no longer
-// count for that name.
+// removeTenant frees the name of a tenant whose databases are all deleted or hidden. Their remaining collections no
+// longer count for that name.
 func (r *Registry) removeTenant(name string) {
 	removed := r.tenants[name]
 	if removed == nil {
@@ -32,11 +36,31 @@ func (r *Registry) removeTenant(name string) {
 	delete(r.tenants, name)
 	removed.Name, removed.usage.RecordsWritten = deletedTenantName, 0
 	r.markTenant(&Tenant{Name: name})
+	r.changes.databases = slices.AppendSeq(r.changes.databases, maps.Keys(removed.hiddenDatabases))
 	for id, database := range r.collections.drainingDatabases {
 		if database.Tenant == removed {
 			r.changes.databases = append(r.changes.databases, id)
 		}
 	}
+}
+
+// MoveToDeletedTenant is removeTenant for one hidden database, which the shard need not have.
+func (r *Registry) MoveToDeletedTenant(id collection.DatabaseID) {
+	if !r.IsDatabaseHidden(id) {
+		return
+	}
+	database := r.databases[id]
+	countBytes := func(sign int64) {
+		for c := range r.iterateDatabase(database) {
+			r.addLogBytes(c, sign*int64(c.GetTailSize(c.Stored.CompactedOffset).Bytes))
+			database.Tenant.usage.StoredBytes += uint64(sign) * c.Derived.SegmentBytes
+		}
+	}
+	countBytes(-1)
+	delete(database.Tenant.hiddenDatabases, id)
+	database.Tenant = &Tenant{Name: deletedTenantName}
+	countBytes(1)
+	r.changes.databases = append(r.changes.databases, id)
 }
 
 func (r *Registry) resetUsage(request shardproto.UsageReset, _ statemachine.Time) (shardproto.Empty, error) {

@@ -198,10 +198,11 @@ func (c *Client) ScanCollections(
 	for index, entry := range page {
 		reader := wire.NewReader(entry.Manifest)
 		infos[index] = shardproto.CollectionInfo{
-			CollectionSpec: entry.Spec,
-			Dimension:      entry.Dimension,
-			HeadOffset:     entry.HeadOffset,
-			Manifest:       manifest.ReadManifest(&reader),
+			CollectionSpec: entry.Spec, IsHidden: entry.IsHidden,
+
+			Dimension:  entry.Dimension,
+			HeadOffset: entry.HeadOffset,
+			Manifest:   manifest.ReadManifest(&reader),
 		}
 		if reader.Err() != nil {
 			return nil, errcode.Errorf(
@@ -247,4 +248,20 @@ func (c *Client) GetStatistics(ctx context.Context, shardID statemachine.ShardID
 		statistics[options.Name] = reply.Gauges[index]
 	}
 	return statistics, nil
+}
+
+// FindCollection is ScanCollections for one ID, so it also finds a hidden collection. It returns nil for a missing one.
+func (c *Client) FindCollection(ctx context.Context, id collection.ID) (*shardproto.CollectionInfo, error) {
+	predecessor := id
+	for index := len(id) - 1; index >= 0; index-- {
+		predecessor[index]--
+		if id[index] != 0 {
+			break
+		}
+	}
+	page, err := c.ScanCollections(ctx, c.SelectShard(id), predecessor, 1)
+	if err != nil || len(page) == 0 || page[0].Reference.ID != id {
+		return nil, err
+	}
+	return &page[0], nil
 }

@@ -3,6 +3,8 @@ package shardimage
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/model/collection"
@@ -46,20 +48,36 @@ func (i *Image) IsDatabaseDeleted(id collection.DatabaseID) bool {
 	return i.registry.IsDatabaseDeleted(id)
 }
 
-// SetCollections deletes every collection that is not in specs, and creates the missing ones empty.
-func (i *Image) SetCollections(specs map[collection.ID]shardproto.CollectionSpec) error {
-	for _, c := range i.registry.ListCollections() {
-		if _, isKept := specs[c.ID]; !isKept {
-			_, _ = i.machine.DeleteCollection(c.ID, i.now) // It cannot fail.
-		}
+// IsDatabaseHidden also takes the ID of a collection that was hidden by itself.
+func (i *Image) IsDatabaseHidden(id collection.DatabaseID) bool {
+	return i.registry.IsDatabaseHidden(id)
+}
+
+// HasCollection also reports a collection that is hidden, or whose database is deleted.
+func (i *Image) HasCollection(id collection.ID) bool { return i.registry.FindCollection(id) != nil }
+
+// SetCollections forks the missing collections of specs, or creates them empty if the shard lacks their Source. It
+// hides those with StaysHidden, and deletes all collections that are not in specs.
+func (i *Image) SetCollections(specs map[collection.ID]shardproto.ForkSpec) error {
+	deletedCount, _ := i.machine.ForkCollections(slices.Collect(maps.Values(specs)), i.now) // It cannot fail.
+	if deletedCount > 0 {
+		return errcode.Errorf(errcode.Corruption, "shard=%d has deleted collection_count=%d", i.shardID, deletedCount)
 	}
-	for _, spec := range specs {
-		if _, err := i.registry.CreateCollection(spec, i.now); err != nil {
-			return err
+	for _, c := range i.registry.ListCollections() {
+		switch spec, isKept := specs[c.ID]; {
+		case !isKept:
+			_, _ = i.machine.DeleteCollection(c.ID, i.now) // It cannot fail.
+		case spec.DatabaseID == collection.DatabaseID(c.ID):
+			i.registry.HideCollection(c, i.now)
+		case spec.StaysHidden:
+			_, _ = i.registry.HideDatabase(spec.GetDatabaseSpec(), i.now) // It cannot fail.
 		}
 	}
 	return nil
 }
+
+// ReleaseDatabase stops counting a hidden database of a deleted tenant for the name that this tenant had.
+func (i *Image) ReleaseDatabase(id collection.DatabaseID) { i.registry.MoveToDeletedTenant(id) }
 
 // RetainUsage resets the count of written records of every tenant that is not in tenantNames.
 func (i *Image) RetainUsage(tenantNames map[string]bool) { i.registry.RetainUsage(tenantNames) }
@@ -69,8 +87,8 @@ func (i *Image) ListCollections() (infos []shardproto.CollectionInfo) {
 	for _, c := range i.registry.ListCollections() {
 		reader := wire.NewReader(c.AppendManifest(nil))
 		infos = append(infos, shardproto.CollectionInfo{
-			CollectionSpec: c.GetSpec(),
-			Dimension:      int(c.Stored.Dimension), HeadOffset: c.Stored.HeadOffset, Manifest: manifest.ReadManifest(&reader),
+			CollectionSpec: c.GetSpec(), IsHidden: c.IsHidden(),
+			Dimension: int(c.Stored.Dimension), HeadOffset: c.Stored.HeadOffset, Manifest: manifest.ReadManifest(&reader),
 		})
 	}
 	return infos

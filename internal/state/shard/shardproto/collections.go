@@ -42,6 +42,8 @@ type CollectionInfo struct {
 	Dimension  int
 	HeadOffset collection.Offset
 	Manifest   collection.Manifest
+	// IsHidden says that the collection is in the recycle bin. That of a deleted tenant has an empty tenant name.
+	IsHidden bool
 }
 
 // NewNotFoundError returns Chroma's error for a missing collection.
@@ -62,6 +64,7 @@ type PageEntry struct {
 	Dimension  int
 	HeadOffset collection.Offset
 	Manifest   []byte
+	IsHidden   bool `cbor:",omitempty"`
 }
 
 // UsageReset is the request of CommandResetUsage.

@@ -52,6 +52,9 @@ const (
 	CommandAppendConditionalChunk
 	CommandRequestPurge
 	CommandResetUsage
+	CommandForkCollections
+	CommandHideCollection
+	CommandHideDatabase
 )
 
 const (
@@ -74,6 +77,7 @@ const (
 	_ // reserved: release 52382ff sends it, and tolerates errcode.InvalidArgument
 	_ // reserved likewise
 	ReadStoredBytes
+	ReadForkAdmission
 )
 
 // The commands of idempotency keys.

@@ -94,6 +94,16 @@ func (t *Table) AddChunk(
 	return changed.Location, nil
 }
 
+// CopyFinishedUploads makes fork retain the chunks of the tail of source.
+func (t *Table) CopyFinishedUploads(source, fork collection.ID) {
+	for index, copied := range slices.Backward(t.list) {
+		if copied.Collection == source && copied.isFinished() {
+			copied.Collection = fork
+			t.list, t.isDirty = slices.Insert(slices.Clip(t.list), index+1, copied), true
+		}
+	}
+}
+
 func (t *Table) removeUploads(shouldRemove func(upload) bool) {
 	if slices.ContainsFunc(t.list, shouldRemove) {
 		t.list, t.isDirty = slices.DeleteFunc(slices.Clone(t.list), shouldRemove), true

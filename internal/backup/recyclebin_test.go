@@ -1,0 +1,167 @@
+package backup_test
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/storage/objectstore"
+)
+
+const (
+	acmeDatabasePath = "/tenants/acme/databases/main"
+	acmeRecordCount  = 12
+)
+
+// binPaths has a deleted path and the path of its bin, from the inside out.
+var binPaths = [][2]string{
+	{acmeDatabasePath + "/collections/notes", acmeDatabasePath + "/deleted_collections"},
+	{acmeDatabasePath, "/tenants/acme/deleted_databases"},
+	{"/tenants/acme", "/deleted_tenants"},
+}
+
+// fillAcmeTenant spreads collections of one record over the shards.
+func (c *testCluster) fillAcmeTenant() {
+	c.createTenantWithRecord("acme")
+	for index := range acmeRecordCount - 1 {
+		var created struct{ ID string }
+		path := acmeDatabasePath + "/collections"
+		c.api.RequireSuccess(c.t, http.MethodPost, path, object{"name": fmt.Sprint("other-", index)}, &created)
+		records := object{"ids": []string{"a"}, "embeddings": [][]int{{1}}}
+		c.api.RequireSuccess(c.t, http.MethodPost, path+"/"+created.ID+"/add", records, nil)
+	}
+}
+
+func (c *testCluster) listIDs(path string) (ids []string) {
+	c.t.Helper()
+	var listed []struct{ ID string }
+	c.api.RequireSuccess(c.t, http.MethodGet, path, nil, &listed)
+	for _, entry := range listed {
+		ids = append(ids, entry.ID)
+	}
+	return ids
+}
+
+func (c *testCluster) restoreAllBinEntries() {
+	c.t.Helper()
+	for _, paths := range slices.Backward(binPaths) {
+		for _, id := range c.listIDs(paths[1]) {
+			c.api.RequireSuccess(c.t, http.MethodPost, paths[1]+"/"+id+"/restore", nil, nil)
+		}
+	}
+}
+
+// countAcmeRecords requires that every collection has its record.
+func (c *testCluster) countAcmeRecords() int {
+	c.t.Helper()
+	ids := c.listIDs(acmeDatabasePath + "/collections")
+	for _, id := range ids {
+		if recordIDs := c.api.GetIDs(c.t, acmeDatabasePath+"/collections/"+id); len(recordIDs) != 1 {
+			c.t.Errorf("collection_id=%s has ids=%v, expected one", id, recordIDs)
+		}
+	}
+	return len(ids)
+}
+
+func TestDeletionDuringABackupStaysRestorable(t *testing.T) {
+	for _, deletedPaths := range [][][2]string{binPaths[:1], binPaths[1:2], binPaths} {
+		synctest.Test(t, func(t *testing.T) {
+			source := startCluster(t, nil, backup.Policy{})
+			source.fillAcmeTenant()
+			early := source.createBackup(time.Hour)
+			for _, paths := range deletedPaths {
+				source.api.RequireSuccess(t, http.MethodDelete, paths[0], nil, nil)
+			}
+			late := source.createBackup(time.Hour)
+			for _, earlyShards := range [][]statemachine.ShardID{{1}, {2, 3}, {2}} {
+				restored := source.restoreMixedBackup(early, late, earlyShards...)
+				usage, err := shardclient.NewClient(restored.backups.Log).GetTenantUsage(t.Context(), "acme")
+				if err != nil || (usage.StoredBytes == 0) != (len(deletedPaths) == len(binPaths)) {
+					t.Errorf("deleted_paths=%v: usage=%+v; error = %v", deletedPaths, usage, err)
+				}
+				restored.restoreAllBinEntries()
+				if recordCount := restored.countAcmeRecords(); recordCount != acmeRecordCount {
+					t.Errorf("deleted_paths=%v early_shards=%v: record_count=%d", deletedPaths, earlyShards, recordCount)
+				}
+			}
+		})
+	}
+}
+
+func TestBackupDuringFinalizationKeepsTheRecycleBin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		build := version.Build{Release: "test", BinaryVersion: version.Base}
+		source := startCluster(t, nil, backup.Policy{}, func(config *node.LogConfig) {
+			config.Build, config.FinalizationDelay = build, time.Millisecond
+		})
+		source.fillAcmeTenant()
+		early := source.createBackup(time.Hour)
+		build = version.GetBuild()
+		for _, name := range []string{"log-0", "log-1", "log-2"} {
+			source.ShutDownNode(name)
+			source.StartNode(name)
+			source.WaitUntilReady()
+		}
+		time.Sleep(30 * time.Second)
+		source.api.RequireSuccess(t, http.MethodDelete, "/tenants/acme", nil, nil)
+		restored := source.restoreMixedBackup(early, source.createBackup(time.Hour), 1, 2, 3)
+		restored.restoreAllBinEntries()
+		if recordCount := restored.countAcmeRecords(); recordCount != acmeRecordCount {
+			t.Errorf("record_count=%d, expected %d", recordCount, acmeRecordCount)
+		}
+	})
+}
+
+func TestForkDuringABackupIsNeverRestoredEmpty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startCluster(t, nil, backup.Policy{})
+		source.fillAcmeTenant()
+		early := source.createBackup(time.Hour)
+		source.api.RequireSuccess(t, http.MethodDelete, acmeDatabasePath, nil, nil)
+		source.restoreAllBinEntries()
+		for _, id := range source.listIDs(acmeDatabasePath + "/collections") {
+			source.api.RequireSuccess(t, http.MethodPost, acmeDatabasePath+"/collections/"+id+"/fork",
+				object{"new_name": id}, nil)
+		}
+		late := source.createBackup(time.Hour)
+		checkedCount := 0
+		for earlyShard := 1; earlyShard <= late.GetShardCount(); earlyShard++ {
+			restored := source.restoreMixedBackup(early, late, statemachine.ShardID(earlyShard))
+			// An early catalog knows only the database that the other checkpoints have purged.
+			if len(restored.listIDs("/tenants/acme/databases")) == 0 {
+				continue
+			}
+			checkedCount++
+			if recordCount := restored.countAcmeRecords(); recordCount < acmeRecordCount {
+				t.Errorf("early_shard=%d: record_count=%d, expected at least %d", earlyShard, recordCount, acmeRecordCount)
+			}
+		}
+		if checkedCount != late.GetShardCount()-1 {
+			t.Errorf("backup_count=%d have the database, expected all with a late catalog", checkedCount)
+		}
+	})
+}
+
+func TestVerificationNamesEveryCollectionOfADamagedSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, nil, backup.Policy{})
+		c.writeRecords("notes", 0, 2, "first")
+		time.Sleep(3 * time.Second)
+		c.api.RequireSuccess(t, http.MethodPost, c.api.GetOrCreateCollection(t, "notes")+"/fork",
+			object{"new_name": "fork"}, nil)
+		c.deleteCollection("notes")
+		report := c.checkCluster(objectstore.NewMemory())
+		if len(report.Damages) != 2 || report.SegmentCount != 1 ||
+			report.Damages[0].IsInRecycleBin == report.Damages[1].IsInRecycleBin {
+			t.Fatalf("report=%+v, expected one segment of a live and a deleted collection", report)
+		}
+	})
+}

@@ -1,0 +1,191 @@
+package catalog
+
+// A fork is a creation whose intent copies a source in the data shard. Like a deletion, the intent is executed before
+// any answer that could reveal it, so no reader finds the fork missing and creates it empty. The source's deletion
+// intent carries the unfinished forks, and executes them first.
+
+import (
+	"context"
+
+	"github.com/google/uuid"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+const (
+	// MaxForkTreeSize bounds the collections of one fork tree, because one shard has all of them.
+	MaxForkTreeSize = 4096
+	// maxBlockingIntents bounds a tenant's intents at which it can start a fork. Each of its requests scans them.
+	maxBlockingIntents = 1024
+)
+
+// lineage is stored for each collection that is a fork, has one, or was restored.
+type lineage struct {
+	// Source is zero for a collection that was created empty.
+	Source collection.ID `cbor:"1,keyasint,omitzero"`
+	// IsRestored says that the collection replaces its deleted Source.
+	IsRestored bool `cbor:"2,keyasint,omitempty"`
+	// Tree is the first ID of the root of the collection's fork tree, or zero if it is in none.
+	Tree collection.ID `cbor:"3,keyasint,omitzero"`
+}
+
+// forkTree exists while it has a member. Only forkCount is stored.
+type forkTree struct{ forkCount, memberCount int }
+
+// forkTreeState transfers a collection's tree to the catalog that restores it.
+type forkTreeState struct {
+	Root      collection.ID `cbor:"1,keyasint,omitzero"`
+	ForkCount int           `cbor:"2,keyasint,omitempty"`
+}
+
+func (m *machine) getForkTree(id collection.ID) forkTreeState {
+	root := m.lineages[id].Tree
+	return forkTreeState{Root: root, ForkCount: m.forkTrees[root].forkCount}
+}
+
+func (m *machine) insertLineage(id collection.ID, inserted lineage) {
+	m.lineages[id] = inserted
+	if inserted.Tree != (collection.ID{}) {
+		tree := m.forkTrees[inserted.Tree]
+		tree.memberCount++
+		m.forkTrees[inserted.Tree] = tree
+	}
+}
+
+// setLineage is for a collection that is in no tree yet. It joins joined, unless that is the zero value.
+func (m *machine) setLineage(id collection.ID, changed lineage, joined forkTreeState) {
+	changed.Tree = joined.Root
+	m.insertLineage(id, changed)
+	m.markDirty(keyLineage, id)
+	if tree := m.forkTrees[joined.Root]; tree.forkCount < joined.ForkCount {
+		tree.forkCount = joined.ForkCount
+		m.forkTrees[joined.Root] = tree
+		m.markDirty(keyForkTree, joined.Root)
+	}
+}
+
+func (m *machine) removeLineage(id collection.ID) {
+	removed, exists := m.lineages[id]
+	if !exists {
+		return
+	}
+	delete(m.lineages, id)
+	m.markDirty(keyLineage, id)
+	if tree, isInTree := m.forkTrees[removed.Tree]; tree.memberCount > 1 {
+		tree.memberCount--
+		m.forkTrees[removed.Tree] = tree
+	} else if isInTree {
+		delete(m.forkTrees, removed.Tree)
+		m.markDirty(keyForkTree, removed.Tree)
+	}
+}
+
+// addFork inserts arguments.Collection as a fork of arguments.Source.
+func (m *machine) addFork(arguments *request, result *reply) error {
+	database, err := m.findDatabase(arguments)
+	if err != nil {
+		return err
+	}
+	if intentCount := m.tenants[database.incarnation].blockingIntents.Len(); intentCount >= maxBlockingIntents {
+		return errcode.Errorf(errcode.Overloaded, "tenant has unfinished_intents=%d, which is its limit", intentCount)
+	}
+	added, err := m.addCollection(database, arguments)
+	if err != nil {
+		return err
+	}
+	m.recordIntent(intentForkCollection, database, added).Source = arguments.Source
+	result.DatabaseID = database.ID
+	return nil
+}
+
+func (m *machine) forkCollection(arguments *request, result *reply, _ *statemachine.Command) error {
+	selector := *arguments
+	selector.Collection = Collection{ID: arguments.Source}
+	if _, err := m.findEntry(&selector); err != nil {
+		return err
+	}
+	tree := m.getForkTree(arguments.Source)
+	if memberCount := m.forkTrees[tree.Root].memberCount; memberCount >= MaxForkTreeSize {
+		return errcode.Errorf(errcode.QuotaExceeded,
+			"Quota exceeded: the fork tree of collection [%s] has collection_count=%d, including those in the recycle bin",
+			arguments.Source, memberCount)
+	}
+	if err := m.checkBinAllowance(arguments); err != nil {
+		return err
+	}
+	if err := m.addFork(arguments, result); err != nil {
+		return err
+	}
+	tree.ForkCount++
+	if tree.Root == (collection.ID{}) {
+		tree.Root = arguments.Source
+		m.setLineage(arguments.Source, m.lineages[arguments.Source], tree)
+	}
+	m.setLineage(arguments.Collection.ID, lineage{Source: arguments.Source}, tree)
+	return nil
+}
+
+// restoreCollection forks a deleted collection, and purges it.
+func (m *machine) restoreCollection(arguments *request, result *reply, _ *statemachine.Command) error {
+	restored, err := m.findBinEntry(arguments)
+	if err != nil {
+		return err
+	}
+	if err := m.addFork(arguments, result); err != nil {
+		return err
+	}
+	origin := lineage{Source: arguments.Source, IsRestored: true}
+	m.setLineage(arguments.Collection.ID, origin, m.getForkTree(arguments.Source))
+	result.Intents = []*intent{m.purgeBinEntry(restored)}
+	return nil
+}
+
+// ForkCollection creates a collection with the attributes and the records of source, within the tenant's
+// collection quota. It transfers no records.
+func (c *Client) ForkCollection(
+	ctx context.Context, owner *tenant.Tenant, database string, source collection.ID, name string,
+) (Collection, error) {
+	arguments := newRequest(owner, database)
+	arguments.Collection.ID, arguments.MaxCollections = source, owner.Quota.MaxCollections
+	found, err := c.lookUpCollection(ctx, readCollection, *arguments)
+	if err == nil {
+		err = c.requireVersion(ctx, c.selectShard(owner.Name), version.RecycleBin)
+	}
+	if err == nil {
+		err = c.data.AdmitFork(ctx, source)
+	}
+	if err != nil {
+		return Collection{}, err
+	}
+	return c.proposeFork(ctx, commandForkCollection, arguments, found.Collections[0], name)
+}
+
+// proposeFork sends the attributes of source with the command, because Apply cannot read large ones from the disk.
+func (c *Client) proposeFork(
+	ctx context.Context, kind statemachine.Kind, arguments *request, source Collection, name string,
+) (Collection, error) {
+	fork := source
+	fork.ID, fork.Name = deriveForkID(source.ID, uuid.New(), arguments.Incarnation, c.log.GetShardCount()), name
+	arguments.Collection, arguments.Source = fork, source.ID
+	result, err := c.proposeCommand(ctx, kind, arguments)
+	if err != nil {
+		return Collection{}, err
+	}
+	result.Collections = []Collection{fork}
+	if _, err := c.describeCollections(ctx, arguments, &result); err != nil {
+		return Collection{}, newIncompleteError(true, err)
+	}
+	return result.Collections[0], nil
+}
+
+// CountForks returns the number of forks that were ever made in the tree of a collection.
+func (c *Client) CountForks(ctx context.Context, owner *tenant.Tenant, database string, id collection.ID) (int, error) {
+	arguments := newRequest(owner, database)
+	arguments.Collection.ID = id
+	result, err := c.sendRead(ctx, readForkCount, arguments)
+	return result.Count, err
+}

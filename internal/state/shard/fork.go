@@ -1,0 +1,57 @@
+package shard
+
+import (
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// ForkCollections creates each fork that neither exists nor was deleted, and counts the deleted ones.
+func (m *Machine) ForkCollections(specs []shardproto.ForkSpec, now statemachine.Time) (deletedCount int, _ error) {
+	for index := range specs {
+		spec := &specs[index]
+		if m.registry.IsCollectionDeleted(&spec.CollectionSpec) || m.registry.IsDatabaseDeleted(spec.DatabaseID) {
+			deletedCount++
+		} else if m.registry.FindCollection(spec.Reference.ID) == nil {
+			m.forkCollection(spec, now)
+		}
+	}
+	return deletedCount, nil
+}
+
+// forkCollection copies no record: the fork refers to the blobs and the log entries of its source. The entries and the
+// batches keep their times, so rows that were deleted before the fork leave both collections on time.
+//
+// The catalog executes a fork before it deletes the source. A missing source therefore never got its creation.
+func (m *Machine) forkCollection(spec *shardproto.ForkSpec, now statemachine.Time) {
+	source := m.registry.FindCollection(spec.Source)
+	if source == nil {
+		m.registry.InsertFork(spec, nil, now)
+		return
+	}
+	entries := source.GetEntries()
+	if !source.Stored.SharesRanges && len(entries) > 0 {
+		source.Stored.SharesRanges = true
+		m.registry.MarkCollection(source)
+		m.blobs.ShareRanges(entries)
+	}
+	fork := m.registry.InsertFork(spec, source, now)
+	m.uploads.CopyFinishedUploads(source.ID, fork.ID)
+	m.replaceEntries(fork, nil, entries, now)
+	m.queues.UpdateQueues(fork, entries)
+}
+
+// admitFork applies the limit of a tenant's tails, because each fork flushes its own copy. A fork that the catalog has
+// accepted cannot be refused, so this read precedes it.
+func (m *Machine) admitFork(sourceID collection.ID, _ *statemachine.Query) (shardproto.Empty, error) {
+	source := m.registry.FindVisible(sourceID)
+	if source == nil || source.Stored.HeadOffset == source.Stored.CompactedOffset {
+		return shardproto.Empty{}, nil
+	}
+	if tenant := source.GetDatabase().Tenant; tenant.LogBytes >= uint64(m.config.MaxTenantLogBytes) {
+		return shardproto.Empty{}, errcode.Errorf(errcode.Overloaded,
+			"tenant [%s] has unflushed_bytes=%d in shard=%d, which is its limit", tenant.Name, tenant.LogBytes, m.shardID)
+	}
+	return shardproto.Empty{}, nil
+}
