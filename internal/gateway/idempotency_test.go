@@ -53,7 +53,9 @@ func TestRepetitionOfAWriteWithoutEffectAppliesNothing(t *testing.T) {
 	s := startServer(t, Config{})
 	path := s.createCollection(defaultDatabasePath)
 	for range 2 {
-		for body, expected := range map[string]string{`{"where":{"k":1}}`: `{"deleted":0}`, `{"ids":["a"]}`: `{"deleted":1}`} {
+		for body, expected := range map[string]string{
+			`{"where":{"k":1}}`: `{"deleted":0}`, `{"ids":["a"]}`: `{"deleted":1}`,
+		} {
 			s.sendWithHeaders(path+"/delete", body, idempotencyKeyHeader, body).requireContent(t, body, 200, expected)
 		}
 		const body = `{"ids":["a"],"embeddings":[[1]],"metadatas":[{"k":1}]}`

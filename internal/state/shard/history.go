@@ -21,8 +21,8 @@ func (m *Machine) getPendingHistory(query *statemachine.Query) statemachine.Hist
 	return 0
 }
 
-// startHistory follows an accepted loss. The lost entries may have committed the running jobs, issued further epochs and
-// opened holds, and a stored backup may depend on all of that. The planner starts no job before this command.
+// startHistory follows an accepted loss. The lost entries may have committed the running jobs, issued further epochs
+// and opened holds, and a stored backup may depend on all of that. The planner starts no job before this command.
 func (m *Machine) startHistory(history statemachine.HistoryNumber, now statemachine.Time) (shardproto.Empty, error) {
 	if current := m.blobs.GetHistory(); history > current {
 		m.revokeAllJobs(now)

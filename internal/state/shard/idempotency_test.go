@@ -79,7 +79,8 @@ func TestApplyRefusesAKeyThatWasStoredAfterAdmission(t *testing.T) {
 	m, appended := createMachineWithCollection(t)
 	reference := makeSpec(1, "tenant").Reference
 	key := makeWriteKey(reference, "key", shardproto.IssueTime{})
-	appended.Kind, appended.Body = shardproto.CommandAppendKeyed, shardproto.AppendKeySuffix(appended.Body, key, appended.Kind)
+	appended.Body = shardproto.AppendKeySuffix(appended.Body, key, appended.Kind)
+	appended.Kind = shardproto.CommandAppendKeyed
 	requireResult(m.Apply(appended))
 	_, err := m.Apply(appended)
 	headOffset := m.registry.FindVisible(reference.ID).Stored.HeadOffset
@@ -168,7 +169,8 @@ func TestKeysLeaveTheCheckpointWithinPurgeAgeAndEnterNoBackup(t *testing.T) {
 			t.Errorf("%d values have the key's hash at time=%v, expected %d", matchCount, driver.now, expectedCount)
 		}
 		driver.now += statemachine.Time(purgeAge / 3)
-		if plan := requireResult(driver.planMaintenance(shardproto.Empty{}, &statemachine.Query{Time: driver.now})); plan.IsDue {
+		plan := requireResult(driver.planMaintenance(shardproto.Empty{}, &statemachine.Query{Time: driver.now}))
+		if plan.IsDue {
 			driver.applyCommand(shardproto.CommandMaintain, wire.Marshal(plan.Maintenance))
 		}
 	}

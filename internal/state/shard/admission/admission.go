@@ -51,7 +51,8 @@ type writerState struct {
 	hasConditionalAppend bool
 
 	isBlocked bool
-	// Blocked appends wait until these times, which are zero until one is blocked. Deletes have higher limits, and so their own.
+	// Blocked appends wait until these times, which are zero until one is blocked. Deletes have higher limits, and so
+	// their own.
 	waitEndTime, deleteWaitEndTime statemachine.Time
 	// blockedDeleteBytes is the size of the last blocked delete. A smaller one that passes does not end its wait.
 	blockedDeleteBytes uint64
@@ -207,10 +208,11 @@ func (a *Admitter) admitAppend(
 		), nil
 	}
 	size := collection.LogSize{Records: uint64(decoded.Batch.GetOffsetCount()), Bytes: uint64(decoded.BatchLength)}
-	if maxBytes := min(
+	maxBytes := min(
 		a.config.MaxBacklogBytes,
 		a.config.MaxTenantLogBytes,
-	); size.Records > uint64(a.config.MaxBacklogRecords) ||
+	)
+	if size.Records > uint64(a.config.MaxBacklogRecords) ||
 		size.Bytes > uint64(maxBytes) {
 		return statemachine.Admission{}, errcode.Errorf(errcode.TooLarge,
 			"a write of %d records and %d bytes exceeds the backlog limit of %d records and %d bytes",

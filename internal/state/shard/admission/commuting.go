@@ -91,7 +91,8 @@ type watch struct {
 	inFlight     []*watchedBatch
 }
 
-// acceptsDelete reports whether deletion, which was read at or after HeadOffset, commutes with all later appends so far.
+// acceptsDelete reports whether deletion, which was read at or after headOffset, commutes with all later appends so
+// far.
 func (w *watch) acceptsDelete(deletion *watchedBatch, headOffset collection.Offset, inFlightBytes int) bool {
 	comparedBytes := 0
 	for _, other := range w.inFlight {
@@ -129,9 +130,10 @@ func (w *watch) inspectAppend(
 	copied := copyBatch(decoded)
 	if copied != nil && condition != nil {
 		// A malformed filter decodes to nil, like an absent one.
-		if copied.filter, _ = filter.Decode(
+		copied.filter, _ = filter.Decode(
 			condition.Filter,
-		); copied.filter != nil &&
+		)
+		if copied.filter != nil &&
 			!w.acceptsDelete(copied, condition.HeadOffset, int(writer.inFlight.Bytes)) {
 			copied.filter = nil
 		}
@@ -226,13 +228,14 @@ func (a *Admitter) orderAppendLocked(
 		*condition = nil
 	}
 	isAccepted := watched.acceptsAppend(copied)
-	if admission, err := a.reservations.checkAppend(
+	admission, err := a.reservations.checkAppend(
 		decoded.Target,
 		writer,
 		*condition,
 		isAccepted,
 		now,
-	); admission.Retry ||
+	)
+	if admission.Retry ||
 		err != nil {
 		if !isAccepted {
 			watched.resumeTime = a.reservations[id].resumeTime

@@ -12,8 +12,8 @@ import (
 )
 
 // A conditional append is applied only at the head offset that its sender expects, so the sender can compute a batch
-// from a read. The leader compares the offset while the collection has no append in flight, logs an ordinary append, and
-// admits no other until that is released. Replicas of any release therefore apply it alike.
+// from a read. The leader compares the offset while the collection has no append in flight, logs an ordinary append,
+// and admits no other until that is released. Replicas of any release therefore apply it alike.
 //
 // For progress, a sender reserves the collection: the leader then delays other appends until the conditional one
 // arrives. Losing a reservation costs only a retry. See journal/decisions/delete-by-filter.md.
@@ -73,11 +73,12 @@ func (a *Admitter) admitPreparation(
 	if admission, err := a.checkLocks(c, command.Time); admission.Retry || err != nil {
 		return admission, err
 	}
-	if admission := log.AdmitTenantWrite(
+	admission := log.AdmitTenantWrite(
 		request.Reference.Tenant,
 		len(command.Body),
 		statemachine.MaxDeleteDiskUsage,
-	); admission.Retry {
+	)
+	if admission.Retry {
 		return admission, nil
 	}
 	a.mutex.Lock()
@@ -95,7 +96,8 @@ type reservation struct {
 	// resumeTime is when every append that the reservation delayed has asked again. The next reservation waits
 	// for it, unless it continues a series, so that reservations cannot starve the appends.
 	resumeTime statemachine.Time
-	// handoverTime is when the waiting reservations have asked again, and at most seriesEndTime. They precede appends until then.
+	// handoverTime is when the waiting reservations have asked again, and at most seriesEndTime. They precede appends
+	// until then.
 	handoverTime, seriesEndTime statemachine.Time
 }
 
@@ -179,7 +181,8 @@ func (t reservationTable) checkCondition(
 	return statemachine.Admission{}, nil
 }
 
-// checkAppend delays an append during a reservation, or beside a conditional append with which it does not commute. condition may be nil.
+// checkAppend delays an append during a reservation, or beside a conditional append with which it does not commute.
+// condition may be nil.
 func (t reservationTable) checkAppend(
 	c *registry.Collection,
 	writer *writerState,

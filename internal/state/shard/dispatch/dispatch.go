@@ -58,8 +58,8 @@ func (t *Table) AddRawRead(kind statemachine.Kind, read func(*statemachine.Query
 	t.reads[kind] = read
 }
 
-// AddLoader registers the keys that consist of keyType and identifierLength further bytes. load receives a value without
-// its format version, and its error is reported as errcode.Corruption.
+// AddLoader registers the keys that consist of keyType and identifierLength further bytes. load receives a value
+// without its format version, and its error is reported as errcode.Corruption.
 func (t *Table) AddLoader(
 	keyType byte, minVersion version.Version, identifierLength int, load func(identifier, value []byte) error,
 ) {

@@ -38,7 +38,8 @@ func (e *Entry) GetLogSize() collection.LogSize {
 	return collection.LogSize{Records: uint64(e.Offsets.End - e.Offsets.Start), Bytes: e.Length}
 }
 
-// An entry is stored as collection.AppendSegment writes it, then uint8 SharedBits, then uvarint WriteTime in milliseconds.
+// An entry is stored as collection.AppendSegment writes it, then uint8 SharedBits, then uvarint WriteTime in
+// milliseconds.
 func AppendEntry(destination []byte, entry *Entry) []byte {
 	destination = append(collection.AppendSegment(destination, &entry.Segment), entry.SharedBits)
 	return wire.AppendUvarint(destination, uint64(time.Duration(entry.WriteTime).Milliseconds()))
@@ -231,7 +232,8 @@ func FindDeadRowTime(partition []Entry) (statemachine.Time, bool) {
 	return 0, false
 }
 
-// TrimEqualPartitions removes the leading and trailing partitions of oldEntries with which entries also begins and ends.
+// TrimEqualPartitions removes the leading and trailing partitions of oldEntries with which entries also begins and
+// ends.
 func TrimEqualPartitions(oldEntries, entries []Entry) (oldChanged, changed []Entry) {
 	isBoundary := func(index int) bool {
 		return index == 0 || index == len(oldEntries) || oldEntries[index].Hashes != oldEntries[index-1].Hashes

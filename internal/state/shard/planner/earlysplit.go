@@ -10,13 +10,15 @@ import (
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
-// A fast load splits its collection before its first large flush, which would otherwise be rewritten while one query node
-// folds the whole log. Only a commit can split, so a flush of a few records comes first (journal/decisions/large-collection-pool.md).
+// A fast load splits its collection before its first large flush, which would otherwise be rewritten while one query
+// node folds the whole log. Only a commit can split, so a flush of a few records comes first
+// (journal/decisions/large-collection-pool.md).
 const (
 	// A load is fast if its tail has minFastLoadBytes, and has grown by fastLoadByteRate per second.
 	minFastLoadBytes = 64 << 20
 	fastLoadByteRate = 16 << 20
-	// It splits at 1/earlySplitDivisor of a partition's limit, with a flush of splitFlushRecordCount records or splitFlushBytes.
+	// It splits at 1/earlySplitDivisor of a partition's limit, with a flush of splitFlushRecordCount records or
+	// splitFlushBytes.
 	earlySplitDivisor                      = 32
 	splitFlushRecordCount, splitFlushBytes = 512, 16 << 20
 	// AssignmentDelay is how long the placement map may take to list a collection that has split.

@@ -87,7 +87,8 @@ func (p mergePolicy) isFinal(entry *manifest.Entry) bool {
 	return entry.SharedBits == 0 && isLarge && entry.Length >= finalBytesFactor*uint64(p.config.LargeBytes)
 }
 
-// appendIndexedMerges plans a merge of the whole partition, and one merge in each run between final or claimed segments.
+// appendIndexedMerges plans a merge of the whole partition, and one merge in each run between final or claimed
+// segments.
 func (p mergePolicy) appendIndexedMerges(
 	merges []plannedMerge,
 	c *registry.Collection,
@@ -144,16 +145,18 @@ func (p mergePolicy) selectSharedRun(entries []manifest.Entry) []manifest.Entry 
 		Bytes:   uint64(p.config.PartitionBytes),
 	}
 	for index := start; index < len(entries) && !total.ReachesLimit(limit); index++ {
-		if total = total.AddSize(
+		total = total.AddSize(
 			collection.LogSize{Records: uint64(entries[index].RowCount), Bytes: entries[index].Length},
-		); entries[index].SharedBits > 0 {
+		)
+		if entries[index].SharedBits > 0 {
 			end = index + 1
 		}
 	}
 	return entries[start:end]
 }
 
-// getFullMergeTime bounds the space amplification to about two, the segment count, and the time for which dead rows remain.
+// getFullMergeTime bounds the space amplification to about two, the segment count, and the time for which dead rows
+// remain.
 func (p mergePolicy) getFullMergeTime(
 	c *registry.Collection,
 	indexed []manifest.Entry,

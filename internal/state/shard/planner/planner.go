@@ -25,8 +25,8 @@ const (
 	maxPackBytes = 32 << 20
 	// maxPackSegments bounds the GETs of a pack job whose inputs cannot be coalesced.
 	maxPackSegments = 8192
-	// MaxJobEntries bounds a collection's tasks in one job times its manifest entries, because each task reads and installs
-	// the whole manifest while it holds the shard. A job may always have the partitions of one split.
+	// MaxJobEntries bounds a collection's tasks in one job times its manifest entries, because each task reads and
+	// installs the whole manifest while it holds the shard. A job may always have the partitions of one split.
 	MaxJobEntries = 1 << 15
 	// drainGracePeriod is how long an overdue large tail waits for a ClassDrain job before it is flushed as a delta.
 	drainGracePeriod = statemachine.Time(5 * time.Second)
@@ -482,8 +482,8 @@ func (p *planBuilder) planRewrites() {
 	})
 }
 
-// addLaterRewrites moves the segments of c out of its other due packs, regardless of maxTasks. A collection has one backoff, so a
-// copy that always fails would otherwise take every attempt.
+// addLaterRewrites moves the segments of c out of its other due packs, regardless of maxTasks. A collection has one
+// backoff, so a copy that always fails would otherwise take every attempt.
 func (p *planBuilder) addLaterRewrites(c *registry.Collection, visitedPacks []collection.ObjectID) {
 	entries := c.GetEntries()
 	for index, taskLimit := 0, p.getTaskLimit(entries); index < len(entries) && len(p.tasks) < taskLimit && p.byteCount < maxPackBytes; index++ {

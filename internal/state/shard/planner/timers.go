@@ -10,8 +10,8 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// A new leader continues the shard's clock from the last entry. While work waits for that clock, the leader logs an entry
-// after a fraction of the wait, so an election postpones the work by no more than that.
+// A new leader continues the shard's clock from the last entry. While work waits for that clock, the leader logs an
+// entry after a fraction of the wait, so an election postpones the work by no more than that.
 const (
 	flushClockDivisor     = 8
 	holdClockDivisor      = 8

@@ -12,8 +12,8 @@ func (b *Batch) computeFingerprint() uint32 {
 	return uint32((uint64(b.Location.Index)*multiplier+uint64(b.Time))*multiplier>>32) | 1
 }
 
-// GetFingerprint returns the fingerprint of the batch that precedes the last followingCount known batches. If that batch is
-// unknown and the segments end with it, their entries stand for it.
+// GetFingerprint returns the fingerprint of the batch that precedes the last followingCount known batches. If that
+// batch is unknown and the segments end with it, their entries stand for it.
 func (c *Collection) GetFingerprint(followingCount int) uint32 {
 	if c.Activity == nil || len(c.Activity.batches) == followingCount {
 		if c.Derived.trimmedFingerprint == 0 && (c.Activity == nil || c.Activity.compactedCount == 0) {

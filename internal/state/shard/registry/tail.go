@@ -77,7 +77,8 @@ func SumBatchBytes(batches []Batch) uint64 {
 	return last.startBytes + uint64(last.Location.Length) - batches[0].startBytes
 }
 
-// CutBatches shortens the result of FindBatches to the first batch boundary that reaches limit, and returns that boundary.
+// CutBatches shortens the result of FindBatches to the first batch boundary that reaches limit, and returns that
+// boundary.
 func (c *Collection) CutBatches(batches []Batch, limit collection.LogSize) ([]Batch, collection.Offset) {
 	count := sort.Search(len(batches), func(index int) bool {
 		batch, first := &batches[index], &batches[0]

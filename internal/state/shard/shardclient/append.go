@@ -73,8 +73,8 @@ func (c *Client) AppendWithOptions(
 	return offsets, reader.Err()
 }
 
-// WaitForEarlierWrites returns a collection's head offset once every earlier write or deletion whose outcome was unknown
-// is either applied or permanently lost. A read barrier does not ensure that: it ignores uncommitted entries.
+// WaitForEarlierWrites returns a collection's head offset once every earlier write or deletion whose outcome was
+// unknown is either applied or permanently lost. A read barrier does not ensure that: it ignores uncommitted entries.
 func (c *Client) WaitForEarlierWrites(ctx context.Context, reference collection.Reference) (collection.Offset, error) {
 	return c.ReserveAppend(ctx, reference, 0, 0)
 }

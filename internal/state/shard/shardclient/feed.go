@@ -34,13 +34,8 @@ func DecodeFeed(shardID statemachine.ShardID, records []byte, visitor SegmentVis
 		switch reader.ReadUint8() {
 		case shardproto.FeedSegments:
 			change.ID, change.PartitionBits = shardproto.ReadID(&reader), reader.ReadUint8()
-			change.Added, change.Removed = manifest.ReadSegments(
-				change.Added[:0],
-				&reader,
-			), manifest.ReadSegments(
-				change.Removed[:0],
-				&reader,
-			)
+			change.Added = manifest.ReadSegments(change.Added[:0], &reader)
+			change.Removed = manifest.ReadSegments(change.Removed[:0], &reader)
 			if reader.Err() == nil && change.PartitionBits <= manifest.MaxPartitionBits {
 				visitor.VisitChange(&change)
 				continue
@@ -94,7 +89,8 @@ func (c *Client) ReadSegmentFeed(
 	return reply.EndPosition, err
 }
 
-// ScanSegments reports every segment of a shard as added. It calls waitForPage before each page of up to 1,024 collections.
+// ScanSegments reports every segment of a shard as added. It calls waitForPage before each page of up to 1,024
+// collections.
 func (c *Client) ScanSegments(
 	ctx context.Context,
 	shardID statemachine.ShardID,

@@ -49,12 +49,13 @@ func (c *Client) ReadTail(ctx context.Context, request shardproto.TailRequest) (
 	body := shardproto.EncodeTailRequest(&request)
 	address := shardproto.GetAddress(c.SelectShard(request.Reference.ID), shardproto.ReadTail)
 	if request.IsHint && request.PrefersFollower {
-		if reply, isRead := c.readFollower(
+		reply, isRead := c.readFollower(
 			ctx,
 			address,
 			body,
 			statemachine.FollowerOptions{Selector: int(request.Hashes.Prefix), IsBackground: request.IsBackground},
-		); isRead {
+		)
+		if isRead {
 			return shardproto.DecodeTail(reply)
 		}
 	}

@@ -34,8 +34,8 @@ type usageBatch struct {
 	byteCounts [][]uint64
 }
 
-// GetStoredBytesByShard returns a tenant's stored bytes by shard ID - 1, with nil for a shard that did not answer. Each value is linearizable.
-// Concurrent calls share one read per shard, and all end with the ctx of the first of them.
+// GetStoredBytesByShard returns a tenant's stored bytes by shard ID - 1, with nil for a shard that did not answer. Each
+// value is linearizable. Concurrent calls share one read per shard, and all end with the ctx of the first of them.
 func (c *Client) GetStoredBytesByShard(ctx context.Context, tenantName string) []*uint64 {
 	batch, tenantIndex := c.usageBatcher.joinBatch(tenantName)
 	if tenantIndex == 0 {

@@ -12,7 +12,8 @@ const MaxConditionFilterBytes = 1 << 10
 // MinReservation is how long the writes of a collection wait after its reservation's holder has crashed.
 const MinReservation = 500 * time.Millisecond
 
-// AppendCondition is the precondition of AppendIfUnchanged. It ends a command: Filter, its uint32 length, and two uint64.
+// AppendCondition is the precondition of AppendIfUnchanged. It ends a command: Filter, its uint32 length, and two
+// uint64.
 type AppendCondition struct {
 	// Token identifies the sender's reservation, if it has one.
 	Token      uint64

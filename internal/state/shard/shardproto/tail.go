@@ -29,7 +29,8 @@ type TailRequest struct {
 	EndOffset collection.Offset
 	// IsBulk uses the connection for large replies.
 	IsBulk bool
-	// OnLargeReply, if not nil, is called before the leader transfers a reply that far exceeds MaxBytes, also with IsBulk. Its error ends the read.
+	// OnLargeReply, if not nil, is called before the leader transfers a reply that far exceeds MaxBytes, also with IsBulk.
+	// Its error ends the read.
 	OnLargeReply func() error
 	// IsHint skips the quorum round. The records are committed, but the head may be stale: it is not a barrier.
 	IsHint bool
