@@ -31,8 +31,8 @@ var (
 
 // temporaryClusterFlags configures the cluster that `logvec bench` starts.
 type temporaryClusterFlags struct {
-	options                       localcluster.Options
-	serverCores, haproxyDirectory string
+	options                                     localcluster.Options
+	serverCores, haproxyDirectory, haproxyCores string
 }
 
 func (f *temporaryClusterFlags) addFlags(flags *pflag.FlagSet) {
@@ -49,6 +49,7 @@ func (f *temporaryClusterFlags) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.serverCores, "server-cores", "", "cores of each of its servers, such as 0-1/2-3/4-5")
 	flags.StringVar(&f.haproxyDirectory, "haproxy", "",
 		"directory such as deploy/haproxy; the temporary cluster's traffic passes through HAProxy with that configuration")
+	flags.StringVar(&f.haproxyCores, "haproxy-cores", "", "cores of HAProxy, such as 6-9 (default: those of the generator)")
 }
 
 func addScenarioFlags(flags *pflag.FlagSet, options *bench.Options) {
@@ -140,6 +141,7 @@ func (f *temporaryClusterFlags) runBenchThroughProxy(
 ) (*bench.Report, error) {
 	proxyOptions := haproxy.Options{
 		ConfigurationDirectory: f.haproxyDirectory, AdminKey: options.AdminKey, Output: options.Progress,
+		Cores: f.haproxyCores,
 	}
 	if f.options.Port != 0 {
 		proxyOptions.Port = f.options.Port + localcluster.PortCount

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -178,6 +179,10 @@ func getProcessCPU() time.Duration {
 }
 
 func (r *runner) runTraffic(ctx context.Context) error {
+	if r.options.Scenario != nil {
+		defer runtime.KeepAlive(reserveBacklogMemory())
+		r.client.openConnections()
+	}
 	startTime := time.Now().Add(r.options.Warmup)
 	r.recorder = newRecorder(startTime)
 	r.loads.setInitialValues(r.options.Scenario)

@@ -37,6 +37,8 @@ type Options struct {
 	AdminKey               string
 	// Port is the first of two ports. Zero selects free ones.
 	Port int
+	// Cores, unless empty, is a list for taskset. HAProxy starts one thread per core.
+	Cores string
 	// Environment holds further NAME=VALUE pairs.
 	Environment []string
 	// Output receives HAProxy's messages.
@@ -72,7 +74,11 @@ func Start(ctx context.Context, options Options) (*Proxy, error) {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	command := exec.CommandContext(ctx, "haproxy", "-f", configurationFile)
+	arguments := []string{"haproxy", "-f", configurationFile}
+	if options.Cores != "" {
+		arguments = append([]string{"taskset", "--cpu-list", options.Cores}, arguments...)
+	}
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Dir, command.Stderr = directory, options.Output
 	command.Env = append(append(os.Environ(), options.Environment...), "LOGVEC_ADMIN_KEY="+options.AdminKey,
 		"LOGVEC_PROXY_LISTEN="+addresses[0], "LOGVEC_PROXY_ROUTES_LISTEN="+addresses[1])
