@@ -10,33 +10,33 @@ import (
 	"testing"
 )
 
-const raftDirectory = "log/multiraft/"
+const raftDirectory, restartDirectory = "log/multiraft/", "log/restart/"
 
-// restartMutations each remove one part of the restart rule. A name starts with the part's number in restart.go.
+// restartMutations each remove one part of the restart rule. A name starts with the part's number in rule.go.
 var restartMutations = []mutation{
-	{"1_confirmation", raftDirectory + "recovery.go", []string{"r.log.getLastIndex()), true", "r.log.getLastIndex()), false"}},
-	{"2_poll_of_learners", raftDirectory + "restart.go", []string{"if !hasAnswered &&", "if !hasAnswered && !m.IsLearner &&"}},
-	{"2_newest_configuration", raftDirectory + "restart.go", []string{"s.poller.learnConfig(r.group, answer.getNewestConfig())", "if !state.isUnconfirmed { s.poller.learnConfig(r.group, answer.getNewestConfig()) }"}},
+	{"1_confirmation", raftDirectory + "recovery.go", []string{"restart.NewUnconfirmedRule()", "restart.Rule{}"}},
+	{"2_poll_of_learners", restartDirectory + "round.go", []string{"&& !isListed", "&& !isListed && !m.IsLearner"}},
+	{"2_newest_configuration", raftDirectory + "restart.go", []string{"r.session.poller.learnConfig(r.group, answer.GetNewestConfig())", "if !r.restart.IsUnconfirmed() { r.session.poller.learnConfig(r.group, answer.GetNewestConfig()) }"}},
 	{"2_sender_name", raftDirectory + "poll.go", []string{"p.queuedRounds, p.getTarget()", "p.queuedRounds, p.Address", " || reply.Name != p.name", ""}},
-	{"3_answer_while_unconfirmed", raftDirectory + "poll.go", []string{"if r == nil {", "if r == nil || r.restart.isUnconfirmed {"}},
+	{"3_answer_while_unconfirmed", raftDirectory + "poll.go", []string{"if r == nil {", "if r == nil || r.restart.IsUnconfirmed() {"}},
 	{"3_no_vote_for_removed_replicas", raftDirectory + "poll.go", []string{"poller.learnConfig(group, request.Configs[group])", ""}},
-	{"4_second_round", raftDirectory + "restart.go", []string{"if r.startRound(&result);", "round.previous = &result\nif r.startRound(&result);"}},
-	{"4_complete_rounds", raftDirectory + "restart.go", []string{"if len(silentNodes) > 0 ||", "if len(silentNodes) > len(round.config.Members)/5 ||"}},
-	{"4_answer_with_data", raftDirectory + "restart.go", []string{"|| !hasData {", "|| false && !hasData {"}},
-	{"5_polled_terms", raftDirectory + "restart.go", []string{"max(round.previous.term, result.term, r.term)+1", "r.term+1"}},
-	{"5_term_increment", raftDirectory + "restart.go", []string{"result.term, r.term)+1", "result.term, r.term)"}},
+	{"4_second_round", restartDirectory + "rule.go", []string{"r.round = newRound(o, &result)", "r.round, round.previous = newRound(o, &result), &result"}},
+	{"4_complete_rounds", restartDirectory + "round.go", []string{"len(r.ListSilentNodes()) == 0", "len(r.ListSilentNodes()) <= len(r.Config.Members)/5"}},
+	{"4_answer_with_data", restartDirectory + "round.go", []string{" && r.hasData()", ""}},
+	{"5_polled_terms", restartDirectory + "rule.go", []string{"max(round.previous.term, result.term, o.Term)+1", "o.Term+1"}},
+	{"5_term_increment", restartDirectory + "rule.go", []string{"result.term, o.Term)+1", "result.term, o.Term)"}},
 	{"5_own_vote", raftDirectory + "restart.go", []string{"r.writeVote(term, r.id)", "r.writeVote(term, 0)"}},
 	{"5_immediate_election", raftDirectory + "restart.go", []string{"case isFromLeader(m.messageType) && ", "case false && isFromLeader(m.messageType) && "}},
-	{"6_vote_floor", raftDirectory + "restart.go", []string{"= false, term, floor", "= false, term, logPosition{}"}},
-	{"6_floor_of_both_rounds", raftDirectory + "restart.go", []string{"raftgroup.SelectLaterPosition(round.previous.lastEntry, result.lastEntry)", "result.lastEntry"}},
-	{"6_falling_floor", raftDirectory + "restart.go", []string{"floor.CompareTo(state.voteFloor) < 0", "false"}},
-	{"6_floor_of_voters_only", raftDirectory + "restart.go", []string{" && !m.IsLearner && answer.Config.IsVoter(m.ReplicaID)", ""}},
+	{"6_vote_floor", restartDirectory + "rule.go", []string{"= false, term, floor", "= false, term, raftgroup.Position{}"}},
+	{"6_floor_of_both_rounds", restartDirectory + "rule.go", []string{"raftgroup.SelectLaterPosition(round.previous.lastEntry, result.lastEntry)", "result.lastEntry"}},
+	{"6_falling_floor", restartDirectory + "rule.go", []string{"floor.CompareTo(r.voteFloor) < 0", "false"}},
+	{"6_floor_of_voters_only", restartDirectory + "round.go", []string{" && !m.IsLearner && answer.Config.IsVoter(m.ReplicaID)", ""}},
 	{"7_creation_by_one_process", raftDirectory + "snapshot_receive.go", []string{"!isExisting && own.BootID != s.bootID", "false"}},
 	{"7_replacement_of_missing_replicas", raftDirectory + "membership.go", []string{" || remote.isMissing", ""}},
 	{"7_replacement_of_restarted_learners", raftDirectory + "membership.go", []string{"(m.IsLearner && hasRestarted)", "(false && hasRestarted)"}},
 	{"8_no_proposal_during_a_change", raftDirectory + "replica_raft.go", []string{"r.isChangingConfig() || ", ""}},
 	{"8_no_promotion_beside_a_predecessor", raftDirectory + "membership.go", []string{" && !r.config.HasPredecessor(m.Name, m.ReplicaID)", ""}},
-	{"8_removal_stored_by_all_voters", raftDirectory + "restart.go", []string{" && round.isStoredByAllVoters()", ""}},
+	{"8_removal_stored_by_all_voters", restartDirectory + "rule.go", []string{" && round.isStoredByAllVoters()", ""}},
 	{"8_configuration_of_a_removed_replica", raftDirectory + "recovery.go", []string{"maps.Copy(s.poller.learnedConfigs, s.checkpointer.state.LearnedConfigs)", ""}},
 	{"retired_name", raftDirectory + "marker.go", []string{"case stored.IsRetired:", "case false:"}},
 }

@@ -51,7 +51,7 @@ type snapshotRequest struct {
 
 // mayFetchKeys waits for the confirmation, which compares the history of this log with those of the others.
 func (r *Replica) mayFetchKeys() bool {
-	return r.restart.lacksKeys && !r.restart.isUnconfirmed && !r.restart.checker.IsDiverged()
+	return r.restart.lacksKeys && !r.restart.IsUnconfirmed() && !r.restart.checker.IsDiverged()
 }
 
 // fetchMissingKeys returns once r is stopped, as the installation of a snapshot does.

@@ -11,7 +11,7 @@ import (
 // canVoteFor is false while the replica cannot store a vote or takes no part in Raft, and for a candidate whose
 // last entry is below the vote floor.
 func (r *Replica) canVoteFor(lastEntry logPosition) bool {
-	return !r.session.wal.IsFull() && !r.restart.isExcludedFromRaft() && lastEntry.CompareTo(r.restart.voteFloor) >= 0
+	return !r.session.wal.IsFull() && !r.restart.isExcludedFromRaft() && r.restart.CanVoteFor(lastEntry)
 }
 
 func (r *Replica) canCampaign() bool {

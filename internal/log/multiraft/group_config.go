@@ -11,11 +11,10 @@ import (
 )
 
 type (
-	member        = raftgroup.Member
-	groupConfig   = raftgroup.Config
-	configVersion = raftgroup.ConfigVersion
-	logPosition   = raftgroup.Position
-	incarnation   = raftgroup.Incarnation
+	member      = raftgroup.Member
+	groupConfig = raftgroup.Config
+	logPosition = raftgroup.Position
+	incarnation = raftgroup.Incarnation
 )
 
 // decodeConfigChange returns the change of a configuration change entry, and the resulting configuration.

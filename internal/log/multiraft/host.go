@@ -13,7 +13,7 @@
 //   - A replica ID belongs to one incarnation of a node's disk, and is created by one process. A node whose
 //     disk is empty or corrupt takes a new incarnation, and rejoins under new IDs.
 //   - A replica that is loaded from disk may have lost any suffix of its writes. It acts only after every
-//     other member has told it what it may have acknowledged (restart.go).
+//     other member has told it what it may have acknowledged (package restart).
 //   - A message is handled only by the node that it is meant for (rpc.FormatTarget).
 //
 // docs/log.md describes the formats and the recovery procedure.

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/raftgroup"
+	"github.com/nerola/logvec/internal/log/restart"
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// One call carries the polls of all groups (restart.go) from one node to another. A reply belongs to its call,
+// One call carries the polls of all groups (package restart) from one node to another. A reply belongs to its call,
 // so it counts only for the rounds that existed when the request was sent.
 
 const pollTimeout = 5 * time.Second
@@ -39,33 +40,7 @@ type pollReply struct {
 	History     statemachine.HistoryNumber `cbor:",omitempty"`
 }
 
-// replicaSummary is a node's answer for one group. Without a replica only NewestConfig can be set.
-type replicaSummary struct {
-	ReplicaID, Term uint64
-	// LastEntry may not be synced yet.
-	LastEntry logPosition
-	// Config is as of the replica's commit index.
-	Config groupConfig
-	// NewestConfig is a committed configuration that the node has learned from a poll.
-	NewestConfig        groupConfig `cbor:",omitzero"`
-	StoredConfigVersion configVersion
-	// Release is that of the stored checkpoint.
-	Release       releasePoint     `cbor:",omitzero"`
-	Receipt       rollback.Receipt `cbor:",omitzero"`
-	IsUnconfirmed bool             `cbor:",omitempty"`
-	// IsBelowVoteFloor is omitted by releases up to 52382ff.
-	IsBelowVoteFloor bool `cbor:",omitempty"`
-	// LacksLeader is set if the replica neither leads nor hears a leader.
-	LacksLeader bool `cbor:",omitempty"`
-	// Gap is where the log has skipped the entry in pollRequest.LastEntries.
-	Gap rollback.Gap `cbor:",omitzero"`
-	// SkipRecords accompanies Gap.
-	SkipRecords rollback.SkipRecords `cbor:",omitempty"`
-}
-
-func (a *replicaSummary) getNewestConfig() groupConfig {
-	return raftgroup.SelectNewerConfig(a.Config, a.NewestConfig)
-}
+type replicaSummary = restart.Answer
 
 // poller sends and answers polls. It is guarded by the loopLock.
 type poller struct {
@@ -130,9 +105,9 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 				summary := replicaSummary{
 					ReplicaID: r.id, Term: r.term, LastEntry: r.getLastEntry(), Config: r.getCommittedConfig(),
 					NewestConfig: poller.learnedConfigs[group], StoredConfigVersion: r.checkpoint.Config.GetVersion(),
-					Release: r.checkpoint.getReleasePoint(), Receipt: r.captureReceipt(), IsUnconfirmed: r.restart.isUnconfirmed,
+					Release: r.checkpoint.getReleasePoint(), Receipt: r.captureReceipt(), IsUnconfirmed: r.restart.IsUnconfirmed(),
 					LacksLeader: !r.hasLiveLeader(), Gap: r.describeLog().FindGap(request.LastEntries[group]),
-					IsBelowVoteFloor: r.getLastEntry().CompareTo(r.restart.voteFloor) < 0,
+					IsBelowVoteFloor: r.getLastEntry().CompareTo(r.restart.GetVoteFloor()) < 0,
 				}
 				if summary.Gap != (rollback.Gap{}) {
 					summary.SkipRecords = poller.skipRecords[group]
@@ -144,15 +119,31 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 	return wire.Marshal(reply), context.Cause(s.ctx)
 }
 
+// queuePolls also asks the desired nodes and every replica that has sent a message. Their answers only supply a
+// newer configuration, because the members of an old one may be gone.
+func (poller *poller) queuePolls(r *Replica) {
+	s, desired := r.session, r.session.host.getDesiredNodes(r.group)
+	s.transport.updateSilentAddresses(desired)
+	for _, node := range desired {
+		poller.queuePoll(s.transport.getPeer(node), r)
+	}
+	for _, m := range r.restart.GetRound().Config.Members {
+		poller.queuePoll(s.transport.getPeer(m.Node), r)
+	}
+	for _, remote := range r.remotes {
+		poller.queuePoll(remote.peer, r)
+	}
+}
+
 // queuePoll adds the current round of r to the next request to p.
 func (poller *poller) queuePoll(p *peer, r *Replica) {
 	if p.name == poller.session.config.Node.Name {
 		return
 	}
 	if p.queuedRounds == nil {
-		p.queuedRounds = map[statemachine.ShardID]*pollRound{}
+		p.queuedRounds = map[statemachine.ShardID]*restart.Round{}
 	}
-	p.queuedRounds[r.group] = r.restart.round
+	p.queuedRounds[r.group] = r.restart.GetRound()
 }
 
 // sendPolls starts a call to each peer that has queued rounds and no call in flight.
@@ -176,7 +167,7 @@ func (poller *poller) sendPolls() {
 					return // A node that knows no histories would reuse the keys of the earlier one.
 				}
 				for group, round := range rounds {
-					if r := s.replicas[group]; r != nil && r.restart.round == round {
+					if r := s.replicas[group]; r != nil && r.restart.GetRound() == round {
 						r.recordAnswer(p.name, reply.Replicas[group])
 					}
 				}
@@ -188,13 +179,13 @@ func (poller *poller) sendPolls() {
 	}
 }
 
-func (poller *poller) buildRequest(rounds map[statemachine.ShardID]*pollRound) pollRequest {
+func (poller *poller) buildRequest(rounds map[statemachine.ShardID]*restart.Round) pollRequest {
 	request := pollRequest{
 		Configs: map[statemachine.ShardID]groupConfig{}, Receipts: map[statemachine.ShardID][]rollback.Receipt{}, LastEntries: map[statemachine.ShardID]logPosition{},
 		SkipRecords: map[statemachine.ShardID]rollback.SkipRecords{}, History: poller.session.guard.Load().history,
 	}
 	for group, round := range rounds {
-		request.Configs[group] = round.config
+		request.Configs[group] = round.Config
 		r, exists := poller.session.replicas[group]
 		if !exists {
 			continue
@@ -202,7 +193,7 @@ func (poller *poller) buildRequest(rounds map[statemachine.ShardID]*pollRound) p
 		if receipts := r.restart.checker.ListReceipts(); len(receipts) > 0 {
 			request.Receipts[group] = receipts
 		}
-		if r.restart.isUnconfirmed {
+		if r.restart.IsUnconfirmed() {
 			request.LastEntries[group] = r.getLastEntry()
 			if skips := r.restart.checker.GetOwnSkips(); len(skips) > 0 {
 				request.SkipRecords[group] = skips
@@ -212,7 +203,7 @@ func (poller *poller) buildRequest(rounds map[statemachine.ShardID]*pollRound) p
 	return request
 }
 
-func (poller *poller) fetchAnswers(target string, rounds map[statemachine.ShardID]*pollRound) (reply pollReply, err error) {
+func (poller *poller) fetchAnswers(target string, rounds map[statemachine.ShardID]*restart.Round) (reply pollReply, err error) {
 	var request pollRequest
 	poller.session.runLocked(func() { request = poller.buildRequest(rounds) })
 	ctx, cancel := context.WithTimeout(poller.session.ctx, pollTimeout)

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nerola/logvec/internal/log/restart"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -128,7 +129,7 @@ func (g *scriptedGroup) takeMessages() (messages []*receivedMessage) {
 // pollReplica returns the answer of node 0 to a poll of config.
 func (g *scriptedGroup) pollReplica(config groupConfig) replicaSummary {
 	g.t.Helper()
-	reply, err := g.nodes[0].host.session.Load().poller.fetchAnswers(g.nodes[0].Address, map[statemachine.ShardID]*pollRound{0: {config: config}})
+	reply, err := g.nodes[0].host.session.Load().poller.fetchAnswers(g.nodes[0].Address, map[statemachine.ShardID]*restart.Round{0: {Config: config}})
 	if err != nil {
 		g.t.Fatal(err)
 	}
@@ -222,7 +223,7 @@ func TestRemovedReplicaWaitsForAllVotersAndKeepsTheConfiguration(t *testing.T) {
 		g.setAnswers(3, removal, logPosition{Term: 2, Index: 5})
 		g.restartReplica()
 		g.checkNoReplicas(g.nodes[0])
-		if answer := g.pollReplica(g.configs[0]); answer.getNewestConfig().GetVersion() != removal.GetVersion() {
+		if answer := g.pollReplica(g.configs[0]); answer.GetNewestConfig().GetVersion() != removal.GetVersion() {
 			t.Errorf("answer=%+v, expected config=%+v", answer, removal)
 		}
 	})

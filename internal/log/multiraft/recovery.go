@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nerola/logvec/internal/log/restart"
 	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/platform/atomicfile"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -94,7 +95,7 @@ func (s *session) recoverState() (err error) {
 		if err := r.log.finishRecovery(&r.checkpoint); err != nil {
 			return fmt.Errorf("recover group=%d: %w", r.group, err)
 		}
-		r.commitIndex, r.restart.isUnconfirmed = min(r.commitIndex, r.log.getLastIndex()), true
+		r.commitIndex, r.restart.Rule = min(r.commitIndex, r.log.getLastIndex()), restart.NewUnconfirmedRule()
 	}
 	return s.store.deleteOrphanKeys(instances)
 }

@@ -138,7 +138,7 @@ func (r *Replica) GetStatus() Status { return *r.status.Load() }
 func (r *Replica) publishStatus() {
 	commitIndex, appliedIndex := statemachine.RaftIndex(r.commitIndex), statemachine.RaftIndex(r.appliedIndex)
 	previous := r.status.Load()
-	isRecovering := r.restart.isExcludedFromRaft() || r.restart.needsRounds()
+	isRecovering := r.restart.isExcludedFromRaft() || r.restart.NeedsRounds()
 	isChanged := previous.Leadership != r.leadership || previous.IsRecovering != isRecovering ||
 		previous.CommitIndex != commitIndex || previous.AppliedIndex != appliedIndex
 	for _, m := range r.members {

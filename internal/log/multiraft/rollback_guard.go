@@ -55,16 +55,16 @@ func (s *session) adoptHistory(history statemachine.HistoryNumber) {
 	s.startTask(s.guard.Load().runRecorder)
 	s.checkpointer.wakeSignal.send()
 	for group, r := range s.replicas {
-		isWaiting := r.restart.isUnconfirmed || r.restart.checker.LacksRecordedEntry()
+		isWaiting := r.restart.IsUnconfirmed() || r.restart.checker.LacksRecordedEntry()
 		r.restart.checker.ObserveHistory()
 		if !isWaiting {
 			continue
 		}
 		// The learned configuration and the vote floor may come from void records. The next rounds replace both.
 		delete(s.poller.learnedConfigs, group)
-		r.restart.round = nil
-		if r.isOnlyMember() {
-			r.restart.voteFloor = logPosition{}
+		r.restart.CancelRound()
+		if r.getNewestConfig().IsOnlyMember(r.id) {
+			r.restart.ClearVoteFloor()
 		}
 	}
 }
@@ -145,7 +145,7 @@ const holderSearchTicks = int64(rollback.ReadTimeout / tickInterval)
 // The restart of a majority also waits for the replicas that have not found the holder of a recorded entry yet.
 func (s *session) isBlockedByRollback(isMajorityRestart bool) bool {
 	for _, r := range s.replicas {
-		isPolling := r.restart.round == nil || s.tickCount-r.restart.round.startTick < holderSearchTicks
+		isPolling := r.restart.GetRound() == nil || s.tickCount-r.restart.GetRound().StartTick < holderSearchTicks
 		if r.restart.checker.HasLoss() || isMajorityRestart && isPolling && r.lacksKnownHolder() {
 			return true
 		}

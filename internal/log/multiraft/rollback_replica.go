@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/nerola/logvec/internal/log/raftgroup"
+	"github.com/nerola/logvec/internal/log/restart"
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -43,12 +43,12 @@ func (r *Replica) getRecordedEntries() rollback.RecordedEntries {
 // lacksKnownHolder reports whether only a member that has not answered this unconfirmed replica can have the
 // recorded entries.
 func (r *Replica) lacksKnownHolder() bool {
-	return r.restart.isUnconfirmed && !r.restart.checker.HasSeenHolder(r.getLastEntry(), r.getRecordedEntries())
+	return r.restart.IsUnconfirmed() && !r.restart.checker.HasSeenHolder(r.getLastEntry(), r.getRecordedEntries())
 }
 
 // observeAnswer returns true if the replica must start a new round, to pass on a new skip record.
 func (r *Replica) observeAnswer(answer replicaSummary) (needsNewRound bool) {
-	if !r.restart.isUnconfirmed {
+	if !r.restart.IsUnconfirmed() {
 		return false
 	}
 	checker := &r.restart.checker
@@ -75,29 +75,29 @@ func (poller *poller) addSkipRecords(group statemachine.ShardID, added rollback.
 func (r *Replica) checkStartGate(config groupConfig, answers map[string]replicaSummary) rollback.GateDecision {
 	isEmptyVoter := func(m member) bool {
 		answer, hasAnswered := answers[m.Name]
-		return hasAnswered && !m.IsLearner && answer.getNewestConfig().GetVersion() == 0
+		return hasAnswered && !m.IsLearner && answer.GetNewestConfig().GetVersion() == 0
 	}
 	return r.session.getDetector().CheckRestart(rollback.Restart{
-		Config: config, IsMajority: isMajorityRecovering(config, answers),
+		Config: config, IsMajority: restart.IsMajorityRecovering(config, answers),
 		HasEmptyVoter: slices.ContainsFunc(config.Members, isEmptyVoter),
 	})
 }
 
-func isMajorityRecovering(config groupConfig, answers map[string]replicaSummary) bool {
-	return config.HasMajority(func(m member) bool {
-		answer := answers[m.Name]
-		return answer.IsUnconfirmed || answer.IsBelowVoteFloor || answer.ReplicaID != m.ReplicaID
-	})
+// rollbackGate implements restart.Gate.
+type rollbackGate struct{ replica *Replica }
+
+func (g rollbackGate) BlocksConfirmation(isMajorityRecovering bool) bool {
+	return g.replica.session.isBlockedByRollback(isMajorityRecovering)
 }
 
-// checkRound takes a complete round, and reports whether it counts for the restart rule.
-func (r *Replica) checkRound(config groupConfig, answers map[string]replicaSummary) bool {
+func (g rollbackGate) CheckRound(config groupConfig, answers map[string]replicaSummary) bool {
+	r := g.replica
 	if r.checkStartGate(config, answers) != rollback.GateOpen {
 		return false
 	}
 	checker, round := &r.restart.checker, r.describeRound(answers)
 	checker.CheckRecordedEntries(round, r.getRecordedEntries())
-	if !r.restart.isUnconfirmed {
+	if !r.restart.IsUnconfirmed() {
 		return true
 	}
 	nodesToEmpty, isNew := checker.CheckMajorityHistory(round)
@@ -121,9 +121,9 @@ func (r *Replica) checkCommittedHistory(answers map[string]replicaSummary) {
 	}
 }
 
-// checkRemovedHistory reports whether a removed replica must keep its log, because the log that removed it has lost
-// entries. It needs no complete round, because a snapshot for a later replica of this node does not wait for one.
-func (r *Replica) checkRemovedHistory(answers map[string]replicaSummary) bool {
+// RetainsRemovedLog needs no complete round, because a snapshot for a later replica of this node does not wait for one.
+func (g rollbackGate) RetainsRemovedLog(answers map[string]replicaSummary) bool {
+	r := g.replica
 	r.checkCommittedHistory(answers)
 	return r.restart.checker.HoldsLostEntries() || r.describeRound(answers).IsContradictedByOtherNode()
 }
@@ -158,18 +158,18 @@ func (r *Replica) stopIfRecordedEntryIsLost() {
 func (r *Replica) applyRecordedEntries() {
 	r.stopIfRecordedEntryIsLost()
 	if r.lacksKnownHolder() {
-		r.restart.round = nil // Its answers may be older than the records.
+		r.restart.CancelRound() // Its answers may be older than the records.
 	}
 	recorded := r.getRecordedEntries().GetLast()
 	if r.restart.isExcludedFromRaft() || r.getLastEntry().Term >= recorded.Term {
 		return
 	}
-	r.restart.voteFloor, r.restart.round = raftgroup.SelectLaterPosition(r.restart.voteFloor, recorded), nil
+	r.restart.RaiseVoteFloor(recorded)
 	if r.term < recorded.Term {
 		r.becomeFollower(recorded.Term)
 	}
-	if r.isOnlyMember() {
-		r.checkRound(r.config, nil)
+	if r.getNewestConfig().IsOnlyMember(r.id) {
+		rollbackGate{r}.CheckRound(r.config, nil)
 	}
 }
 

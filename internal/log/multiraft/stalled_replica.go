@@ -1,5 +1,7 @@
 package multiraft
 
+import "github.com/nerola/logvec/internal/log/raftgroup"
+
 // A replica that applies nothing releases nothing, and its oldest entry retains all later files of the shared WAL. That is a
 // replica that was removed, has no leader, needs a snapshot or is on a full disk. Under disk pressure it gives up the entries that
 // its group has released, and the others are copied to the end of the WAL (relocation.go). Its term, vote and last position never change.
@@ -11,11 +13,10 @@ const (
 	maxLaggingRetainedBytes = 128 << 20
 )
 
-// releasePoint says that the state of a group needs no entry below RetainedIndex from AppliedIndex on.
-type releasePoint struct{ RetainedIndex, AppliedIndex uint64 }
+type releasePoint = raftgroup.ReleasePoint
 
 func (s *replicaState) getReleasePoint() releasePoint {
-	return releasePoint{s.RetainedIndex, max(s.AppliedIndex, s.CompleteIndex)}
+	return releasePoint{RetainedIndex: s.RetainedIndex, AppliedIndex: max(s.AppliedIndex, s.CompleteIndex)}
 }
 
 func (r *Replica) recordReleasePoint(point releasePoint) {

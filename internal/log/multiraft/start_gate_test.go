@@ -26,7 +26,7 @@ func (c *testCluster) resumeWithoutRecords(nodes ...*testNode) {
 			s := n.host.session.Load()
 			s.runLocked(func() {
 				for _, r := range s.replicas {
-					isWaiting = isWaiting || r.restart.isUnconfirmed && !r.restart.checker.HasLoss()
+					isWaiting = isWaiting || r.restart.IsUnconfirmed() && !r.restart.checker.HasLoss()
 				}
 			})
 		}

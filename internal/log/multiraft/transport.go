@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nerola/logvec/internal/log/restart"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -40,7 +41,7 @@ type peer struct {
 	flags             uint8
 	isQueuedForOutput bool
 	// queuedRounds holds the rounds for the next poll, or is nil.
-	queuedRounds   map[statemachine.ShardID]*pollRound
+	queuedRounds   map[statemachine.ShardID]*restart.Round
 	isPollInFlight bool
 }
 

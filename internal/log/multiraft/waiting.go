@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/nerola/logvec/internal/log/raftgroup"
+	"github.com/nerola/logvec/internal/log/restart"
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -112,20 +113,20 @@ func (poller *poller) listWaitingReplicas() (replicas []WaitingReplica) {
 			})
 			continue
 		}
-		if round := r.restart.round; round == nil || s.tickCount-round.startTick < waitReportTicks || !r.restart.needsRounds() || r.hasLiveLeader() {
+		round := r.restart.GetRound()
+		if round == nil || s.tickCount-round.StartTick < waitReportTicks || !r.restart.NeedsRounds() || r.hasLiveLeader() {
 			continue
 		}
-		_, silentNodes, hasData := r.evaluateRound()
-		waiting := WaitingReplica{Node: s.config.Node.Name, Shard: r.group, Reason: WaitForMembers, AwaitedNodes: silentNodes}
-		if len(silentNodes) == 0 && !hasData {
-			waiting.Reason = WaitForData
-			for _, m := range r.restart.round.config.Members {
-				if m.Name != waiting.Node && !containsNode(waiting.AwaitedNodes, m.Name) {
-					waiting.AwaitedNodes = append(waiting.AwaitedNodes, s.transport.getPeer(m.Node).getNode())
-				}
-			}
-		} else if len(silentNodes) == 0 {
+		if round.IsComplete() {
 			continue // Another replica of the node still polls.
+		}
+		waiting := WaitingReplica{Node: s.config.Node.Name, Shard: r.group, Reason: WaitForMembers}
+		nodes := round.ListSilentNodes()
+		if len(nodes) == 0 {
+			waiting.Reason, nodes = WaitForData, round.ListPolledNodes()
+		}
+		for _, node := range nodes {
+			waiting.AwaitedNodes = append(waiting.AwaitedNodes, s.transport.getPeer(node).getNode())
 		}
 		replicas = append(replicas, waiting)
 	}
@@ -138,23 +139,20 @@ func (r *Replica) getGateReason(hasLoss bool) WaitReason {
 	if state.checker.HasLoss() {
 		return WaitForLostEntries
 	}
-	if !state.needsRounds() || r.hasLiveLeader() {
+	if !state.NeedsRounds() || r.hasLiveLeader() {
 		return ""
 	}
-	round := &pollRound{config: r.getNewestConfig()}
-	if !r.isOnlyMember() {
-		round = state.round
-		if round == nil {
-			return ""
-		}
-		if _, silentNodes, hasData := r.evaluateRound(); len(silentNodes) > 0 || !hasData {
+	round := &restart.Round{Config: r.getNewestConfig()}
+	if !r.getNewestConfig().IsOnlyMember(r.id) {
+		round = state.GetRound()
+		if round == nil || !round.IsComplete() {
 			return ""
 		}
 	}
-	switch decision := r.checkStartGate(round.config, round.answers); {
-	case state.isUnconfirmed && (hasLoss || decision == rollback.AwaitHistory):
+	switch decision := r.checkStartGate(round.Config, round.Answers); {
+	case state.IsUnconfirmed() && (hasLoss || decision == rollback.AwaitHistory):
 		return WaitForLostEntries
-	case decision == rollback.AwaitStore && r.session.tickCount-round.startTick >= waitReportTicks:
+	case decision == rollback.AwaitStore && r.session.tickCount-round.StartTick >= waitReportTicks:
 		return WaitForStore
 	}
 	return ""

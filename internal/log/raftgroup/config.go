@@ -62,6 +62,9 @@ func (c Config) IsVoter(id uint64) bool {
 	return m != nil && !m.IsLearner
 }
 
+// IsOnlyMember reports whether replica id is a voter without any other member.
+func (c Config) IsOnlyMember(id uint64) bool { return len(c.Members) == 1 && c.IsVoter(id) }
+
 // HasMajority reports whether a majority of the voters satisfies isCounted.
 func (c Config) HasMajority(isCounted func(Member) bool) bool {
 	margin := 0

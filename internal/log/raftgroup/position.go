@@ -17,3 +17,6 @@ func SelectLaterPosition(left, right Position) Position {
 	}
 	return left
 }
+
+// ReleasePoint says that the state of a group needs no entry below RetainedIndex from AppliedIndex on.
+type ReleasePoint struct{ RetainedIndex, AppliedIndex uint64 }
