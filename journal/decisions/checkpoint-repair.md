@@ -20,6 +20,7 @@ It writes all keys from memory to one table, and replaces the store's content wi
   If no replica has it, only requests that return it fail, until a user replaces it or deletes its collection. Ordinary checkpoints continue, unless one needs that value,
   as after a rename: the WAL then grows until the rebuild.
 - **Pebble repeats a failed compaction of level 0 without delay.** A concurrency of 0 would divide by zero in it, so the store has its own scheduler.
+  Its first version panicked in 1 of 600 simulated runs: Pebble keeps a waiting manual compaction after its cancellation. The scheduler now stops before that.
 - **Pebble searches every block with a wrong checksum for a flipped bit.** With blocks of 20 KB, a client's retries made that 96% of a test's 40 s of CPU time. Unreadable keys are now remembered until the next commit.
 
 ## A start

@@ -110,7 +110,7 @@ func openCheckpointStore(
 	}
 	store.unreadableKeys.Store(new(sync.Map))
 	store.damage.Store(&damageRecord{rebuildSignal: damageSignal})
-	store.scheduler = newCompactionScheduler(store.isDamaged)
+	store.scheduler = newCompactionScheduler(ctx, store.isDamaged)
 	options := &pebble.Options{
 		FS: store.fs, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
 		MemTableSize: 16 << 20, CacheSize: 4 << 20, DisableTableStats: true,

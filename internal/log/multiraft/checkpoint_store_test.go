@@ -1,15 +1,20 @@
 package multiraft
 
 import (
+	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/nerola/logvec/internal/platform/atomicfile"
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 // Every start replaces Pebble's manifest. A power loss may keep any subset of the unsynced directory entries.
@@ -51,4 +56,33 @@ func TestCheckpointSurvivesPowerLossAtEveryStepOfARestart(t *testing.T) {
 			t.Fatalf("step=%d: generation=%d error=%v, expected generation 1 or 2", index/imagesPerStep, state.Generation, err)
 		}
 	}
+}
+
+func TestDamageSuspendsACompactionUntilTheSessionEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancelCause(t.Context())
+		store, err := openCheckpointStore(ctx, vfs.NewMem(), "checkpoint", slog.New(slog.DiscardHandler), cancel, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer store.close()
+		batch := store.newBatch()
+		batch.selectInstance(1)
+		batch.SetKey([]byte("key"), nil)
+		if err := store.commitBatch(batch, new(newNodeState())); err != nil {
+			t.Fatal(err)
+		}
+		store.damage.Load().recordError(errcode.Errorf(errcode.Corruption, "damaged table"))
+		result := make(chan error)
+		go func() { result <- store.compactAllKeys() }()
+		time.Sleep(time.Second)
+		cancel(nil)
+		if err := <-result; !errors.Is(err, context.Canceled) {
+			t.Errorf("error=%v, expected a canceled compaction", err)
+		}
+		// Pebble panics if this grants the canceled compaction.
+		store.damage.Store(&damageRecord{})
+		store.scheduler.wakeSignal.send()
+		synctest.Wait()
+	})
 }

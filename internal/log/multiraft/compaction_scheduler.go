@@ -1,32 +1,38 @@
 package multiraft
 
-import "github.com/cockroachdb/pebble/v2"
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+)
 
 // compactionScheduler runs one Pebble compaction at a time, and none while isSuspended returns true. Pebble's own
 // scheduler repeats a compaction of a damaged level-0 table without delay.
 type compactionScheduler struct {
 	isSuspended func() bool
 	// wakeSignal must follow the end of a suspension.
-	wakeSignal        signal
-	slot              semaphore
-	stopping, stopped chan struct{}
+	wakeSignal signal
+	slot       semaphore
+	// The scheduler stops when ctx ends. runningContext ends after its last grant.
+	ctx, runningContext     context.Context
+	requestStop, reportStop context.CancelFunc
 }
 
-func newCompactionScheduler(isSuspended func() bool) *compactionScheduler {
-	return &compactionScheduler{
-		isSuspended: isSuspended, wakeSignal: make(signal, 1), slot: make(semaphore, 1),
-		stopping: make(chan struct{}), stopped: make(chan struct{}),
-	}
+func newCompactionScheduler(ctx context.Context, isSuspended func() bool) *compactionScheduler {
+	c := &compactionScheduler{isSuspended: isSuspended, wakeSignal: make(signal, 1), slot: make(semaphore, 1)}
+	c.ctx, c.requestStop = context.WithCancel(ctx)
+	c.runningContext, c.reportStop = context.WithCancel(context.Background())
+	return c
 }
 
 // These methods implement pebble.CompactionScheduler.
 
 func (c *compactionScheduler) Register(_ int, db pebble.DBForCompaction) {
 	go func() {
-		defer close(c.stopped)
+		defer c.reportStop()
 		for {
 			select {
-			case <-c.stopping:
+			case <-c.ctx.Done():
 				return
 			case <-c.wakeSignal:
 			}
@@ -42,8 +48,8 @@ func (c *compactionScheduler) Register(_ int, db pebble.DBForCompaction) {
 }
 
 func (c *compactionScheduler) Unregister() {
-	close(c.stopping)
-	<-c.stopped
+	c.requestStop()
+	<-c.runningContext.Done()
 }
 
 func (c *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {

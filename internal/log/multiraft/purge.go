@@ -19,11 +19,18 @@ func (c *checkpointer) runPurges() error {
 		if !s.store.hasChanged.Swap(false) {
 			continue
 		}
-		err := classifyStoreError(s.store.db.Compact(s.ctx, []byte{applicationKeyTag}, []byte{applicationKeyTag + 1}, false))
+		err := s.store.compactAllKeys()
 		// BackgroundError has recorded any damage, and the rebuild drops the deleted values too.
 		if err != nil && s.ctx.Err() == nil && errcode.GetCode(err) != errcode.Corruption {
 			return err
 		}
 	}
 	return nil
+}
+
+// compactAllKeys is canceled only after the scheduler has stopped, because Pebble panics if it is granted a manual
+// compaction that was canceled while it waited.
+func (c *checkpointStore) compactAllKeys() error {
+	start, end := []byte{applicationKeyTag}, []byte{applicationKeyTag + 1}
+	return classifyStoreError(c.db.Compact(c.scheduler.runningContext, start, end, false))
 }
