@@ -131,6 +131,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [A24: a rolled-back majority lost writes with status 200](bugs/a24-rolled-back-majority.md)
 - Bug: [A40: a server with a new disk was ready although a shard lacked its replica](bugs/a40-ready-without-moving-replica.md)
 - Bug: [A43: two nodes with damaged checkpoints both discard their state](bugs/a43-two-damaged-checkpoints.md)
+- Decision: [Dividing `multiraft.Replica`](decisions/replica-division.md)
 - Decision: [A damaged checkpoint store no longer costs the log](decisions/checkpoint-repair.md)
 - Bug: [B2: aborted snapshots filled a follower's disk](bugs/b2-aborted-snapshots.md)
 - Bug: [B3: a removed replica retained the whole WAL](bugs/b3-removed-replica.md)

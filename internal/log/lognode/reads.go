@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/logproto"
-	"github.com/nerola/logvec/internal/log/multiraft"
+	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -195,7 +195,7 @@ func (l *leadership) completeRead(ready *read, reply statemachine.Reply) {
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
 	body, err := l.replica.assembleReply(buffer, reply)
-	if err != nil && (l.ctx.Err() != nil || errors.Is(err, multiraft.ErrValueUnreadable)) {
+	if err != nil && (l.ctx.Err() != nil || errors.Is(err, raftstore.ErrValueUnreadable)) {
 		// The replica may have been removed with its entries. The next leader has them, or the rebuilt checkpoint store.
 		l.redirectRead(ready)
 		return

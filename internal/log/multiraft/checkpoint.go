@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -16,12 +17,12 @@ type checkpointer struct {
 	session    *session
 	wakeSignal signal
 	// obsoleteInstances is guarded by the loopLock. The next checkpoint deletes their keys.
-	obsoleteInstances []instanceID
+	obsoleteInstances []raftstore.InstanceID
 
 	storageLock semaphore // serializes changes of the stored checkpoint
 	state       nodeState // what is stored
 	// capturingBatch is the argument of the current call of Application.WriteChanges.
-	capturingBatch *checkpointBatch
+	capturingBatch *raftstore.Batch
 	// hasDroppedChanges is set if the store lacks changes that an Application has written. Only a rebuild clears it.
 	hasDroppedChanges bool
 	nextRebuildTime   time.Time
@@ -40,7 +41,7 @@ func (c *checkpointer) runCheckpoints() error {
 			err = c.writeCheckpoint()
 		}
 		c.storageLock.release()
-		if err != nil && !errors.Is(err, ErrValueUnreadable) {
+		if err != nil && !errors.Is(err, raftstore.ErrValueUnreadable) {
 			return err
 		}
 		select {
@@ -53,7 +54,7 @@ func (c *checkpointer) runCheckpoints() error {
 }
 
 // writeCheckpoint stores the changes of every replica. The caller holds the storageLock. Any failure except
-// ErrValueUnreadable ends the session.
+// raftstore.ErrValueUnreadable ends the session.
 //
 // A crash before the commit leaves the previous checkpoint, whose WAL files are released only after it.
 func (c *checkpointer) writeCheckpoint() (err error) {
@@ -61,7 +62,7 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 	storedState := c.state
 	c.state.Replicas = maps.Clone(c.state.Replicas)
 	defer func() {
-		if errors.Is(err, ErrValueUnreadable) {
+		if errors.Is(err, raftstore.ErrValueUnreadable) {
 			c.state = storedState
 		} else if err != nil {
 			s.fail(err)
@@ -73,10 +74,10 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 	replaySequence := s.wal.GetSyncedSequence()
 	isChanged := replaySequence != c.state.ReplaySequence
 
-	batch := s.store.newBatch()
-	var image *checkpointBatch
+	batch := s.store.NewBatch()
+	var image *raftstore.Batch
 	if c.isRebuildDue() {
-		image, isChanged = s.store.newBatch(), true
+		image, isChanged = s.store.NewBatch(), true
 	}
 	replicas := *s.host.replicas.Load()
 	for _, r := range replicas {
@@ -97,7 +98,7 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 		}
 		isChanged = isChanged || len(c.obsoleteInstances) > 0 || !maps.Equal(peers, c.state.Peers)
 		for _, instance := range c.obsoleteInstances {
-			batch.deleteInstance(instance)
+			batch.DeleteInstance(instance)
 		}
 		c.state.Peers, c.obsoleteInstances = peers, nil
 		if !maps.EqualFunc(s.poller.skipRecords, c.state.SkipRecords, slices.Equal) {
@@ -134,17 +135,17 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 
 // commitCheckpoint stores batch and c.state, and then rebuilds the store from image unless that is nil. A rebuild that
 // lacks a value fails alone, so that the WAL is still released while no replica has that value.
-func (c *checkpointer) commitCheckpoint(batch, image *checkpointBatch) error {
+func (c *checkpointer) commitCheckpoint(batch, image *raftstore.Batch) error {
 	if err := context.Cause(c.session.ctx); err != nil {
 		return err // The capture may have skipped replicas.
 	}
-	err := ErrValueUnreadable
+	err := raftstore.ErrValueUnreadable
 	if !c.hasDroppedChanges {
-		err = c.session.store.commitBatch(batch, &c.state)
+		err = c.commitBatch(batch)
 	}
-	if image != nil && (err == nil || errors.Is(err, ErrValueUnreadable)) {
+	if image != nil && (err == nil || errors.Is(err, raftstore.ErrValueUnreadable)) {
 		rebuildErr := c.rebuildStore(image)
-		if !errors.Is(rebuildErr, ErrValueUnreadable) {
+		if !errors.Is(rebuildErr, raftstore.ErrValueUnreadable) {
 			err = rebuildErr
 		}
 	}
@@ -152,15 +153,15 @@ func (c *checkpointer) commitCheckpoint(batch, image *checkpointBatch) error {
 	return err
 }
 
-func (r *Replica) writeChanges(batch *checkpointBatch) {
-	batch.selectInstance(r.instance)
+func (r *Replica) writeChanges(batch *raftstore.Batch) {
+	batch.SelectInstance(r.instance)
 	r.session.checkpointer.capturingBatch = batch
 	r.application.WriteChanges(batch)
 	r.session.checkpointer.capturingBatch = nil
 }
 
 // captureState writes the Application's changes to batch, and returns the Raft state that belongs to them.
-func (r *Replica) captureState(batch *checkpointBatch) replicaState {
+func (r *Replica) captureState(batch *raftstore.Batch) replicaState {
 	state := r.checkpoint
 	state.Term, state.Vote = r.term, r.vote
 	if r.appliedIndex == state.AppliedIndex || r.restart.lacksKeys {
@@ -218,9 +219,9 @@ func (c *checkpointer) commitReplacement(group statemachine.ShardID, next *Repli
 			s.fail(err)
 		}
 	}()
-	batch := s.store.newBatch()
+	batch := s.store.NewBatch()
 	if previous, ok := c.state.Replicas[group]; ok {
-		batch.deleteInstance(previous.Instance)
+		batch.DeleteInstance(previous.Instance)
 	}
 	delete(c.state.Replicas, group)
 	if next != nil {
@@ -230,11 +231,11 @@ func (c *checkpointer) commitReplacement(group statemachine.ShardID, next *Repli
 	if c.state.SyncedSequence, err = s.wal.Sync(s.ctx); err != nil {
 		return err
 	}
-	if err := s.store.commitBatch(batch, &c.state); err != nil {
+	if err := c.commitBatch(batch); err != nil {
 		return err
 	}
-	record := walRecord{kind: recordGeneration, generation: c.state.Generation}
-	s.wal.Append(record.appendPrefix(nil), nil)
+	record := raftstore.Record{Kind: raftstore.RecordGeneration, Generation: c.state.Generation}
+	s.wal.Append(record.AppendPrefix(nil), nil)
 	if _, err := s.wal.Sync(s.ctx); err != nil {
 		return err
 	}

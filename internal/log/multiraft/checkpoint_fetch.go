@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -60,7 +61,7 @@ func (s *session) fetchMissingKeys(r *Replica) {
 	for clock.SleepFor(s.ctx, snapshotRetryDelay) {
 		request, isActive, mayFetch := snapshotRequest{Group: r.group, ReplicaID: r.id}, false, false
 		s.runLocked(func() {
-			isActive, mayFetch, request.MinIndex = r.isActive, r.mayFetchKeys(), r.log.firstIndex-1
+			isActive, mayFetch, request.MinIndex = r.isActive, r.mayFetchKeys(), r.log.GetFirstIndex()-1
 		})
 		if !isActive {
 			return
@@ -112,8 +113,8 @@ func (s *session) copyLogSuffix(current, next *Replica) error {
 	state := &next.checkpoint
 	var term, firstIndex, lastIndex, commitIndex uint64
 	s.runLocked(func() {
-		term, commitIndex = current.log.getTerm(state.AppliedIndex), current.commitIndex
-		firstIndex, lastIndex = current.log.firstIndex, current.log.getLastIndex()
+		term, commitIndex = current.log.GetTerm(state.AppliedIndex), current.commitIndex
+		firstIndex, lastIndex = current.log.GetFirstIndex(), current.log.GetLastIndex()
 	})
 	if term == 0 && state.AppliedIndex+1 == firstIndex {
 		term = state.AppliedTerm // The WAL lacks that term, but the entry at firstIndex is committed too.
@@ -127,11 +128,11 @@ func (s *session) copyLogSuffix(current, next *Replica) error {
 	}
 	next.commitIndex = max(next.commitIndex, commitIndex)
 	for index := state.AppliedIndex + 1; index <= lastIndex; index++ {
-		entry, err := current.log.readEntry(s.wal, index)
+		entry, err := current.log.ReadEntry(s.wal, index)
 		if err != nil {
 			return err
 		}
-		err = next.log.recoverSlot(index, slot{entry.GetTerm(), next.writeEntry(entry), entry.GetType()})
+		err = next.log.RecoverSlot(index, raftstore.NewSlot(entry, next.writeEntry(entry)))
 		if s.wal.GetPendingBytes() >= snapshotChunkBytes {
 			_, syncErr := s.wal.Sync(s.ctx)
 			err = cmp.Or(err, syncErr)

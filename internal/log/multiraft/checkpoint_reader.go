@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -18,7 +19,7 @@ const catchUpTimeout = 2 * time.Second
 type CheckpointReader struct {
 	replica *Replica
 	state   replicaState
-	keys    keyIterator
+	keys    raftstore.KeyIterator
 	pin     *filePin
 }
 
@@ -47,37 +48,37 @@ func (r *Replica) ReadCheckpoint(ctx context.Context, minIndex statemachine.Raft
 	if err != nil {
 		return err
 	}
-	defer func() { _ = reader.keys.iterator.Close() }() // VisitKeys has reported its errors.
+	defer reader.keys.Close()
 	return read(ctx, reader)
 }
 
 // openCheckpoint stores a checkpoint and keeps it readable. The caller holds the storageLock, and removes
 // the pin, also after an error.
-func (r *Replica) openCheckpoint() (state replicaState, keys keyIterator, pin *filePin, err error) {
+func (r *Replica) openCheckpoint() (state replicaState, keys raftstore.KeyIterator, pin *filePin, err error) {
 	s := r.session
 	if err := s.checkpointer.writeCheckpoint(); err != nil {
 		return state, keys, nil, err
 	}
 	s.runLocked(func() {
 		if state = r.checkpoint; r.isActive && state.AppliedIndex >= state.CompleteIndex {
-			pin = s.retention.pinFiles(r.log.getOldestFile(state.RetainedIndex, s.wal.GetSyncedFile()))
+			pin = s.retention.pinFiles(r.log.GetOldestFile(state.RetainedIndex, s.wal.GetSyncedFile()))
 		}
 	})
 	if pin == nil {
 		return state, keys, nil, errcode.Errorf(errcode.Unavailable, "replica of group=%d was stopped, or has applied_index=%d below complete_index=%d",
 			r.group, state.AppliedIndex, state.CompleteIndex)
 	}
-	keys, err = s.store.newKeyIterator(r.instance)
+	keys, err = s.store.NewKeyIterator(r.instance)
 	return state, keys, pin, err
 }
 
 // readPinnedEntry reads an entry of an open checkpoint, and advances pin to it.
 func (r *Replica) readPinnedEntry(pin *filePin, index uint64) (*raftpb.Entry, error) {
 	s := r.session
-	if location, _, err := r.log.findEntry(index); err == nil && location.File > pin.file {
-		s.runLocked(func() { pin.file = r.log.getOldestFile(index, location.File) })
+	if location, _, err := r.log.FindEntry(index); err == nil && location.File > pin.file {
+		s.runLocked(func() { pin.file = r.log.GetOldestFile(index, location.File) })
 	}
-	entry, err := r.log.readEntry(s.wal, index)
+	entry, err := r.log.ReadEntry(s.wal, index)
 	switch errcode.GetCode(err) {
 	case errcode.Corruption:
 		s.fail(err)
@@ -90,7 +91,7 @@ func (r *Replica) readPinnedEntry(pin *filePin, index uint64) (*raftpb.Entry, er
 
 // VisitKeys passes the keys in ascending order. It may be called again.
 func (c *CheckpointReader) VisitKeys(visit func(key, value []byte) error) error {
-	return c.keys.visitKeys(visit)
+	return c.keys.VisitKeys(visit)
 }
 
 // VisitEntries passes the retained entries in ascending order. It may be called once, before ReleaseEntries.
@@ -115,14 +116,14 @@ func (c *CheckpointReader) ReleaseEntries() {
 }
 
 // storeInitialKeys stages the keys that a replica of a new cluster starts with.
-func (s *session) storeInitialKeys(group statemachine.ShardID, instance instanceID) error {
+func (s *session) storeInitialKeys(group statemachine.ShardID, instance raftstore.InstanceID) error {
 	if s.config.LoadInitialKeys == nil {
 		return nil
 	}
-	batch := s.store.newBatch()
-	batch.selectInstance(instance)
+	batch := s.store.NewBatch()
+	batch.SelectInstance(instance)
 	if err := s.config.LoadInitialKeys(s.ctx, group, batch); err != nil {
 		return err
 	}
-	return s.store.stageBatch(batch)
+	return s.store.StageBatch(batch)
 }

@@ -43,7 +43,7 @@ func (c *testCluster) checkKeptReplicas(n *testNode) {
 			c.t.Errorf("node=%s group=%d has the new replica_id=%d", n.Name, group, id)
 		}
 	}
-	if err := n.host.session.Load().store.verifyTables(); err != nil {
+	if err := n.host.session.Load().store.VerifyTables(); err != nil {
 		c.t.Errorf("node=%s: %v", n.Name, err)
 	}
 	if files := n.disk.ReadFiles("/data/quarantine"); len(files) != 0 {

@@ -2,63 +2,26 @@ package multiraft
 
 import (
 	"cmp"
-	"log/slog"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/nerola/logvec/internal/log/wal/waltest"
-	"github.com/nerola/logvec/internal/platform/errcode"
 )
-
-func TestVerificationFindsDamageInTablesThatNoLoadReads(t *testing.T) {
-	const directory = "/checkpoint"
-	disk := waltest.NewDisk()
-	openStore := func() *checkpointStore {
-		store, err := openCheckpointStore(t.Context(), disk, directory, slog.New(slog.DiscardHandler), func(error) {}, nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return store
-	}
-	store := openStore()
-	if err := store.db.Set([]byte("unread"), []byte("value"), pebble.NoSync); err != nil {
-		t.Fatal(err)
-	}
-	if err := store.db.Flush(); err != nil {
-		t.Fatal(err)
-	}
-	if err := store.verifyTables(); err != nil {
-		t.Fatalf("intact store: %v", err)
-	}
-	store.close()
-	for path := range disk.ReadFiles(directory) {
-		if strings.HasSuffix(path, ".sst") {
-			disk.FlipBit(t, path, 0)
-		}
-	}
-	store = openStore()
-	defer store.close()
-	if err := store.verifyTables(); errcode.GetCode(err) != errcode.Corruption {
-		t.Fatalf("damaged store: error is %v, expected corruption", err)
-	}
-}
 
 func TestStartVerifiesTablesThatNoLoadReads(t *testing.T) {
 	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
 		n := c.nodes[0]
 		c.stopNode(n)
-		store, err := openCheckpointStore(t.Context(), n.disk, "/data/state/checkpoint", slog.New(slog.DiscardHandler), func(error) {}, nil)
+		store, err := pebble.Open("/data/state/checkpoint", &pebble.Options{FS: n.disk, DisableWAL: true})
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := cmp.Or(store.db.Set([]byte("unread"), []byte("value"), pebble.NoSync), store.db.Flush()); err != nil {
+		if err := cmp.Or(store.Set([]byte("unread"), []byte("value"), pebble.NoSync), store.Flush(), store.Close()); err != nil {
 			t.Fatal(err)
 		}
-		store.close()
 		n.disk.FlipBit(t, slices.Max(findFiles(n, ".sst")), 0)
 		c.startNodes(n)
 		c.checkRepaired(n, false)

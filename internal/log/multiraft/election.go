@@ -24,8 +24,8 @@ func (r *Replica) becomeFollower(term uint64) {
 }
 
 func (r *Replica) getLastEntry() logPosition {
-	lastIndex := r.log.getLastIndex()
-	return logPosition{Term: r.log.getTerm(lastIndex), Index: lastIndex}
+	lastIndex := r.log.GetLastIndex()
+	return logPosition{Term: r.log.GetTerm(lastIndex), Index: lastIndex}
 }
 
 func (r *Replica) hasLiveLeader() bool {

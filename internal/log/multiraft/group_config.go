@@ -33,10 +33,10 @@ func (r *Replica) decodeConfigChange(entry *raftpb.Entry) (change *raftpb.ConfCh
 // getCommittedConfig returns the configuration as of the commit index, which a replay has not reached yet.
 func (r *Replica) getCommittedConfig() groupConfig {
 	for index := r.commitIndex; index > r.appliedIndex; index-- {
-		if r.log.slots[index-r.log.firstIndex].entryType == raftpb.EntryNormal {
+		if r.log.GetSlots(index)[0].EntryType == raftpb.EntryNormal {
 			continue
 		}
-		entry, err := r.log.readEntry(r.session.wal, index)
+		entry, err := r.log.ReadEntry(r.session.wal, index)
 		if err != nil {
 			panic(storageFailure{err})
 		}

@@ -38,7 +38,7 @@ func (r *Replica) observeGroup(desired []Node) *leadership.Observation {
 			DiskUsage: s.retention.diskUsage, LastVoteRefusalTick: s.lastVoteRefusalTick,
 		},
 		Faults: s.getFaults(), LastFreeSpaceTick: s.lastFreeSpaceTick,
-		LastIndex: r.log.getLastIndex(), IsSendingSnapshot: r.isSendingSnapshot(),
+		LastIndex: r.log.GetLastIndex(), IsSendingSnapshot: r.isSendingSnapshot(),
 		IsReplaced: !isDesired(desired, name) && r.hasAllVoters(desired) || r.config.HasSuccessor(name, r.id),
 	}
 	for i := range r.config.Members {

@@ -3,6 +3,8 @@ package multiraft
 import (
 	"testing"
 	"time"
+
+	"github.com/nerola/logvec/internal/log/raftstore"
 )
 
 // The disks of the leader and of one follower are full, so the other follower could not be elected.
@@ -28,8 +30,8 @@ func TestStalledLeaderThatCannotProposeHandsOver(t *testing.T) {
 		node, _ := c.waitForLeader(0)
 		node.disk.SyncDelay.Store(int64(10 * time.Second))
 		// A record of an unknown instance represents the appends of other groups.
-		log, record := node.host.session.Load().wal, walRecord{kind: recordEntry}
-		log.Append(record.appendPrefix(nil), make([]byte, maxPendingWALBytes))
+		log, record := node.host.session.Load().wal, raftstore.Record{Kind: raftstore.RecordEntry}
+		log.Append(record.AppendPrefix(nil), make([]byte, maxPendingWALBytes))
 		log.Flush()
 		c.waitUntilLeaderIs(false, node, 2*time.Second)
 		c.endFaults()

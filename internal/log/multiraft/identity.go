@@ -117,7 +117,7 @@ func (s *session) establishIdentity() error {
 		return err
 	}
 	s.checkpointer.state.IsPublished = true
-	return s.store.commitBatch(s.store.newBatch(), &s.checkpointer.state)
+	return s.checkpointer.commitBatch(s.store.NewBatch())
 }
 
 // createIncarnation decides whether an empty disk belongs to a new node or replaces a lost one.
@@ -135,7 +135,7 @@ func (s *session) createIncarnation() error {
 	s.checkpointer.state.IsRejoining = s.checkpointer.state.Incarnation != initialIncarnation
 	s.host.isRejoining.Store(s.checkpointer.state.IsRejoining)
 	s.runLocked(func() { s.incarnation = s.checkpointer.state.Incarnation })
-	return s.store.commitBatch(s.store.newBatch(), &s.checkpointer.state)
+	return s.checkpointer.commitBatch(s.store.NewBatch())
 }
 
 // createFirstIncarnation gives a founder its replicas.

@@ -4,28 +4,15 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
 const valueRequestTimeout = 5 * time.Second
-
-// ErrValueUnreadable fails the read of a value in a damaged checkpoint store. A rebuild of the store ends that.
-var ErrValueUnreadable error = errcode.Errorf(errcode.Unavailable, "a value of the checkpoint store is unreadable")
-
-// keyWrite is one change of the store. key includes the instance. A deferred write has functions instead of value.
-type keyWrite struct {
-	key, value []byte
-	isDeletion bool
-	buildValue func() ([]byte, error)
-	onStored   func()
-}
 
 // valueRequest asks a node for the stored value of an Application's key.
 type valueRequest struct {
@@ -45,32 +32,12 @@ func (k keyStore) ReadValue(key []byte) ([]byte, error) {
 		return nil, errHostClosed
 	}
 	defer s.tasks.Done()
-	storedKey := append(getInstancePrefix(r.instance), key...)
-	damage, unreadableKeys := s.store.damage.Load(), s.store.unreadableKeys.Load()
-	if err, isUnreadable := unreadableKeys.Load(string(storedKey)); isUnreadable {
-		return nil, err.(error)
-	}
-	value, closer, err := s.store.db.Get(storedKey)
-	switch {
-	case err == nil:
-		return bytes.Clone(value), closer.Close()
-	case errors.Is(err, pebble.ErrNotFound):
-		return nil, nil
-	case damage.recordError(classifyStoreError(err)):
-		err = fmt.Errorf("%w: group=%d key=%x", ErrValueUnreadable, r.group, key)
-		unreadableKeys.Store(string(storedKey), err)
-		return nil, err
-	}
-	return nil, classifyStoreError(err)
+	return s.store.ReadValue(r.instance, key)
 }
 
 func (k keyStore) DeferWrite(key []byte, buildValue statemachine.BuildValueFunc, onStored func()) {
-	batch := k.replica.session.checkpointer.capturingBatch
-	storedKey := bytes.Clone(batch.formatKey(key))
-	batch.deferredWrites = append(batch.deferredWrites, keyWrite{
-		key: storedKey, onStored: onStored,
-		buildValue: func() ([]byte, error) { return k.buildFromAnyReplica(storedKey[instancePrefixBytes:], buildValue) },
-	})
+	batch, key := k.replica.session.checkpointer.capturingBatch, bytes.Clone(key)
+	batch.DeferWrite(key, func() ([]byte, error) { return k.buildFromAnyReplica(key, buildValue) }, onStored)
 }
 
 func (k keyStore) RequestCheckpoint() { k.replica.session.checkpointer.wakeSignal.send() }
@@ -78,7 +45,7 @@ func (k keyStore) RequestCheckpoint() { k.replica.session.checkpointer.wakeSigna
 // buildFromAnyReplica passes the stored values of the other replicas to buildValue if the local one is unreadable.
 func (k keyStore) buildFromAnyReplica(key []byte, buildValue statemachine.BuildValueFunc) ([]byte, error) {
 	value, localErr := buildValue(func() ([]byte, error) { return k.ReadValue(key) })
-	if !errors.Is(localErr, ErrValueUnreadable) {
+	if !errors.Is(localErr, raftstore.ErrValueUnreadable) {
 		return value, localErr
 	}
 	s, request := k.replica.session, wire.Marshal(valueRequest{Group: k.replica.group, Key: key})
@@ -106,22 +73,4 @@ func (s *session) handleValueRequest(body []byte) ([]byte, error) {
 		return nil, errcode.Errorf(errcode.Unavailable, "node=%s lacks group=%d", s.config.Node.Name, request.Group)
 	}
 	return keyStore{r}.ReadValue(request.Key)
-}
-
-// buildDeferredValues adds the deferred writes to the Pebble batch.
-func (b *checkpointBatch) buildDeferredValues() error {
-	for _, write := range b.deferredWrites {
-		value, err := write.buildValue()
-		if err != nil {
-			return err
-		}
-		_ = b.batch.Set(write.key, value, nil)
-	}
-	return nil
-}
-
-func (b *checkpointBatch) reportStored() {
-	for _, write := range b.deferredWrites {
-		write.onStored()
-	}
 }

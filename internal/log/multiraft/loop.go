@@ -171,7 +171,7 @@ func (s *session) runTick() {
 	leaderCount := 0
 	for _, r := range s.replicas {
 		r.tickRaft()
-		cacheBytes += r.log.cacheBytes
+		cacheBytes += r.log.GetCacheBytes()
 		if r.leadership.IsLeader {
 			leaderCount++
 		}
@@ -181,7 +181,7 @@ func (s *session) runTick() {
 	if cacheBytes > s.config.CacheBytes {
 		keptShare := float64(s.config.CacheBytes) / float64(cacheBytes)
 		for _, r := range s.replicas {
-			r.log.shrinkCache(s.wal, int64(float64(r.log.cacheBytes)*keptShare))
+			r.log.ShrinkCache(s.wal, int64(float64(r.log.GetCacheBytes())*keptShare))
 		}
 	}
 	s.host.metrics.replicas.Set(float64(len(s.replicas)))

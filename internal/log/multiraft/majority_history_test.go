@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/log/wal/waltest"
 )
@@ -76,8 +77,8 @@ func TestLatestDisksWithDifferentTermsAreNotOverwritten(t *testing.T) {
 		s.runLocked(func() {
 			r := s.replicas[0]
 			r.writeVote(r.term+1, r.id)
-			entry := newEntry(r.term, r.log.getLastIndex()+1, 0, nil)
-			r.log.appendEntry(entry, r.writeEntry(entry))
+			entry := raftstore.NewEntry(r.term, r.log.GetLastIndex()+1, 0, nil)
+			r.log.AppendEntry(entry, r.writeEntry(entry))
 			r.createRawNode()
 		})
 		time.Sleep(2 * tickInterval)

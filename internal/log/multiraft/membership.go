@@ -18,7 +18,7 @@ func (r *Replica) proposeConfigChange(changeType raftpb.ConfChangeType, id uint6
 	change := &raftpb.ConfChange{Type: &changeType, NodeId: &id, Context: wire.Marshal(config)}
 	if r.node.ProposeConfChange(change) == nil { // refused during a leadership transfer
 		r.session.logger.Info("changing configuration", "group", r.group, "change", changeType.String(), "replica_id", id)
-		r.configChangeIndex = r.log.getLastIndex() + 1
+		r.configChangeIndex = r.log.GetLastIndex() + 1
 		r.processReady() // buildProposal expects every entry to be in the log
 	}
 }

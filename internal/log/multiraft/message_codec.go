@@ -3,6 +3,7 @@ package multiraft
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -136,18 +137,7 @@ func appendEntryHeader(destination []byte, entry *raftpb.Entry) []byte {
 }
 
 func readEntry(reader *wire.Reader) *raftpb.Entry {
-	return newEntry(reader.ReadUvarint(), reader.ReadUvarint(), raftpb.EntryType(reader.ReadUint8()), reader.ReadBytes())
-}
-
-// newEntry allocates an entry together with the fields that it points to.
-func newEntry(term, index uint64, entryType raftpb.EntryType, data []byte) *raftpb.Entry {
-	e := &struct {
-		entry       raftpb.Entry
-		term, index uint64
-		entryType   raftpb.EntryType
-	}{term: term, index: index, entryType: entryType}
-	e.entry.Term, e.entry.Index, e.entry.Type, e.entry.Data = &e.term, &e.index, &e.entryType, data
-	return &e.entry
+	return raftstore.NewEntry(reader.ReadUvarint(), reader.ReadUvarint(), raftpb.EntryType(reader.ReadUint8()), reader.ReadBytes())
 }
 
 // receivedMessage holds a message together with the fields that it points to. It aliases its frame.

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"github.com/nerola/logvec/internal/log/raftstore"
+	"github.com/nerola/logvec/internal/log/wal"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -19,10 +21,10 @@ func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 	entries := make([]*raftpb.Entry, 0, min(high-low, 64))
 	for index, size := low, uint64(0); index < high; index++ {
 		// The record prefix is longer than the fields that the library counts.
-		if size += uint64(s.log.slots[index-s.log.firstIndex].location.Length); size > maxBytes && index > low {
+		if size += uint64(s.log.GetSlots(index)[0].Location.Length); size > maxBytes && index > low {
 			break
 		}
-		entry, err := s.log.readEntry(s.session.wal, index)
+		entry, err := s.log.ReadEntry(s.session.wal, index)
 		if err != nil {
 			panic(storageFailure{err})
 		}
@@ -32,23 +34,23 @@ func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 }
 
 func (s raftStorage) Term(index uint64) (uint64, error) {
-	if index > s.log.getLastIndex() {
+	if index > s.log.GetLastIndex() {
 		return 0, raft.ErrUnavailable
 	}
-	if term := s.log.getTerm(index); term != 0 {
+	if term := s.log.GetTerm(index); term != 0 {
 		return term, nil
 	}
 	return 0, raft.ErrCompacted
 }
 
-func (s raftStorage) LastIndex() (uint64, error) { return s.log.getLastIndex(), nil }
+func (s raftStorage) LastIndex() (uint64, error) { return s.log.GetLastIndex(), nil }
 
 // FirstIndex returns the first entry whose predecessor has a known term.
 func (s raftStorage) FirstIndex() (uint64, error) {
-	if s.log.previousTerm == 0 {
-		return s.log.firstIndex + 1, nil
+	if s.log.GetTerm(s.log.GetFirstIndex()-1) == 0 {
+		return s.log.GetFirstIndex() + 1, nil
 	}
-	return s.log.firstIndex, nil
+	return s.log.GetFirstIndex(), nil
 }
 
 // Snapshot returns only metadata: the resulting MsgSnap starts a transfer of this or a later checkpoint.
@@ -56,4 +58,30 @@ func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
 		ConfState: s.checkpoint.Config.GetConfState(), Index: new(s.checkpoint.AppliedIndex), Term: new(s.checkpoint.AppliedTerm),
 	}}, nil
+}
+
+func (r *Replica) appendEntryPrefix(destination []byte, kind uint8, entry *raftpb.Entry) []byte {
+	record := raftstore.Record{
+		Kind: kind, Instance: r.instance, Term: entry.GetTerm(), Index: entry.GetIndex(),
+		CommitIndex: min(r.commitIndex, entry.GetIndex()), EntryType: entry.GetType(),
+	}
+	return record.AppendPrefix(destination)
+}
+
+// writeEntry appends entry to the WAL, without waiting for it.
+func (r *Replica) writeEntry(entry *raftpb.Entry) (location wal.Location) {
+	var prefix [raftstore.EntryPrefixBytes]byte
+	location, r.walSequence = r.session.wal.Append(r.appendEntryPrefix(prefix[:0], raftstore.RecordEntry, entry), entry.Data)
+	r.session.disk.entryBytes.Add(-int64(location.Length))
+	r.session.disk.appendedBytes.Add(int64(location.Length))
+	return location
+}
+
+// writeVote sets the term and the vote, and appends them to the WAL without waiting for it.
+func (r *Replica) writeVote(term, vote uint64) {
+	r.term, r.vote = term, vote
+	record := raftstore.Record{Kind: raftstore.RecordVote, Instance: r.instance, Term: term, Vote: vote}
+	_, r.walSequence = r.session.wal.Append(record.AppendPrefix(nil), nil)
+	r.voteSequence, r.voteTick = r.walSequence, r.session.tickCount
+	r.session.hasAppendedRecords = true
 }

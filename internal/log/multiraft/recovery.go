@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/log/restart"
 	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/platform/atomicfile"
@@ -33,12 +34,17 @@ func (s *session) recoverState() (err error) {
 	if err := cmp.Or(atomicfile.CreateDirectory(s.config.FS, checkpointPath), atomicfile.CreateDirectory(s.config.FS, walPath)); err != nil {
 		return err
 	}
-	s.store, err = openCheckpointStore(s.ctx, s.config.FS, checkpointPath, s.logger, s.fail, s.checkpointer.wakeSignal)
+	s.store, err = raftstore.OpenCheckpointStore(
+		s.ctx, s.config.FS, checkpointPath, s.logger, s.fail, s.checkpointer.wakeSignal.send)
 	if err == nil {
-		err = s.store.verifyTables()
+		err = s.store.VerifyTables()
+	}
+	var encodedState []byte
+	if err == nil {
+		encodedState, err = s.store.ReadNodeState()
 	}
 	if err == nil {
-		s.checkpointer.state, err = s.store.loadNodeState()
+		s.checkpointer.state, err = decodeNodeState(encodedState)
 	}
 	if err != nil {
 		return markCheckpointDamage(err)
@@ -58,8 +64,8 @@ func (s *session) recoverState() (err error) {
 	}
 	maps.Copy(s.poller.learnedConfigs, s.checkpointer.state.LearnedConfigs)
 	maps.Copy(s.poller.skipRecords, s.checkpointer.state.SkipRecords)
-	// Release 49a45f1 wrote the last two files.
-	for _, name := range []string{rebuiltTableName, "witness", "unchecked-start"} {
+	// Release 49a45f1 wrote these files.
+	for _, name := range []string{"witness", "unchecked-start"} {
 		if err := s.config.FS.RemoveAll(s.host.getPath(stateDirectoryName, name)); err != nil {
 			return err
 		}
@@ -75,7 +81,7 @@ func (s *session) recoverState() (err error) {
 			}
 		}
 	}
-	instances := map[instanceID]*Replica{}
+	instances := map[raftstore.InstanceID]*Replica{}
 	for group, state := range s.checkpointer.state.Replicas {
 		s.replicas[group] = s.newReplica(group, state)
 		instances[state.Instance] = s.replicas[group]
@@ -91,30 +97,29 @@ func (s *session) recoverState() (err error) {
 		return err
 	}
 	for _, r := range s.replicas {
-		r.recoveredMoves.applyToLog(&r.log, r.checkpoint.RetainedIndex)
-		if err := r.log.finishRecovery(&r.checkpoint); err != nil {
+		if err := r.log.FinishRecovery(r.checkpoint.getNeededEntries()); err != nil {
 			return fmt.Errorf("recover group=%d: %w", r.group, err)
 		}
-		r.commitIndex, r.restart.Rule = min(r.commitIndex, r.log.getLastIndex()), restart.NewUnconfirmedRule()
+		r.commitIndex, r.restart.Rule = min(r.commitIndex, r.log.GetLastIndex()), restart.NewUnconfirmedRule()
 	}
-	return s.store.deleteOrphanKeys(instances)
+	return s.store.DeleteOrphanKeys(maps.Keys(instances))
 }
 
-func (s *session) recoverWAL(path string, instances map[instanceID]*Replica) (err error) {
+func (s *session) recoverWAL(path string, instances map[raftstore.InstanceID]*Replica) (err error) {
 	s.wal, err = wal.Open(wal.Config{
 		FS: s.config.FS, Directory: path, FileBytes: int(s.config.getWALFileBytes()),
 		OnSync: s.runIterationOrSignal, OnFailure: s.fail, SyncSeconds: prometheus.ObserverFunc(s.latency.recordSyncSeconds),
 	}, func(location wal.Location, prefix []byte) error {
-		record, err := decodeWALRecord(prefix)
+		record, err := raftstore.DecodeRecord(prefix)
 		if err != nil {
 			return err
 		}
-		if record.kind == recordGeneration && record.generation > s.checkpointer.state.Generation {
+		if record.Kind == raftstore.RecordGeneration && record.Generation > s.checkpointer.state.Generation {
 			return markCheckpointDamage(errcode.Errorf(errcode.Corruption,
 				"checkpoint has generation=%d, but the WAL has recorded generation=%d",
-				s.checkpointer.state.Generation, record.generation))
+				s.checkpointer.state.Generation, record.Generation))
 		}
-		if r := instances[record.instance]; r != nil && record.kind != recordGeneration {
+		if r := instances[record.Instance]; r != nil && record.Kind != raftstore.RecordGeneration {
 			return r.recoverRecord(&record, location)
 		}
 		return nil
@@ -134,32 +139,22 @@ func (s *session) recoverWAL(path string, instances map[instanceID]*Replica) (er
 	return nil
 }
 
-func (r *Replica) recoverRecord(record *walRecord, location wal.Location) error {
-	r.commitIndex = max(r.commitIndex, record.commitIndex)
-	switch record.kind {
-	case recordEntry:
-		r.recoveredMoves.deleteSlotsFrom(record.index)
-		return r.log.recoverSlot(record.index, slot{record.term, location, record.entryType})
-	case recordMove:
-		r.recoveredMoves.addSlot(record.index, slot{record.term, location, record.entryType})
-		return nil
-	case recordCopy:
-		r.recoveredCopies.appendSlot(record.index, slot{record.term, location, record.entryType})
-		return nil
-	case recordRelocation:
-		return r.recoverRelocation(record.index)
+func (r *Replica) recoverRecord(record *raftstore.Record, location wal.Location) error {
+	r.commitIndex = max(r.commitIndex, record.CommitIndex)
+	if record.Kind != raftstore.RecordVote {
+		return r.log.RecoverRecord(record, location)
 	}
-	if record.term > r.term || (record.term == r.term && r.vote == 0) {
-		r.term, r.vote = record.term, record.vote
+	if record.Term > r.term || (record.Term == r.term && r.vote == 0) {
+		r.term, r.vote = record.Term, record.Vote
 	}
 	return nil
 }
 
 func (r *Replica) loadApplication() error {
 	r.application = r.session.config.NewApplication(r)
-	iterator, err := r.session.store.newKeyIterator(r.checkpoint.Instance)
+	iterator, err := r.session.store.NewKeyIterator(r.checkpoint.Instance)
 	if err == nil {
-		err = iterator.visitAndClose(func(key, value []byte) error {
+		err = iterator.VisitAndClose(func(key, value []byte) error {
 			if string(key) == missingKeysMarker {
 				return errMissingKeys
 			}
@@ -184,7 +179,7 @@ func (r *Replica) loadApplication() error {
 func (s *session) createInitialReplicas() (map[statemachine.ShardID]*Replica, error) {
 	replicas := map[statemachine.ShardID]*Replica{}
 	for group, nodes := range s.config.InitialGroups {
-		state := replicaState{Instance: instanceID(generateRandomID()), Term: 1, AppliedIndex: 1, AppliedTerm: 1, RetainedIndex: 2}
+		state := replicaState{Instance: raftstore.InstanceID(generateRandomID()), Term: 1, AppliedIndex: 1, AppliedTerm: 1, RetainedIndex: 2}
 		state.Config.NextReplicaID = 1
 		for _, node := range nodes {
 			state.Config = state.Config.AddMember(member{Node: node, Incarnation: initialIncarnation})
@@ -199,7 +194,7 @@ func (s *session) createInitialReplicas() (map[statemachine.ShardID]*Replica, er
 			return nil, err
 		}
 		r := s.newReplica(group, state)
-		if err := cmp.Or(r.loadApplication(), r.log.finishRecovery(&state)); err != nil {
+		if err := cmp.Or(r.loadApplication(), r.log.FinishRecovery(state.getNeededEntries())); err != nil {
 			return nil, err
 		}
 		replicas[group], s.checkpointer.state.Replicas[group] = r, state

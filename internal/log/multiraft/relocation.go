@@ -2,11 +2,11 @@ package multiraft
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -29,7 +29,7 @@ const (
 type movedEntry struct {
 	replica      *Replica
 	index        uint64
-	original     slot
+	original     raftstore.Slot
 	copyLocation wal.Location
 }
 
@@ -37,14 +37,15 @@ type movedEntry struct {
 func (w *walRetention) listStalledReplicas() (replicas []*Replica, bytesByFile map[wal.FileNumber]int64) {
 	bytesByFile = map[wal.FileNumber]int64{}
 	for _, r := range w.session.replicas {
-		if !r.isActive || !r.isStalled() || r.hasLiveLeader() && sumSlotBytes(r.getRetainedSlots()) > maxLaggingRetainedBytes {
+		if !r.isActive || !r.isStalled() ||
+			r.hasLiveLeader() && sumSlotBytes(r.log.GetSlots(r.checkpoint.RetainedIndex)) > maxLaggingRetainedBytes {
 			continue
 		}
 		replicas = append(replicas, r)
-		for _, run := range r.log.iterateRuns(r.checkpoint.RetainedIndex) {
+		for _, run := range r.log.IterateRuns(r.checkpoint.RetainedIndex) {
 			for len(run) > 0 {
-				count := countSlotsBefore(run, run[0].location.File+1)
-				bytesByFile[run[0].location.File] += sumSlotBytes(run[:count])
+				count := raftstore.CountSlotsBefore(run, run[0].Location.File+1)
+				bytesByFile[run[0].Location.File] += sumSlotBytes(run[:count])
 				run = run[count:]
 			}
 		}
@@ -52,9 +53,9 @@ func (w *walRetention) listStalledReplicas() (replicas []*Replica, bytesByFile m
 	return replicas, bytesByFile
 }
 
-func sumSlotBytes(slots []slot) (sizeBytes int64) {
+func sumSlotBytes(slots []raftstore.Slot) (sizeBytes int64) {
 	for i := range slots {
-		sizeBytes += int64(slots[i].location.Length)
+		sizeBytes += int64(slots[i].Location.Length)
 	}
 	return sizeBytes
 }
@@ -89,9 +90,9 @@ func (w *walRetention) selectChunk() (chunk []movedEntry) {
 	var sizeBytes int64
 	for file := w.neededFile; file < limit; file++ {
 		for _, r := range w.stalledReplicas {
-			for firstIndex, run := range r.log.iterateRuns(r.checkpoint.RetainedIndex) {
-				for i := countSlotsBefore(run, file); i < len(run) && run[i].location.File == file; i++ {
-					if sizeBytes += int64(run[i].location.Length); sizeBytes > maxBytes && len(chunk) > 0 || sizeBytes > s.disk.availableBytes/2 {
+			for firstIndex, run := range r.log.IterateRuns(r.checkpoint.RetainedIndex) {
+				for i := raftstore.CountSlotsBefore(run, file); i < len(run) && run[i].Location.File == file; i++ {
+					if sizeBytes += int64(run[i].Location.Length); sizeBytes > maxBytes && len(chunk) > 0 || sizeBytes > s.disk.availableBytes/2 {
 						return chunk
 					}
 					chunk = append(chunk, movedEntry{replica: r, index: firstIndex + uint64(i), original: run[i]})
@@ -105,7 +106,8 @@ func (w *walRetention) selectChunk() (chunk []movedEntry) {
 // isCurrent is false once the entry was replaced or dropped.
 func (m *movedEntry) isCurrent() bool {
 	l := &m.replica.log
-	return m.replica.isActive && m.index >= l.firstIndex && m.index <= l.getLastIndex() && l.slots[m.index-l.firstIndex] == m.original
+	return m.replica.isActive && m.index >= l.GetFirstIndex() && m.index <= l.GetLastIndex() &&
+		l.GetSlots(m.index)[0] == m.original
 }
 
 // relocateStalledEntries finishes the previous chunk if it is synced, and then appends the next.
@@ -118,7 +120,7 @@ func (w *walRetention) relocateStalledEntries() error {
 		}
 		for _, moved := range w.relocation {
 			if moved.isCurrent() {
-				moved.replica.log.relocateEntry(moved.index, moved.copyLocation)
+				moved.replica.log.RelocateEntry(moved.index, moved.copyLocation)
 			}
 		}
 		w.relocation, chunk = nil, w.selectChunk()
@@ -129,93 +131,23 @@ func (w *walRetention) relocateStalledEntries() error {
 	entries := make([]*raftpb.Entry, len(chunk))
 	for i, moved := range chunk {
 		var err error
-		if entries[i], err = moved.replica.log.readEntry(s.wal, moved.index); errcode.GetCode(err) == errcode.Truncated {
+		if entries[i], err = moved.replica.log.ReadEntry(s.wal, moved.index); errcode.GetCode(err) == errcode.Truncated {
 			return nil // A new leader has shortened the log.
 		} else if err != nil {
 			return err
 		}
 	}
 	s.runLocked(func() {
-		var prefix [entryPrefixBytes]byte
+		var prefix [raftstore.EntryPrefixBytes]byte
 		for i, moved := range chunk {
 			if moved.isCurrent() {
-				moved.copyLocation, w.relocationSequence = s.wal.Append(moved.replica.appendEntryPrefix(prefix[:0], recordMove, entries[i]), entries[i].Data)
+				encodedPrefix := moved.replica.appendEntryPrefix(prefix[:0], raftstore.RecordMove, entries[i])
+				moved.copyLocation, w.relocationSequence = s.wal.Append(encodedPrefix, entries[i].Data)
 				w.relocation = append(w.relocation, moved)
 				w.relocatedBytes += int64(moved.copyLocation.Length)
 			}
 		}
 	})
 	s.wal.Flush()
-	return nil
-}
-
-// recoveredMoves holds the last recordMove of each index that no later entry has replaced.
-type recoveredMoves struct {
-	slots map[uint64]slot
-	// maxIndex is at least the highest key of slots.
-	maxIndex uint64
-}
-
-func (m *recoveredMoves) addSlot(index uint64, moved slot) {
-	if m.slots == nil {
-		m.slots = map[uint64]slot{}
-	}
-	m.slots[index], m.maxIndex = moved, max(m.maxIndex, index)
-}
-
-func (m *recoveredMoves) deleteSlotsFrom(firstIndex uint64) {
-	if firstIndex <= m.maxIndex {
-		maps.DeleteFunc(m.slots, func(index uint64, _ slot) bool { return index >= firstIndex })
-		m.maxIndex = firstIndex - 1
-	}
-}
-
-// applyToLog follows the replay. Files are deleted oldest first, so the remaining originals in l are the end of the log, and the
-// copies supply what precedes them. Copies below retainedIndex are not used for that, because they may have gaps.
-func (m *recoveredMoves) applyToLog(l *entryLog, retainedIndex uint64) {
-	var preceding []slot
-	for index := retainedIndex; len(l.slots) == 0 || index < l.firstIndex; index++ {
-		moved, ok := m.slots[index]
-		if !ok {
-			break
-		}
-		preceding = append(preceding, moved)
-	}
-	// finishRecovery reports a gap.
-	if len(preceding) > 0 && (len(l.slots) == 0 || retainedIndex+uint64(len(preceding)) == l.firstIndex) {
-		l.firstIndex, l.slots = retainedIndex, append(preceding, l.slots...)
-	}
-	for i := range l.slots {
-		if moved, ok := m.slots[l.firstIndex+uint64(i)]; ok {
-			l.relocateEntry(l.firstIndex+uint64(i), moved.location)
-		}
-	}
-	*m = recoveredMoves{}
-}
-
-// copyRun holds the consecutive records of kind recordCopy.
-type copyRun struct {
-	firstIndex uint64
-	slots      []slot
-}
-
-func (c *copyRun) appendSlot(index uint64, copied slot) {
-	if index != c.firstIndex+uint64(len(c.slots)) {
-		*c = copyRun{firstIndex: index}
-	}
-	c.slots = append(c.slots, copied)
-}
-
-// recoverRelocation replays the copies from firstIndex on. Earlier ones belong to a canceled relocation.
-func (r *Replica) recoverRelocation(firstIndex uint64) error {
-	copies := r.recoveredCopies
-	r.recoveredCopies = copyRun{}
-	for i, copied := range copies.slots {
-		if index := copies.firstIndex + uint64(i); index >= firstIndex {
-			if err := r.log.recoverSlot(index, copied); err != nil {
-				return err
-			}
-		}
-	}
 	return nil
 }

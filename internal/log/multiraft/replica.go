@@ -7,24 +7,21 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/nerola/logvec/internal/log/leadership"
+	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// instanceID names the WAL records and checkpoint keys of one Replica. A snapshot creates a new instance
-// beside the current one, so that installing it is a single change of the stored node state.
-type instanceID uint64
-
 // Replica is the handle of one Application: a member of a group, from startup or a snapshot until Stop.
 type Replica struct {
 	session     *session
 	group       statemachine.ShardID
 	id          uint64
-	instance    instanceID
+	instance    raftstore.InstanceID
 	application Application
-	log         entryLog
+	log         raftstore.EntryLog
 	reads       readQueue
 
 	hasProposal atomic.Bool
@@ -62,9 +59,6 @@ type Replica struct {
 	isYieldingWAL bool
 	// configChangeIndex is the index of the last configuration change that was proposed or applied.
 	configChangeIndex uint64
-	// recoveredCopies is the last run of recordCopy that the recovery has read.
-	recoveredCopies copyRun
-	recoveredMoves  recoveredMoves
 	// recentCommittedBytes is a ring of what left uncommittedBytes in each of the last ticks.
 	recentCommittedBytes [maxSuccessorLagTicks]int
 	lastLargeAppendTick  int64
@@ -104,7 +98,7 @@ func (r *Replica) notifyLoop() {
 // AppendPayload implements statemachine.PayloadReader for applied entries. It reads the disk unless the
 // entry is cached. Corruption also makes the host discard its state and rejoin.
 func (r *Replica) AppendPayload(destination []byte, location statemachine.PayloadLocation) ([]byte, error) {
-	destination, err := r.log.appendPayload(r.session.wal, destination, location)
+	destination, err := r.log.AppendPayload(r.session.wal, destination, location)
 	if errcode.GetCode(err) == errcode.Corruption {
 		r.session.fail(err)
 	}

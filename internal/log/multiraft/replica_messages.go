@@ -72,9 +72,9 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 	}
 	switch m.messageType {
 	case raftpb.MsgHeartbeat:
-		if m.term >= r.term && m.commitIndex > r.log.getLastIndex() {
+		if m.term >= r.term && m.commitIndex > r.log.GetLastIndex() {
 			s.fail(errcode.Errorf(errcode.Corruption, "group=%d has last_index=%d, but has acknowledged index=%d to node=%s",
-				r.group, r.log.getLastIndex(), m.commitIndex, p.name))
+				r.group, r.log.GetLastIndex(), m.commitIndex, p.name))
 			return
 		}
 	case raftpb.MsgApp:

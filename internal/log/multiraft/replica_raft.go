@@ -84,7 +84,7 @@ func (r *Replica) stepMessage(m *raftpb.Message) {
 }
 
 func (r *Replica) tickRaft() {
-	r.policy.ObserveLog(r.session.tickCount, r.log.getLastIndex(), r.session.isWALStalled())
+	r.policy.ObserveLog(r.session.tickCount, r.log.GetLastIndex(), r.session.isWALStalled())
 	r.recentCommittedBytes[r.session.tickCount%maxSuccessorLagTicks] = 0
 	r.lacksQuorumContact = r.leaderID == r.id && !r.hasHeardQuorum()
 	if r.lacksQuorumContact {
@@ -141,7 +141,7 @@ func (r *Replica) buildProposal() (isProposed bool) {
 		return false
 	}
 	r.hasProposal.Store(false)
-	data := r.application.BuildProposal(r.term, statemachine.RaftIndex(r.log.getLastIndex()+1))
+	data := r.application.BuildProposal(r.term, statemachine.RaftIndex(r.log.GetLastIndex()+1))
 	if len(data) == 0 {
 		return false
 	}
@@ -204,7 +204,7 @@ func (r *Replica) appendRecords(ready *raft.Ready) {
 		}
 	}
 	for _, entry := range ready.Entries {
-		r.log.appendEntry(entry, r.writeEntry(entry))
+		r.log.AppendEntry(entry, r.writeEntry(entry))
 		s.hasAppendedRecords = true
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -213,10 +214,10 @@ func FuzzFrameRoundTrip(f *testing.F) {
 	}
 	f.Add(encodeFrame(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(uint64(3)), Context: []byte("context")}))
 	f.Add(encodeFrame(&raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: []*raftpb.Entry{
-		newEntry(1, 2, raftpb.EntryNormal, make([]byte, minReferencedBytes)), newEntry(1, 3, raftpb.EntryConfChange, []byte("a")),
+		raftstore.NewEntry(1, 2, raftpb.EntryNormal, make([]byte, minReferencedBytes)), raftstore.NewEntry(1, 3, raftpb.EntryConfChange, []byte("a")),
 	}}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		_, _ = decodeWALRecord(frame)
+		_, _ = raftstore.DecodeRecord(frame)
 		reader := wire.NewReader(frame)
 		readFrameHeader(&reader)
 		first := readMessage(&reader)
@@ -322,7 +323,7 @@ func TestFollowerKeepsTheNewEntriesOfAnAppendThatStartsBelowItsCommitIndex(t *te
 		var frame []byte
 		var expectedIndex uint64
 		sender.session.runLocked(func() {
-			expectedIndex = sender.log.getLastIndex()
+			expectedIndex = sender.log.GetLastIndex()
 			entries, err := raftStorage{sender}.Entries(expectedIndex-1, expectedIndex+1, maxMessageBytes)
 			if err != nil {
 				t.Error(err)
@@ -330,14 +331,14 @@ func TestFollowerKeepsTheNewEntriesOfAnAppendThatStartsBelowItsCommitIndex(t *te
 			var builder frameBuilder
 			builder.appendMessage(0, &raftpb.Message{
 				Type: raftpb.MsgApp.Enum(), From: &sender.id, To: &follower.id, Term: &sender.term,
-				Index: new(expectedIndex - 2), LogTerm: new(sender.log.getTerm(expectedIndex - 2)), Entries: entries,
+				Index: new(expectedIndex - 2), LogTerm: new(sender.log.GetTerm(expectedIndex - 2)), Entries: entries,
 			}, sender.getReport())
 			frame = slices.Concat(builder.finishFrame(appendFrameHeader(nil, 0, 0, node.Node, sender.session.getIdentity()))...)
 		})
 		follower.session.runLocked(func() {
 			follower.session.transport.processFrame(frame)
-			if follower.session.runIteration(); follower.log.getLastIndex() != expectedIndex {
-				t.Errorf("last_index=%d, expected %d", follower.log.getLastIndex(), expectedIndex)
+			if follower.session.runIteration(); follower.log.GetLastIndex() != expectedIndex {
+				t.Errorf("last_index=%d, expected %d", follower.log.GetLastIndex(), expectedIndex)
 			}
 		})
 		c.endFaults()

@@ -102,7 +102,7 @@ func (r *Replica) admitMessage(m *receivedMessage) bool {
 // conflictsWithCommittedEntries compares terms, which the library omits below the commit index.
 func (r *Replica) conflictsWithCommittedEntries(m *receivedMessage) bool {
 	isConflict := func(term, index uint64) bool {
-		return index <= r.commitIndex && r.log.getTerm(index) != 0 && r.log.getTerm(index) != term
+		return index <= r.commitIndex && r.log.GetTerm(index) != 0 && r.log.GetTerm(index) != term
 	}
 	return isConflict(m.logTerm, m.index) ||
 		slices.ContainsFunc(m.message.Entries, func(entry *raftpb.Entry) bool { return isConflict(entry.GetTerm(), entry.GetIndex()) })

@@ -266,8 +266,8 @@ func TestLeaderProposesNothingDuringAConfigurationChange(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 			n.host.session.Load().runLocked(func() {
 				if r := leader.replica; r.isChangingConfig() {
-					if sampleCount++; r.log.getLastIndex() != r.configChangeIndex {
-						t.Errorf("last_index=%d follows the pending change at index=%d", r.log.getLastIndex(), r.configChangeIndex)
+					if sampleCount++; r.log.GetLastIndex() != r.configChangeIndex {
+						t.Errorf("last_index=%d follows the pending change at index=%d", r.log.GetLastIndex(), r.configChangeIndex)
 					}
 				}
 			})

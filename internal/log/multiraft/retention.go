@@ -113,7 +113,7 @@ func (w *walRetention) getOldestReplicaFile(isSkipped func(*Replica) bool) wal.F
 	for _, replicas := range []map[statemachine.ShardID]*Replica{w.session.replicas, w.session.replacedReplicas} {
 		for _, r := range replicas {
 			if r != nil && !isSkipped(r) {
-				file = r.log.getOldestFile(r.checkpoint.RetainedIndex, file)
+				file = r.log.GetOldestFile(r.checkpoint.RetainedIndex, file)
 			}
 		}
 	}
@@ -164,7 +164,7 @@ func (w *walRetention) releaseFiles(files []wal.FileInfo) wal.FileNumber {
 		w.isWALFull = isWALFull
 		s.logger.Warn("disk space for the WAL changed", "is_full", isWALFull)
 	}
-	isFull := s.store.fs.hasBeenFull.Swap(false) || w.isWALFull
+	isFull := s.store.TakeFullDiskFlag() || w.isWALFull
 	w.updatePressure(files, neededFile, isFull)
 
 	totalBytes := sumFileBytes(files, 0)
@@ -192,8 +192,8 @@ func (w *walRetention) releaseFiles(files []wal.FileInfo) wal.FileNumber {
 	}
 	if limit != files[0].Number {
 		for _, r := range s.replicas {
-			r.log.dropFilesBefore(limit)
-			r.statusFirstIndex.Store(r.log.firstIndex)
+			r.log.DropFilesBefore(limit)
+			r.statusFirstIndex.Store(r.log.GetFirstIndex())
 		}
 	}
 	return limit
@@ -224,9 +224,9 @@ func (w *walRetention) updatePressure(files []wal.FileInfo, neededFile wal.FileN
 	for _, r := range s.replicas {
 		r.reclaimIndex = 0
 		if reclaimFile != 0 {
-			r.reclaimIndex = r.log.findFirstIndexFrom(reclaimFile)
+			r.reclaimIndex = r.log.FindFirstIndexFrom(reclaimFile)
 		}
-		r.isYieldingWAL = w.diskUsage >= 1 && !isFull && r.checkpoint.RetainedIndex >= r.log.findFirstIndexFrom(neededFile+blockingFileCount)
+		r.isYieldingWAL = w.diskUsage >= 1 && !isFull && r.checkpoint.RetainedIndex >= r.log.FindFirstIndexFrom(neededFile+blockingFileCount)
 	}
 	hasLongReplay := float64(sumFileBytes(files, w.replayFile+1)) > budget*checkpointShare
 	if hasLongReplay || (reclaimFile != 0 && time.Since(w.lastPressureCheckpoint) >= pressureCheckpointInterval) {
@@ -257,7 +257,7 @@ func (r *Replica) publishLogStatus() {
 		slices.Sort(usages[1:])
 		diskUsage = max(diskUsage, usages[min(voterCount/2, len(usages)-1)])
 	}
-	r.statusFirstIndex.Store(r.log.firstIndex)
+	r.statusFirstIndex.Store(r.log.GetFirstIndex())
 	r.statusReclaimIndex.Store(reclaimIndex)
 	r.diskUsageBits.Store(math.Float64bits(diskUsage))
 }

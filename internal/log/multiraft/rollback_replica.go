@@ -15,8 +15,8 @@ import (
 
 func (r *Replica) describeLog() rollback.Log {
 	return rollback.Log{
-		FirstIndex: r.log.firstIndex, CommitIndex: r.commitIndex, LastEntry: r.getLastEntry(),
-		TermChanges: *r.termChanges.Load(), GetTerm: r.log.getTerm,
+		FirstIndex: r.log.GetFirstIndex(), CommitIndex: r.commitIndex, LastEntry: r.getLastEntry(),
+		TermChanges: *r.termChanges.Load(), GetTerm: r.log.GetTerm,
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -97,8 +98,8 @@ func (s *session) probeSync() time.Duration {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, syncProbeTimeout)
 	defer cancel()
-	startTime, record := time.Now(), walRecord{kind: recordGeneration}
-	s.wal.Append(record.appendPrefix(nil), nil)
+	startTime, record := time.Now(), raftstore.Record{Kind: raftstore.RecordGeneration}
+	s.wal.Append(record.AppendPrefix(nil), nil)
 	_, _ = s.wal.Sync(ctx) // A failed sync ends the session.
 	return time.Since(startTime)
 }
@@ -135,16 +136,6 @@ func (s *session) verifyWAL(pace func(sizeBytes int) bool) error {
 		}
 	}
 	return nil
-}
-
-// verifyCheckpoint does not return damage, because a rebuild repairs it.
-func (s *session) verifyCheckpoint(pace func(sizeBytes int) bool) error {
-	damage := s.store.damage.Load()
-	err := s.store.verifyTablesPaced(pace)
-	if damage.recordError(err) {
-		return nil
-	}
-	return err
 }
 
 func (s *session) getSyncDuration() time.Duration {

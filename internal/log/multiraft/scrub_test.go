@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"bytes"
+	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/log/wal/waltest"
 )
 
@@ -82,7 +84,7 @@ func TestDiskThatFailsEveryReadStopsTheNodeAndKeepsTheQuarantine(t *testing.T) {
 		n, payload := c.nodes[0], encodeCommand(c.lastCommandID.Load(), 64)
 		c.network.Isolate(n.Address)
 		for count := 0; count < 10 && len(n.fatalErrors) == 0; count++ {
-			n.host.session.Load().fail(classifyStoreError(&fs.PathError{Op: "read", Err: syscall.EIO}))
+			n.host.session.Load().fail(fmt.Errorf("%w: %w", wal.ErrUnreadable, syscall.EIO))
 			time.Sleep(time.Second)
 		}
 		if len(n.fatalErrors) == 0 {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -48,7 +49,7 @@ type session struct {
 	config *Config
 	logger *slog.Logger
 	wal    *wal.Log
-	store  *checkpointStore
+	store  *raftstore.CheckpointStore
 
 	ctx       context.Context
 	fail      context.CancelCauseFunc
@@ -100,7 +101,7 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 	s.latency = latencyMonitor{session: s, probeEpoch: time.Now()}
 	s.poller = poller{session: s, learnedConfigs: map[statemachine.ShardID]groupConfig{}, skipRecords: map[statemachine.ShardID]rollback.SkipRecords{}}
 	s.checkpointer = checkpointer{session: s, wakeSignal: make(signal, 1), storageLock: make(semaphore, 1)}
-	s.snapshots = snapshotReceiver{session: s, stagedSnapshots: map[instanceID]*stagedSnapshot{}}
+	s.snapshots = snapshotReceiver{session: s, stagedSnapshots: map[raftstore.InstanceID]*stagedSnapshot{}}
 	s.retention = walRetention{session: s, pins: map[*filePin]struct{}{}, releaseTimes: map[wal.FileNumber]time.Time{}}
 	s.batcher.maxDuration, s.timer = h.config.BatchInterval, time.NewTimer(0)
 	s.catchUp.session = s
@@ -183,7 +184,7 @@ func (s *session) run() error {
 	s.startTask(s.retention.runRetention)
 	s.startTask(s.checkpointer.runPurges)
 	s.startTask(func() error { return s.runScrubs(s.verifyWAL) })
-	s.startTask(func() error { return s.runScrubs(s.verifyCheckpoint) })
+	s.startTask(func() error { return s.runScrubs(s.store.ScrubTables) })
 	s.runLoop()
 	return nil
 }
@@ -229,7 +230,7 @@ func (s *session) close() {
 	s.tasks.Wait()
 	// The store goes first, because Pebble repeats a failed compaction without delay until it is closed.
 	if s.store != nil {
-		s.store.close()
+		s.store.Close()
 	}
 	if s.wal != nil {
 		s.wal.Close()

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -23,7 +24,7 @@ func (opaqueApplication) Apply(Entry)               {}
 
 func encodeEntryItems(term uint64, indexes ...uint64) (items []byte) {
 	for _, index := range indexes {
-		entry := newEntry(term, index, raftpb.EntryNormal, encodeCommand(index, 16))
+		entry := raftstore.NewEntry(term, index, raftpb.EntryNormal, encodeCommand(index, 16))
 		items = append(appendEntryHeader(append(items, itemEntry), entry), entry.Data...)
 	}
 	return items
@@ -56,7 +57,7 @@ func receiveSnapshot(t *testing.T, input snapshotInput) (err error) {
 		_, _ = s.snapshots.handleSnapshotChunk(input.firstItems) // as a whole body, for the header's decoder
 
 		header := snapshotHeader{Sender: sender, Identity: s.getIdentity(), Group: snapshotTestGroup, LeaderID: input.leaderID, State: replicaState{
-			Instance: instanceID(generateRandomID()), ReplicaID: input.replicaID, Term: input.term,
+			Instance: raftstore.InstanceID(generateRandomID()), ReplicaID: input.replicaID, Term: input.term,
 			AppliedIndex: input.appliedIndex, AppliedTerm: input.appliedTerm, RetainedIndex: input.retainedIndex,
 			Config: groupConfig{NextReplicaID: max(input.replicaID, input.leaderID) + 1, Members: []member{
 				{Node: receiver.Node, ReplicaID: input.replicaID, Incarnation: s.incarnation, BootID: s.bootID},

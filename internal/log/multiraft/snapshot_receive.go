@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
@@ -31,7 +32,7 @@ type stagedSnapshot struct {
 // snapshotReceiver builds replicas from snapshots.
 type snapshotReceiver struct {
 	session         *session
-	stagedSnapshots map[instanceID]*stagedSnapshot // guarded by the loopLock
+	stagedSnapshots map[raftstore.InstanceID]*stagedSnapshot // guarded by the loopLock
 	// quarantineMutex is not the storageLock, which a checkpoint holds while it waits for free space.
 	quarantineMutex sync.Mutex
 }
@@ -58,7 +59,7 @@ func (receiver *snapshotReceiver) handleSnapshotChunk(body []byte) ([]byte, erro
 		return nil, err
 	}
 	r := staged.replica
-	slotCount := len(r.log.slots)
+	slotCount := len(r.log.GetSlots(r.log.GetFirstIndex()))
 	if header.ChunkNumber == 0 {
 		r.application = s.config.NewApplication(r)
 	}
@@ -68,8 +69,9 @@ func (receiver *snapshotReceiver) handleSnapshotChunk(body []byte) ([]byte, erro
 	}
 	s.runLocked(func() {
 		staged.nextChunkNumber, staged.idleSince = header.ChunkNumber+1, time.Now()
-		for _, added := range r.log.slots[min(slotCount, len(r.log.slots)):] {
-			staged.pin.stagedBytes += int64(added.location.Length)
+		slots := r.log.GetSlots(r.log.GetFirstIndex())
+		for _, added := range slots[min(slotCount, len(slots)):] {
+			staged.pin.stagedBytes += int64(added.Location.Length)
 		}
 		if err != nil || header.IsLast {
 			receiver.releaseSnapshot(staged)
@@ -219,8 +221,8 @@ func (receiver *snapshotReceiver) expireStagedSnapshots() {
 
 func (receiver *snapshotReceiver) stageItems(r *Replica, reader *wire.Reader) error {
 	s := receiver.session
-	batch := s.store.newBatch()
-	batch.selectInstance(r.instance)
+	batch := s.store.NewBatch()
+	batch.SelectInstance(r.instance)
 	for reader.Len() > 0 {
 		var err error
 		switch reader.ReadUint8() {
@@ -240,7 +242,7 @@ func (receiver *snapshotReceiver) stageItems(r *Replica, reader *wire.Reader) er
 			return err
 		}
 	}
-	if err := s.store.stageBatch(batch); err != nil {
+	if err := s.store.StageBatch(batch); err != nil {
 		return err
 	}
 	_, err := s.wal.Sync(s.ctx)
@@ -251,21 +253,21 @@ func (receiver *snapshotReceiver) stageItems(r *Replica, reader *wire.Reader) er
 func (r *Replica) stageEntry(entry *raftpb.Entry) error {
 	state, index, term := &r.checkpoint, entry.GetIndex(), entry.GetTerm()
 	expectedIndex, minTerm := state.RetainedIndex, uint64(1)
-	if count := len(r.log.slots); count > 0 {
-		expectedIndex, minTerm = r.log.getLastIndex()+1, r.log.slots[count-1].term
+	if slots := r.log.GetSlots(r.log.GetFirstIndex()); len(slots) > 0 {
+		expectedIndex, minTerm = r.log.GetLastIndex()+1, slots[len(slots)-1].Term
 	}
 	if index != expectedIndex || index > state.AppliedIndex || term < minTerm || term > state.AppliedTerm {
 		return errcode.Errorf(errcode.InvalidArgument, "entry index=%d term=%d is out of order: expected_index=%d applied_index=%d applied_term=%d",
 			index, term, expectedIndex, state.AppliedIndex, state.AppliedTerm)
 	}
-	return r.log.recoverSlot(index, slot{term, r.writeEntry(entry), entry.GetType()})
+	return r.log.RecoverSlot(index, raftstore.NewSlot(entry, r.writeEntry(entry)))
 }
 
 // installSnapshot makes next the group's replica, durably, and then acknowledges its index to the leader.
 func (receiver *snapshotReceiver) installSnapshot(next *Replica, header *snapshotHeader) error {
 	s := receiver.session
 	state := &next.checkpoint
-	if err := cmp.Or(next.application.FinishLoad(), next.log.finishRecovery(state)); err != nil {
+	if err := cmp.Or(next.application.FinishLoad(), next.log.FinishRecovery(state.getNeededEntries())); err != nil {
 		return err
 	}
 	s.checkpointer.storageLock.acquire()
@@ -287,7 +289,7 @@ func (receiver *snapshotReceiver) installSnapshot(next *Replica, header *snapsho
 		if current := s.replicas[header.Group]; current != nil && current.id == next.id {
 			// A log that has the snapshot's last entry may have acknowledged later ones, and must keep them.
 			isNeeded = header.IsRequested ||
-				current.commitIndex < state.AppliedIndex && current.log.getTerm(state.AppliedIndex) != state.AppliedTerm
+				current.commitIndex < state.AppliedIndex && current.log.GetTerm(state.AppliedIndex) != state.AppliedTerm
 			next.restart = current.restart
 			next.restart.lacksKeys, next.restart.hasFetchFailed = false, false
 			if current.term >= state.Term {

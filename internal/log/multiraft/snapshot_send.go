@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -100,8 +101,8 @@ func (w *snapshotSender) sendSnapshot(id, term uint64) error {
 		return err
 	}
 	state := &w.header.State
-	state.Instance, state.ReplicaID, state.Term, state.Vote = instanceID(generateRandomID()), id, cmp.Or(term, state.Term), 0
-	if err := keys.visitAndClose(func(key, value []byte) error {
+	state.Instance, state.ReplicaID, state.Term, state.Vote = raftstore.InstanceID(generateRandomID()), id, cmp.Or(term, state.Term), 0
+	if err := keys.VisitAndClose(func(key, value []byte) error {
 		w.items = wire.AppendBytes(wire.AppendBytes(append(w.items, itemKey), key), value)
 		return w.sendFullChunk()
 	}); err != nil {
@@ -132,7 +133,7 @@ func (w *snapshotSender) checkLeadership(term uint64) error {
 }
 
 // openCheckpoint stores a checkpoint, so that its configuration has the receiver, and keeps it readable.
-func (w *snapshotSender) openCheckpoint(term uint64) (keys keyIterator, pin *filePin, err error) {
+func (w *snapshotSender) openCheckpoint(term uint64) (keys raftstore.KeyIterator, pin *filePin, err error) {
 	r, s := w.replica, w.replica.session
 	s.checkpointer.storageLock.acquire()
 	defer s.checkpointer.storageLock.release()

@@ -43,7 +43,3 @@ func (r *Replica) adoptReleasePoint(state replicaState) replicaState {
 func (r *Replica) isStalled() bool {
 	return !r.hasLiveLeader() || r.groupRelease.RetainedIndex > r.appliedIndex
 }
-
-func (r *Replica) getRetainedSlots() []slot {
-	return r.log.slots[r.checkpoint.RetainedIndex-r.log.firstIndex:]
-}

@@ -1,4 +1,4 @@
-package multiraft
+package raftstore
 
 import (
 	"errors"
@@ -13,14 +13,24 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
-// verifyTables checks every block of every table. Loading the live keys skips blocks that only
+// VerifyTables checks every block of every table. Loading the live keys skips blocks that only
 // a later compaction reads, and damage found that late can coincide with the loss of another replica.
-func (c *checkpointStore) verifyTables() error {
+func (c *CheckpointStore) VerifyTables() error {
 	return c.verifyTablesPaced(func(int) bool { return true })
 }
 
+// ScrubTables is VerifyTables for a running node. It reports damage through GetDamage instead of returning it.
+func (c *CheckpointStore) ScrubTables(pace func(sizeBytes int) bool) error {
+	damage := c.damage.Load()
+	err := c.verifyTablesPaced(pace)
+	if damage.recordError(err) {
+		return nil
+	}
+	return err
+}
+
 // verifyTablesPaced passes the size of each table to pace, and stops if that returns false.
-func (c *checkpointStore) verifyTablesPaced(pace func(sizeBytes int) bool) error {
+func (c *CheckpointStore) verifyTablesPaced(pace func(sizeBytes int) bool) error {
 	levels, err := c.db.SSTables()
 	if err != nil {
 		return classifyStoreError(err)
@@ -43,7 +53,7 @@ func (c *checkpointStore) verifyTablesPaced(pace func(sizeBytes int) bool) error
 	return nil
 }
 
-func (c *checkpointStore) verifyTable(path string) error {
+func (c *CheckpointStore) verifyTable(path string) error {
 	file, err := c.fs.Open(path)
 	if err != nil {
 		return err

@@ -1,18 +1,22 @@
-package multiraft
+package raftstore
 
 import (
 	"context"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/nerola/logvec/internal/log/wal/waltest"
 	"github.com/nerola/logvec/internal/platform/atomicfile"
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
@@ -20,17 +24,17 @@ import (
 // Every start replaces Pebble's manifest. A power loss may keep any subset of the unsynced directory entries.
 func TestCheckpointSurvivesPowerLossAtEveryStepOfARestart(t *testing.T) {
 	const path, imagesPerStep = "checkpoint", 8
-	openStore := func(disk vfs.FS) *checkpointStore {
-		store, err := openCheckpointStore(t.Context(), disk, path, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }, nil)
+	openStore := func(disk vfs.FS) *CheckpointStore {
+		store, err := OpenCheckpointStore(t.Context(), disk, path, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }, func() {})
 		if err != nil {
 			t.Fatal(err)
 		}
 		return store
 	}
-	commitGeneration := func(disk vfs.FS, generation uint64) {
+	commitGeneration := func(disk vfs.FS, generation byte) {
 		store := openStore(disk)
-		defer store.close()
-		if err := store.commitBatch(store.newBatch(), &nodeState{Version: nodeStateVersion, Generation: generation}); err != nil {
+		defer store.Close()
+		if err := store.CommitBatch(store.NewBatch(), []byte{generation}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -51,9 +55,9 @@ func TestCheckpointSurvivesPowerLossAtEveryStepOfARestart(t *testing.T) {
 	})), 2)
 	for index, image := range images {
 		store := openStore(image)
-		state, err := store.loadNodeState()
-		if store.close(); err != nil || state.Generation == 0 {
-			t.Fatalf("step=%d: generation=%d error=%v, expected generation 1 or 2", index/imagesPerStep, state.Generation, err)
+		state, err := store.ReadNodeState()
+		if store.Close(); err != nil || len(state) != 1 {
+			t.Fatalf("step=%d: generation=%d error=%v, expected generation 1 or 2", index/imagesPerStep, state, err)
 		}
 	}
 }
@@ -61,15 +65,15 @@ func TestCheckpointSurvivesPowerLossAtEveryStepOfARestart(t *testing.T) {
 func TestDamageSuspendsACompactionUntilTheSessionEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancelCause(t.Context())
-		store, err := openCheckpointStore(ctx, vfs.NewMem(), "checkpoint", slog.New(slog.DiscardHandler), cancel, nil)
+		store, err := OpenCheckpointStore(ctx, vfs.NewMem(), "checkpoint", slog.New(slog.DiscardHandler), cancel, func() {})
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer store.close()
-		batch := store.newBatch()
-		batch.selectInstance(1)
+		defer store.Close()
+		batch := store.NewBatch()
+		batch.SelectInstance(1)
 		batch.SetKey([]byte("key"), nil)
-		if err := store.commitBatch(batch, new(newNodeState())); err != nil {
+		if err := store.CommitBatch(batch, nil); err != nil {
 			t.Fatal(err)
 		}
 		store.damage.Load().recordError(errcode.Errorf(errcode.Corruption, "damaged table"))
@@ -82,7 +86,40 @@ func TestDamageSuspendsACompactionUntilTheSessionEnds(t *testing.T) {
 		}
 		// Pebble panics if this grants the canceled compaction.
 		store.damage.Store(&damageRecord{})
-		store.scheduler.wakeSignal.send()
+		store.scheduler.requestGrant()
 		synctest.Wait()
 	})
+}
+
+func TestVerificationFindsDamageInTablesThatNoLoadReads(t *testing.T) {
+	const directory = "/checkpoint"
+	disk := waltest.NewDisk()
+	openStore := func() *CheckpointStore {
+		store, err := OpenCheckpointStore(t.Context(), disk, directory, slog.New(slog.DiscardHandler), func(error) {}, func() {})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return store
+	}
+	store := openStore()
+	if err := store.db.Set([]byte("unread"), []byte("value"), pebble.NoSync); err != nil {
+		t.Fatal(err)
+	}
+	if err := store.db.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	if err := store.VerifyTables(); err != nil {
+		t.Fatalf("intact store: %v", err)
+	}
+	store.Close()
+	for path := range disk.ReadFiles(directory) {
+		if strings.HasSuffix(path, ".sst") {
+			disk.FlipBit(t, path, 0)
+		}
+	}
+	store = openStore()
+	defer store.Close()
+	if err := store.VerifyTables(); errcode.GetCode(err) != errcode.Corruption {
+		t.Fatalf("damaged store: error is %v, expected corruption", err)
+	}
 }

@@ -1,4 +1,4 @@
-package multiraft
+package raftstore
 
 import (
 	"context"

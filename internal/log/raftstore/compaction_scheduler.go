@@ -1,7 +1,8 @@
-package multiraft
+package raftstore
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -9,20 +10,27 @@ import (
 // compactionScheduler runs one Pebble compaction at a time, and none while isSuspended returns true. Pebble's own
 // scheduler repeats a compaction of a damaged level-0 table without delay.
 type compactionScheduler struct {
-	isSuspended func() bool
-	// wakeSignal must follow the end of a suspension.
-	wakeSignal signal
-	slot       semaphore
+	isSuspended   func() bool
+	grantRequests chan struct{}
+	isGranted     atomic.Bool
 	// The scheduler stops when ctx ends. runningContext ends after its last grant.
 	ctx, runningContext     context.Context
 	requestStop, reportStop context.CancelFunc
 }
 
 func newCompactionScheduler(ctx context.Context, isSuspended func() bool) *compactionScheduler {
-	c := &compactionScheduler{isSuspended: isSuspended, wakeSignal: make(signal, 1), slot: make(semaphore, 1)}
+	c := &compactionScheduler{isSuspended: isSuspended, grantRequests: make(chan struct{}, 1)}
 	c.ctx, c.requestStop = context.WithCancel(ctx)
 	c.runningContext, c.reportStop = context.WithCancel(context.Background())
 	return c
+}
+
+// requestGrant must also follow the end of a suspension.
+func (c *compactionScheduler) requestGrant() {
+	select {
+	case c.grantRequests <- struct{}{}:
+	default:
+	}
 }
 
 // These methods implement pebble.CompactionScheduler.
@@ -34,14 +42,15 @@ func (c *compactionScheduler) Register(_ int, db pebble.DBForCompaction) {
 			select {
 			case <-c.ctx.Done():
 				return
-			case <-c.wakeSignal:
+			case <-c.grantRequests:
 			}
-			if c.isSuspended() || !c.slot.tryAcquire() {
+			if c.isSuspended() || c.isGranted.Load() {
 				continue
 			}
+			c.isGranted.Store(true)
 			isWaiting, _ := db.GetWaitingCompaction()
 			if !isWaiting || !db.Schedule(c) {
-				c.slot.release()
+				c.isGranted.Store(false)
 			}
 		}
 	}()
@@ -53,7 +62,7 @@ func (c *compactionScheduler) Unregister() {
 }
 
 func (c *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	c.wakeSignal.send()
+	c.requestGrant()
 	return false, nil
 }
 
@@ -62,8 +71,8 @@ func (*compactionScheduler) UpdateGetAllowedWithoutPermission() {}
 // These methods implement pebble.CompactionGrantHandle.
 
 func (c *compactionScheduler) Done() {
-	c.slot.release()
-	c.wakeSignal.send()
+	c.isGranted.Store(false)
+	c.requestGrant()
 }
 
 func (*compactionScheduler) Started()                                          {}
