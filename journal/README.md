@@ -12,7 +12,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [A15: a restore re-created deleted collections without a name](bugs/a15-restored-deleted-collections.md)
 - Bug: [A18: overlapping exports published a corrupt file](bugs/a18-overlapping-exports.md)
 - Bug: [A38: with reordered endpoints, `restore --backup latest` restored an older backup](bugs/a38-restore-with-reordered-endpoints.md)
-- Bug: [A42: an accepted rollback damages the backups of the discarded history (open)](bugs/a42-accepted-rollback-damages-backups.md)
+- Bug: [A42: an accepted rollback damages the backups of the discarded history](bugs/a42-accepted-rollback-damages-backups.md)
 - Bug: [B9: one faulty log node stopped all backups](bugs/b9-backups-stop-on-one-node.md)
 - Bug: [B32: a backup failed if the previous one expired meanwhile](bugs/b32-backup-base-expires.md)
 - Bug: [F4: an export to a closed pipe left its hold and a copy of the data](bugs/f4-export-to-closed-pipe.md)
@@ -118,6 +118,8 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [Alternatives to the read barrier, and the shard count](decisions/read-barrier-alternatives.md)
 - Decision: [A restart rule that tolerates any rollback of a minority](decisions/restart-rule.md)
 - Decision: [Rollbacks during an object-store outage](decisions/rollback-witnesses.md)
+- Decision: [The start gate](decisions/start-gate.md)
+- Decision: [A commit record before each acknowledgement](decisions/commit-record-sync.md)
 - Decision: [Slow and unreachable leaders](decisions/slow-leaders.md)
 - Decision: [Transport between nodes](decisions/transport.md)
 - Decision: [The shared WAL, checkpoints and lost disks](decisions/wal-and-recovery.md)

@@ -112,6 +112,8 @@ func newLogPolicyFlags(config *node.LogConfig) *pflag.FlagSet {
 	flags.DurationVar(&config.ReplacementDelay, "replacement-delay", 0, "silence after which a log node's replicas move to other nodes (default 5m)")
 	flags.DurationVar(&config.FinalizationDelay, finalizeDelayFlag, membership.DefaultFinalizationDelay,
 		"time from the upgrade of the last node until 'logvec cluster finalize' runs by itself; 0 turns that off")
+	flags.BoolVar(&config.SyncsCommitRecords, "commit-record-sync", false,
+		"acknowledge a write only after the object store has recorded its position; writes then fail in its outage")
 	flags.DurationVar(&config.BatchInterval, "batch-interval", lognode.DefaultBatchInterval,
 		"longest delay by which a busy node batches writes and read barriers; less lowers latency and costs CPU")
 	return flags

@@ -31,6 +31,7 @@ type LogConfig struct {
 	CheckpointInterval, ReplacementDelay time.Duration
 	RetentionPeriod, BatchInterval       time.Duration
 	FinalizationDelay                    time.Duration
+	SyncsCommitRecords                   bool
 	Policy                               shard.Config
 	Backup                               backup.Policy
 }
@@ -76,7 +77,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 	logNode, err := lognode.Start(lognode.Config{
 		Name: config.Name, Zone: config.Zone, Machine: config.Machine, Address: config.Address, ListenAddress: config.ListenAddress,
 		InitialCluster: config.InitialCluster, Seeds: config.Seeds,
-		Build: config.Build, FinalizationDelay: config.FinalizationDelay,
+		Build: config.Build, FinalizationDelay: config.FinalizationDelay, SyncsCommitRecords: config.SyncsCommitRecords,
 		Directory: config.Directory, FS: config.FS, Network: config.Network, ObjectStore: config.Store,
 		WALBytes: config.WALBytes, CacheBytes: config.CacheBytes, CheckpointInterval: config.CheckpointInterval, ReplacementDelay: config.ReplacementDelay,
 		RetentionPeriod: config.RetentionPeriod, PurgeInterval: purgeInterval, BatchInterval: config.BatchInterval,

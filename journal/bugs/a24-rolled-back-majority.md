@@ -100,6 +100,19 @@ Concurrent writes share a batch, which was not measured. With a file whose openi
 
 **Test.** `TestLateCommitRecordShowsARollbackAfterManyElections` fails without the fix. The case was not run on real processes.
 
+## Writes were acknowledged without their receipts (G8)
+
+**Found by** an independent test, which read the file after each reply. With pauses of 5 ms and the file on tmpfs, 27 of 12,370 acknowledged writes were missing.
+
+**Cause.** The limit of 2 ms was wall time, so a descheduled process looked like a slow disk. Reading the code showed a second case: the client acknowledged a repeated command's result from a later term, but dropped its unchecked receipt.
+
+**Fix.** The wait is counted in steps of 10 ms, and a pause of any length takes one step. Steps take tokens from a bucket of 50, which gains 10 per second. A stalled disk therefore delays writes once, by 0.5 s.
+The descriptor stays open. A result from another term is requested again on a checked route.
+
+**Rejected.** A fixed, longer timeout: a disk that always stays just below it would slow every write.
+
+**Tests.** `TestRequestsWaitForTheirReceiptsUnlessTheDiskIsSlow` and `TestResultOfAnUncheckedTermIsNotAcknowledged`. The reproduction missed none of 13,605 writes in three runs. [F46](f46-stalled-disk-delays-exit.md) remains, because a thread still writes to the frozen disk.
+
 ## What remains undetectable
 
 A write is lost without an error if all of these hold:
@@ -113,12 +126,12 @@ Only evidence that is stored outside the log's disks before each acknowledgement
 
 | Location | Why not |
 |---|---|
-| The object store | Every write would wait for a PUT, and fail during an outage |
+| The object store | Every write would wait for a PUT, and fail during an outage. It is [an option](../decisions/commit-record-sync.md) |
 | The remaining replicas | One stopped node would stop all writes, and a rollback of all disks would still be missed |
 | A sync of the query node's disk | Every write would wait for a disk that the cache saturates, and fail while that is full or stalled. The disk is disposable, and a server shares it with its log |
 
-By the same argument a shard must serve while the evidence is unreachable, or a power loss would need the store and every query node. So requests can see the loss until the store returns,
-or until the holder of the receipt next uses the shard.
+By the same argument a shard must serve while a receipt is unreachable, or a power loss would need every query node. So requests can see the loss
+until the holder of the receipt next uses the shard. The [start gate](../decisions/start-gate.md) waits for unreachable records.
 
 Three limits are not inherent. Evidence is missed if it arrives after the truncation of its index and 16 or more further restarts of a majority, or 32 further terms if the disks were rolled back one at a time. Nodes of earlier releases issue and keep no receipts.
 A restarted learner has no receipt, so it reports its diverged log and leaves service, but does not stop the shard.

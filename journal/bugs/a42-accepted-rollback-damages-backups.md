@@ -1,8 +1,8 @@
-# A42: an accepted rollback damages the backups of the discarded history (open)
+# A42: an accepted rollback damages the backups of the discarded history
 
 **Found by** an independent test of operator tools, as a suspicion. `accepted_rollback_damages_backup.py` confirms it on real processes.
 
-**Symptom.** All log disks return to copies from before a verified backup. The operator deletes `commits/` to accept the loss. The backup is intact
+**Symptom.** All log disks return to copies from before a verified backup. The operator deleted `commits/` to accept the loss. The backup is intact
 after the start, and is then damaged within seconds. Each case failed in its one run, and passed with `--control`.
 
 **Cause.** Everything that protects a backup is replicated state, and is rolled back too.
@@ -19,6 +19,29 @@ after the start, and is then damaged within seconds. Each case failed in its one
 - A conditional upload fails the job, whose revocation deletes the epoch's prefix.
 - Skipping backup IDs makes `isDropped` true for them, so `sweepStore` deletes those backups.
 
-**What a fix needs.** Before any job or sweep, the registry must adopt the stored manifests above `LastID`. Each shard must adopt their blobs and holds,
-and skip their epochs. Those are new commands in `Apply` of two machines, which replicas of both releases would reject in a rolling upgrade.
-There was no time to test that. Until then, docs/log.md tells the operator to restore the backup first, which copies its segments.
+**Fix.** `cluster accept-loss` creates `histories/N` with `If-None-Match`. That number is the only state that the rollback cannot take.
+
+| Part | Change |
+|---|---|
+| Commit records | Their key ends with N, so their format is unchanged, and a void one needs no GET. A receipt counts only if a record of N has its ID |
+| `histories/N` | It is a record with the points of the shards that reported no loss. A cell that was down during the command is therefore still checked |
+| Nodes | They learn N from the command, a poll, their start, or a check after each minute with an upload. A majority whose own records are missing waits |
+| Data shards | They plan no job until `CommandStartHistory`. That revokes the jobs, skips 2^32 epochs per history, and moves all blobs and the deletion queue under one hold. The orphan sweep spares earlier epochs while it exists |
+| Backup registry | It skips to ID N × 10^9. That ID is an entry like an export's, so the existing expiry releases the holds. Until then the sweep deletes no file of a lower ID |
+
+The entry lasts from the end of the newest stored backup to the latest expiry of any. The remaining time by the wall clock would be zero after a long outage, exactly when the backups have no successor.
+
+**Also rejected.**
+
+- Adopting the stored manifests and their holds. Each shard would have to read every backup's checkpoint to learn its blobs.
+- N as the high bits of the epoch. A restored cluster inherits its epochs, but starts at history 0. The skip is relative instead.
+- Refusing to start a disk of another history. The accepted disks have an earlier number too. A latest disk that returns later is found by the existing comparison of logs.
+
+**Before the finalization.** Both commands need the cluster version, and a stopped system shard cannot be finalized. The rolled-back disks may also precede a finalization. So the log accepts first, the machines
+issue no keys, and the command then finalizes. It refuses while a reachable node runs `52382ff`, and the poll answers of such a node no longer count. On real processes, a cluster that `52382ff` had founded was refused with one old node,
+and then accepted, finalized and kept its backup (one run).
+
+**Cost.** Purges are late by up to one retention. A start makes a second LIST, and a node with writes one LIST per minute.
+
+**Tests.** All three cases of the script pass. `backup/history_test.go` fails without each of these: the skip of epochs, the orphan rule, the emptied queue, the sweep's rule, the planner's wait and the reset in a restore.
+The planner's wait first survived its removal, because the test's two collections had random IDs and often different shards.

@@ -38,6 +38,7 @@ FIXED_COMMANDS = [
     "operations/export_from_full_store_fails_on_deletion.py",
     "operations/rollback_in_store_outage_is_undetected.py",
     "operations/accepted_rollback_damages_backup.py",
+    "operations/operator_ends_wait_for_commit_records.py",
     "operations/two_damaged_checkpoints.py",
     "query/view_keeps_lost_history_after_log_rollback.py",
     "search/filter_verifies_large_metadata_per_condition.py",

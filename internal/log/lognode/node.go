@@ -81,6 +81,11 @@ type Config struct {
 	BatchInterval time.Duration
 	// Build defaults to version.GetBuild. Tests set it to simulate an older binary.
 	Build version.Build
+	// SyncsCommitRecords delays each acknowledgement until a commit record in the object store covers it. No rollback
+	// of log disks can then lose an acknowledged write without an error. It is off by default, because each write
+	// waits for one to two PUTs, and none succeeds during an outage of the store. Turn it on if the platform may restore
+	// a majority of the log disks from snapshots (journal/decisions/commit-record-sync.md).
+	SyncsCommitRecords bool
 	// GetStatistics returns values that the node's heartbeats add to the cluster status.
 	GetStatistics func() map[string]float64
 	Logger        *slog.Logger
@@ -162,8 +167,8 @@ func Start(config Config) (*Node, error) {
 		NewApplication: func(handle *multiraft.Replica) multiraft.Application { return newReplica(node, handle) },
 		WALBytes:       config.WALBytes, CacheBytes: config.CacheBytes,
 		CheckpointInterval: config.CheckpointInterval, RetentionPeriod: config.RetentionPeriod, PurgeInterval: config.PurgeInterval,
-		BatchInterval: cmp.Or(config.BatchInterval, DefaultBatchInterval),
-		OnFatal:       node.setFailure, OnDelay: node.reportHighDelay, Logger: config.Logger, Registerer: config.Registerer,
+		BatchInterval: cmp.Or(config.BatchInterval, DefaultBatchInterval), SyncsCommitRecords: config.SyncsCommitRecords,
+		OnFatal: node.setFailure, OnDelay: node.reportHighDelay, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if err != nil {
 		node.cancel()

@@ -55,21 +55,6 @@ type proposal struct {
 	receipt logproto.Receipt
 }
 
-func (l *leadership) createReceipt(index statemachine.RaftIndex) logproto.Receipt {
-	return logproto.Receipt{Term: l.term, Index: uint64(index), RecordID: l.replica.handle.GetRecordID()}
-}
-
-// sendResult is sendReply with the receipt, if the client has asked for it.
-func (p *proposal) sendResult(call *rpc.ServerCall, header logproto.ReplyHeader, payload []byte) {
-	if !p.envelope.NeedsReceipt || p.receipt.Term == 0 {
-		sendReply(call, header, payload)
-		return
-	}
-	var buffer [logproto.ReplyHeaderBytes + logproto.ReceiptBytes + 1]byte
-	prefix := logproto.AppendReplyHeader(buffer[:0], logproto.ReplyHeader{Status: logproto.StatusApplied, Stamp: header.Stamp})
-	call.Reply(nil, append(logproto.AppendReceipt(prefix, p.receipt), byte(header.Status)), payload)
-}
-
 // submitProposal deduplicates an attempt, and starts the admission of a new command.
 func (l *leadership) submitProposal(attempt *proposal) {
 	// The read lock spans both lookups: Apply records a result before the proposal leaves l.proposals.
@@ -82,7 +67,8 @@ func (l *leadership) submitProposal(attempt *proposal) {
 	l.replica.stateMutex.RUnlock()
 	if isApplied {
 		l.replica.node.metrics.duplicateCount.Inc()
-		attempt.sendResult(attempt.call, logproto.ReplyHeader{Status: recorded.status, Stamp: l.getStamp()}, recorded.payload)
+		header := logproto.ReplyHeader{Status: recorded.status, Stamp: l.getStamp()}
+		l.answerProposal(attempt, attempt.call, header, recorded.payload)
 	}
 	if isNew {
 		l.countRequest(len(attempt.command.Body))
@@ -350,6 +336,6 @@ func (l *leadership) finishProposalLocked(pending *proposal, header logproto.Rep
 		pending.release()
 	}
 	if pending.replyCall != nil {
-		pending.sendResult(pending.replyCall, header, payload)
+		l.answerProposal(pending, pending.replyCall, header, payload)
 	}
 }

@@ -91,3 +91,43 @@ func TestNewHistoryVoidsReceipts(t *testing.T) {
 		cluster.checkValues("kept", "later")
 	})
 }
+
+func TestSynchronousCommitRecordsCoverEveryAcknowledgedWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &objectstoretest.RevocableStore{Store: objectstore.NewMemory()}
+		disks := map[string]*vfs.MemFS{}
+		for _, name := range []string{"log-0", "log-1", "log-2"} {
+			disks[name] = vfs.NewCrashableMem()
+		}
+		cluster := startCluster(t, lognodetest.Options{Configure: func(config *lognode.Config) {
+			config.FS, config.ObjectStore, config.SyncsCommitRecords = disks[config.Name], store, true
+		}})
+		time.Sleep(5 * time.Second)
+
+		store.IsRevoked.Store(true)
+		_, err := cluster.Client.Propose(t.Context(), getAddress(dataShard, kindClear), nil)
+		checkCode(t, err, errcode.UnknownOutcome)
+		cluster.checkValues()
+		time.AfterFunc(2*time.Second, func() { store.IsRevoked.Store(false) })
+		cluster.appendValue("after a short outage")
+
+		images := map[string]*vfs.MemFS{}
+		for name, disk := range disks {
+			images[name] = disk.CrashClone(vfs.CrashCloneCfg{})
+		}
+		startTime := time.Now()
+		cluster.appendValue("lost")
+		if duration := time.Since(startTime); duration >= rollback.UploadInterval/5 {
+			t.Errorf("a write took %v, expected no wait for the next periodic upload", duration)
+		}
+		store.IsRevoked.Store(true)
+		cluster.Client.Close()
+		for index := range 3 {
+			cluster.CrashNode(index)
+		}
+		disks = images
+		store.IsRevoked.Store(false)
+		cluster.restartAllNodes()
+		checkShardUnavailable(t, cluster.NewClient("without-receipts"))
+	})
+}

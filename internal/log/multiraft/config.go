@@ -75,6 +75,8 @@ type Config struct {
 	PurgeInterval time.Duration
 	// BatchInterval is the longest time that proposals and reads wait for the next batch of this node.
 	BatchInterval time.Duration
+	// SyncsCommitRecords says that the Applications call Replica.WaitUntilRecorded before they acknowledge a command.
+	SyncsCommitRecords bool
 	// OnDelay, if not nil, receives each new value of Host.GetDelay. It must not block.
 	OnDelay func(time.Duration)
 	// OnFatal reports that the host has stopped, for example after a failed fsync, and that the process

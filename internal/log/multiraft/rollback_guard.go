@@ -28,7 +28,9 @@ type rollbackGuard struct {
 func (s *session) setHistory(history statemachine.HistoryNumber, recordID uint64) {
 	name := s.config.Node.Name
 	g := &rollbackGuard{session: s, history: history}
-	g.detector = rollback.Detector{NodeName: name, ExpectsOwnRecord: recordID != 0}
+	g.detector = rollback.Detector{
+		NodeName: name, ExpectsOwnRecord: recordID != 0, NeedsEveryVoter: s.config.SyncsCommitRecords,
+	}
 	g.recorder = rollback.NewRecorder(rollback.RecorderConfig{
 		NodeName: name, History: history, RecordID: recordID, Store: s.config.Store, Host: g, Logger: s.logger,
 	})

@@ -194,6 +194,15 @@ func (r *Replica) hasSkippedEntry(entry logPosition) bool {
 // GetRecordID returns the rollback.Receipt.RecordID for an entry that this replica has applied.
 func (r *Replica) GetRecordID() uint64 { return r.session.guard.Load().recorder.GetRecordID() }
 
+// WaitUntilRecorded returns true once a commit record in the object store covers the entry of a receipt. It returns
+// false after statemachine.RequestTimeout, and when the session or its history ends.
+func (r *Replica) WaitUntilRecorded(entry raftgroup.Position) bool {
+	guard := r.session.guard.Load()
+	ctx, cancel := context.WithTimeout(guard.ctx, statemachine.RequestTimeout)
+	defer cancel()
+	return guard.recorder.WaitUntilRecorded(ctx, r.group, entry)
+}
+
 // captureReceipt returns the last applied entry if that has the current term, and otherwise zero.
 func (r *Replica) captureReceipt() rollback.Receipt {
 	if r.appliedTerm != r.term || r.restart.isExcludedFromRaft() {

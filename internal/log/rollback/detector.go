@@ -17,6 +17,8 @@ type Detector struct {
 	NodeName string
 	// ExpectsOwnRecord is set if the node's disk says that it has uploaded a record in this history.
 	ExpectsOwnRecord bool
+	// NeedsEveryVoter is set if leaders use Recorder.WaitUntilRecorded, so that one record may be the only evidence.
+	NeedsEveryVoter bool
 
 	// recordedEntries is nil until the first listing. It has the entries of each record, because after a rollback the
 	// latest one does not imply the others.
@@ -133,7 +135,8 @@ func (d *Detector) CheckRestart(restart Restart) GateDecision {
 // voters holds each such entry, and each holder records it.
 func (d *Detector) lacksRecords(config raftgroup.Config) bool {
 	isUnread := func(m raftgroup.Member) bool { return d.unreadNodes[m.Name] }
-	return d.recordedEntries == nil || d.unreadNodes[historyOwner] || config.HasMajority(isUnread)
+	return d.recordedEntries == nil || d.unreadNodes[historyOwner] || config.HasMajority(isUnread) ||
+		d.NeedsEveryVoter && slices.ContainsFunc(config.Members, isUnread)
 }
 
 // MayHaveRollback reports whether a notice lasts, or the node lacks the records of a replica with config.

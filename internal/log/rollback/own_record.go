@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -13,6 +14,9 @@ import (
 
 // MaxUploadsPerKey moves a record to a new key, because a versioned bucket keeps every version until a deletion.
 const MaxUploadsPerKey = 120
+
+// minKeyAge lets a start read the listed records of many nodes that upload continuously.
+const minKeyAge = MaxUploadsPerKey * UploadInterval / 2
 
 // ownRecord is the record that a node uploads.
 type ownRecord struct {
@@ -25,6 +29,7 @@ type ownRecord struct {
 	key            string
 	tag            objectstore.ETag
 	uploadCount    int // to key
+	keyTime        time.Time
 	supersededKeys []string
 }
 
@@ -47,11 +52,11 @@ func (o *ownRecord) addPoints(points Points) {
 
 // uploadPoints is conditional, so that a delayed upload cannot replace a later one.
 func (o *ownRecord) uploadPoints(ctx context.Context, store objectstore.Store) error {
-	if o.uploadCount == 0 {
+	if o.key == "" || o.uploadCount >= MaxUploadsPerKey && time.Since(o.keyTime) >= minKeyAge {
 		if o.key != "" {
 			o.supersededKeys = append(o.supersededKeys, o.key)
 		}
-		o.key, o.tag, o.uploadCount = generateRecordKey(o.nodeName, o.history), "", 1
+		o.key, o.tag, o.uploadCount, o.keyTime = generateRecordKey(o.nodeName, o.history), "", 0, time.Now()
 	}
 	o.id = cmp.Or(o.id, rand.Uint64())
 	data := encodeRecord(o.id, o.points)
@@ -63,7 +68,7 @@ func (o *ownRecord) uploadPoints(ctx context.Context, store objectstore.Store) e
 		}
 	}
 	if err == nil {
-		o.tag, o.needsUpload, o.uploadCount = tag, false, (o.uploadCount+1)%MaxUploadsPerKey
+		o.tag, o.needsUpload, o.uploadCount = tag, false, o.uploadCount+1
 	}
 	return err
 }

@@ -66,6 +66,7 @@ type Recorder struct {
 	loadedRecordOnce sync.Once
 	// deletionQueue passes superseded keys to runDeletions.
 	deletionQueue chan []string
+	syncQueue     syncQueue
 
 	receiptMutex sync.Mutex // guards refusedReceipts and voidIDs
 	// refusedReceipts has the last one of each shard, until verifyReceipts has looked for its record.
@@ -77,6 +78,8 @@ type Recorder struct {
 	own        *ownRecord
 	// verifiedEntries belong to receipts, and wait for the upload of own.
 	verifiedEntries map[statemachine.ShardID]raftgroup.Position
+	// syncBatches has the channel of each syncBatch that is merged into own, until its upload.
+	syncBatches []chan struct{}
 }
 
 type refusedReceipt struct {
@@ -92,6 +95,7 @@ func NewRecorder(config RecorderConfig) *Recorder {
 		refusedReceipts: map[statemachine.ShardID]*refusedReceipt{}, voidIDs: map[uint64]bool{},
 		verifiedEntries: map[statemachine.ShardID]raftgroup.Position{},
 	}
+	r.syncQueue.wakeSignal = make(chan struct{}, 1)
 	r.storedID.Store(config.RecordID)
 	return r
 }
@@ -117,8 +121,13 @@ func (r *Recorder) Run(ctx context.Context) {
 			r.config.Host.ObserveReadFailure()
 		}
 	})
-	for isRunning := true; isRunning; isRunning = clock.SleepFor(ctx, UploadInterval) {
+	for ctx.Err() == nil {
 		r.retryUntilSuccess(ctx, r.UpdateRecord)
+		select {
+		case <-time.After(UploadInterval):
+		case <-r.syncQueue.wakeSignal:
+		case <-ctx.Done():
+		}
 	}
 }
 
@@ -198,6 +207,10 @@ func (r *Recorder) UpdateRecord(ctx context.Context) error {
 		}
 	}
 	r.own.addPoints(r.config.Host.CapturePoints())
+	if batch := r.syncQueue.takeBatch(); batch != nil {
+		r.own.addPoints(batch.points)
+		r.syncBatches = append(r.syncBatches, batch.stored)
+	}
 	err := r.verifyReceipts(ctx)
 	if r.own.needsUpload && ctx.Err() == nil {
 		err = cmp.Or(r.uploadRecord(ctx), err)
@@ -205,6 +218,10 @@ func (r *Recorder) UpdateRecord(ctx context.Context) error {
 	if r.own.needsUpload {
 		return cmp.Or(err, ctx.Err())
 	}
+	for _, stored := range r.syncBatches {
+		close(stored)
+	}
+	r.syncBatches = nil
 	// This needs the upload, because it can stop the node.
 	for shard, entry := range r.verifiedEntries {
 		delete(r.verifiedEntries, shard)

@@ -43,7 +43,8 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
         return all("reason=rollback" in node.read_log() for node in log_nodes)
 
     def find_backup_damage() -> str:
-        if backup_row not in cluster.run_command("backup", "list")[1]:
+        rows = cluster.run_command("backup", "list")[1].splitlines()
+        if backup_row.split() not in [row.split() for row in rows]:
             return f"the listing lacks {backup_row!r}"
         status, output = cluster.run_command("verify", "--backup=1")
         return "" if status == 0 else f"status={status} output={output!r}"
@@ -78,7 +79,7 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
     if options.case == "overwrite":
         flush_record("after-the-last-restart")
     elif options.case == "deletion":
-        api.call("DELETE", "/collections/memories")
+        api.call("DELETE", "/collections/memories", is_permanent=True)
     else:
         require(cluster.run_command("backup", "create")[0] == 0, "a second backup")
     damage = wait_until(find_backup_damage, 10, interval=0.5)

@@ -2,6 +2,7 @@
 
 Trigger: one log node and the object store are down during two writes. The disks of the other two log nodes
 return to copies from before them, and the query node restarts with an empty directory. --control keeps the object store running.
+--commit-record-sync passes that flag. The outage then starts after the writes, because none is acknowledged during one.
 """
 
 import shutil
@@ -21,7 +22,10 @@ from operations_support import (
 def run_test(directory, options):
     cluster = Cluster(directory, options.port, get_binary())
     log_nodes = cluster.define_founders(
-        "log", ["log-0", "log-1", "log-2"], "--shards=1"
+        "log",
+        ["log-0", "log-1", "log-2"],
+        "--shards=1",
+        f"--commit-record-sync={options.commit_record_sync}",
     )
     cluster.set_seeds(log_nodes)
     query_node = cluster.define_node("query", "query-0")
@@ -44,10 +48,12 @@ def run_test(directory, options):
         )
     start_nodes(log_nodes)
     log_nodes[2].stop()
-    if not options.control:
+    if not options.control and not options.commit_record_sync:
         cluster.store.stop(signal.SIGKILL)
     write_until_acknowledged("upsert", {"ids": ["added"], "embeddings": [[3, 4]]})
     write_until_acknowledged("delete", {"ids": ["deleted"]})
+    if not options.control:
+        cluster.store.stop(signal.SIGKILL)
     query_node.stop(signal.SIGKILL)
     shutil.rmtree(query_node.directory)
     for node in majority:
@@ -70,4 +76,7 @@ def run_test(directory, options):
 
 
 if __name__ == "__main__":
-    run_scenario(run_test)
+    run_scenario(
+        run_test,
+        lambda parser: parser.add_argument("--commit-record-sync", action="store_true"),
+    )

@@ -1,0 +1,50 @@
+package lognode
+
+import (
+	"bytes"
+
+	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/log/rollback"
+	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+func (l *leadership) createReceipt(index statemachine.RaftIndex) logproto.Receipt {
+	return logproto.Receipt{Term: l.term, Index: uint64(index), RecordID: l.replica.handle.GetRecordID()}
+}
+
+// answerProposal applies Config.SyncsCommitRecords. Membership is exempt, so that placement continues in an outage of
+// the object store.
+func (l *leadership) answerProposal(p *proposal, call *rpc.ServerCall, header logproto.ReplyHeader, payload []byte) {
+	receipt, needsReceipt := p.receipt, p.envelope.NeedsReceipt
+	if !l.replica.node.config.SyncsCommitRecords || p.service == statemachine.ServiceMembership ||
+		header.Status != logproto.StatusSucceeded {
+		sendResult(call, header, receipt, needsReceipt, payload)
+		return
+	}
+	go l.sendRecordedResult(call, header, receipt, needsReceipt, bytes.Clone(payload))
+}
+
+func (l *leadership) sendRecordedResult(
+	call *rpc.ServerCall, header logproto.ReplyHeader, receipt logproto.Receipt, needsReceipt bool, payload []byte,
+) {
+	if receipt.Term != 0 && l.replica.handle.WaitUntilRecorded(rollback.Receipt(receipt).GetEntry()) {
+		sendResult(call, header, receipt, needsReceipt, payload)
+	} else {
+		l.sendStatus(call, logproto.StatusAmbiguous, nil)
+	}
+}
+
+// sendResult is sendReply with receipt, if the command was applied and the client has asked for it.
+func sendResult(
+	call *rpc.ServerCall, header logproto.ReplyHeader, receipt logproto.Receipt, needsReceipt bool, payload []byte,
+) {
+	if !needsReceipt || receipt.Term == 0 {
+		sendReply(call, header, payload)
+		return
+	}
+	var buffer [logproto.ReplyHeaderBytes + logproto.ReceiptBytes + 1]byte
+	appliedHeader := logproto.ReplyHeader{Status: logproto.StatusApplied, Stamp: header.Stamp}
+	prefix := logproto.AppendReceipt(logproto.AppendReplyHeader(buffer[:0], appliedHeader), receipt)
+	call.Reply(nil, append(prefix, byte(header.Status)), payload)
+}
