@@ -157,13 +157,21 @@ That needs copies of the latest disks from before their start.
 **Cost.** One more poll and one checkpoint per member when a deposed leader restarts with uncommitted entries. Up to 32 records per shard in the checkpoint, in a field that earlier releases ignore.
 A diverged replica now suspends deletions until its directory is emptied.
 
+## A superseded latest disk was discarded
+
+**Symptom.** `--case emptied`, four of four runs. A holder had rejoined with an empty disk, so its peers rejected the latest one. It discarded that before any poll, and did not count toward the majority.
+
+**Fix.** A rejected node first lets its replicas finish their polls, for at most 3 s, and keeps its disk while one reports a loss. Meanwhile it acts like any rolled-back minority, and the peers that know the later disk drop its frames.
+
+**Test.** `TestSupersededDiskKeepsTheLostWrite` fails without the fix. The script's case passed three of three runs.
+
 ## What remains
+
+Since the [start gate](../decisions/start-gate.md), all of this needs a shard that has served on the earlier disks: after a loss that no record covers, or after the operator's override. `--commit-record-sync` excludes the former.
 
 - **Shards stay unavailable without the procedure.** That is intended: the records show commits that the latest disks lack, which is a second rollback.
   Omitting empty entries from the records would not help. In a traced run without any client write, the system shard committed a command 0.1 s after its election on the earlier disks.
-- **Fewer than a majority of the latest disks return.** They lose the entries whose commit index they have not stored. No fix is possible, by the argument about the first disk above.
-- **A node has rejoined with an empty disk meanwhile** (`--case emptied`, four of four runs). Its latest disk is superseded, so it logs that error, discards the disk, and does not count toward the majority.
-  No fix was tried. It would have to delay the discard until a poll completes, for every old disk that returns.
+- **Fewer than a majority of the latest disks return** (`--case minority`). They lose the entries whose commit index they have not stored. No fix is possible, by the argument about the first disk above.
 - **The evidence is gone.** A gap [expires](a24-rolled-back-majority.md#elections-displaced-the-evidence) after 16 or more further restarts of a majority, or after 32 terms if the disks were also rolled back one at a time.
   A skip record expires after 32 later ones. It is also lost if its node crashes before the checkpoint that the record starts, and each other member does so too or changes its disk. Earlier releases keep neither.
 - **A node whose replica was moved away and back** accepts a snapshot for the new replica until its poll has an answer. Refusing that to every unconfirmed replica would block the replacement of a dead voter. No run showed this race.

@@ -1,9 +1,10 @@
 package multiraft
 
 import (
-	"github.com/nerola/logvec/internal/log/leadership"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nerola/logvec/internal/log/leadership"
 )
 
 // This file passes the events of a replica to its leadership.Election, and executes the decisions.

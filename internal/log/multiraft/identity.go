@@ -98,7 +98,12 @@ func (s *session) handleRejection(body []byte) {
 	var message rejection
 	// A delayed frame of an earlier process is rejected too, which says nothing about this one.
 	if wire.Unmarshal(body, &message) == nil && message.BootID == s.bootID {
-		s.fail(newSupersededDiskError("node "+message.Sender, message.Seen.Incarnation))
+		s.rejectionOnce.Do(func() {
+			s.startTask(func() error {
+				s.waitUntilDiscardIsSafe()
+				return newSupersededDiskError("node "+message.Sender, message.Seen.Incarnation)
+			})
+		})
 	}
 }
 

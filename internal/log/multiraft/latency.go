@@ -6,8 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/leadership"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nerola/logvec/internal/log/leadership"
 )
 
 // Nodes that share a group probe each other. A probe and its reply are ordinary messages, so a round trip

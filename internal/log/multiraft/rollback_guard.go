@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/rollback"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -153,4 +154,21 @@ func (s *session) isBlockedByRollback(isMajorityRestart bool) bool {
 		}
 	}
 	return false
+}
+
+// waitUntilDiscardIsSafe lets the replicas of a superseded disk finish their polls, for up to rollback.ReadTimeout.
+// It also waits while one reports a loss, because the disk may be the last one with acknowledged entries.
+func (s *session) waitUntilDiscardIsSafe() {
+	for deadline := time.Now().Add(rollback.ReadTimeout); ; {
+		isWaiting := false
+		s.runLocked(func() {
+			for _, r := range s.replicas {
+				isPolling := r.restart.IsUnconfirmed() && !r.isRemoved && time.Now().Before(deadline)
+				isWaiting = isWaiting || isPolling || r.restart.checker.HasLoss()
+			}
+		})
+		if !isWaiting || !clock.SleepFor(s.ctx, tickInterval) {
+			return
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/nerola/logvec/internal/log/raftgroup"
 	"github.com/nerola/logvec/internal/log/restart"
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/platform/errcode"

@@ -60,6 +60,7 @@ type session struct {
 	snapshotSendSlots semaphore
 	// lostIncarnation is the highest incarnation of this node that a previous session found to be lost.
 	lostIncarnation incarnation
+	rejectionOnce   sync.Once
 	// bootID distinguishes this session from all others of the node.
 	bootID       uint64
 	isRunning    atomic.Bool // from establishIdentity until the shutdown

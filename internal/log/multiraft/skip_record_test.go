@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/rollback"
+	"github.com/nerola/logvec/internal/log/wal/waltest"
 )
 
 // loseUnrecordedWrite lets the first holderCount nodes acknowledge a write, and all nodes continue on disks from before it.
@@ -131,5 +132,25 @@ func TestSkippedEntriesOfDeposedLeadersExcludeNoReplica(t *testing.T) {
 			c.restartNode(n)
 			c.checkConvergence()
 		}
+	})
+}
+
+// The second holder has rejoined with an empty disk, so the other nodes reject its latest one.
+func TestSupersededDiskKeepsTheLostWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 3, 1)
+		restoreLatestDisk, _ := c.loseUnrecordedWrite(2)
+		holder := c.nodes[1]
+		c.stopNode(holder)
+		holder.disk = waltest.NewDisk()
+		c.startNodes(holder)
+		c.waitUntil("the empty disk rejoins", time.Minute, func() bool { return c.isConverged(0) })
+		for index, restoreDisk := range restoreLatestDisk {
+			c.stopNode(c.nodes[index])
+			restoreDisk()
+			c.startNodes(c.nodes[index])
+			time.Sleep(10 * time.Second)
+		}
+		c.checkWaitReason(holder, WaitForLostEntries)
 	})
 }

@@ -1,7 +1,7 @@
-"""Latest disks that return one at a time lose their last write without a report, if a node has rejoined with an empty disk meanwhile.
+"""A latest disk loses its last write without a report, if no majority of the latest disks returns.
 
 Trigger: two of three log nodes acknowledge a delete that no commit record or receipt covers, run on earlier disks, and get their
-latest disks back in the order of --case. Only the case "emptied" fails. --control returns both disks at once, without another change.
+latest disks back in the order of --case. Only the case "minority" fails. --control returns both disks at once, without another change.
 """
 
 import argparse
@@ -23,6 +23,7 @@ from operations_support import (
 
 # The indexes of the nodes that return in each step. The cases "moved-*" first move the replicas of node 1, and "emptied" empties its disk.
 RETURN_STEPS = {
+    "minority": [[0]],
     "emptied": [[0], [1]],
     "sequential": [[0], [1]],
     "moved-first": [[1], [0]],
@@ -107,6 +108,6 @@ if __name__ == "__main__":
     run_scenario(
         run_test,
         lambda parser: parser.add_argument(
-            "--case", choices=RETURN_STEPS, default="emptied"
+            "--case", choices=RETURN_STEPS, default="minority"
         ),
     )
