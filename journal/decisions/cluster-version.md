@@ -17,6 +17,7 @@ The code had avoided new fields instead: a backup's timeout is stored in a times
 | Where is the version? | In each shard, raised by an entry of its own log. The system shard's is the cluster's | Only in the placement map: replicas would change behaviour at different indexes, and differently in a replay. A further copy in the membership state: nothing needs it |
 | How does `52382ff` stop? | The command has a new service ID, at which it panics. The key `"\x00version"` loads before the machines' keys, and makes it exit | A command of an existing service, which it skips. A new header format, at which it discards its disk |
 | Where are the nodes' versions? | In heartbeats, in the leader's memory | In the join command: `52382ff` drops the field, so replicas would differ |
+| Which reports count? | A heartbeat of every node that arrives after all reports were equal, and after the delay | A stopped node's last report: it may have stopped for a downgrade. One of 210 simulated upgrades then stopped an older node, and a unit test reproduces that case |
 | Where is an older binary refused? | At its heartbeat, which precedes every join, and at its request for a data shard's route | At the join: a restarted node with an unchanged address does not join again. At the heartbeat alone: a query node or compactor of `52382ff` keeps working after that error |
 | How is a cluster founded? | The first leader raises every shard through the logs, and then creates the cluster. It waits 5 s at most for a data shard | The version among the initial keys: a founder whose first start follows the others' upgrade would begin with a different state at the same index |
 | An unknown command in the log? | The node stops, except at version 0, where every replica records an error | Always stopping: a leader of `52382ff` logs any kind, so one newer client could stop all upgraded replicas |
@@ -54,7 +55,9 @@ every heartbeat. Half of the seeds now keep one log node old for a third of the 
 - **The timeout in a backup entry's nanoseconds.** A real field could be used only after finalization, so the encoder would remain beside it. Without the encoder, a killed export
   would lose its lease until then, and delay the purge of its shard.
 
-## Limit
+## Limits
+
+A node that is stopped for a downgrade within a few seconds before the activation is refused, and keeps its data.
 
 A query node or compactor of `52382ff` that is paused for over 5 s is deregistered, so it does not prevent a finalization. When it resumes, it can use the
 leaders that it has cached until it must look one up again. Closing that would add the version to every request.

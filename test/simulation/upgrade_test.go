@@ -54,10 +54,10 @@ func (c *cluster) runUpgrade(ctx context.Context, random *rand.Rand) {
 		h.stopProcess(pickValue(random, outage{isGraceful: true}, f.drawCrash()))
 		clock.SleepFor(ctx, drawDuration(random, c.FaultPeriod/time.Duration(6*len(hosts))))
 	}
-	replaceBinary(hosts[0], false)
-	replaceBinary(hosts[0], true)
-	c.recordEvent("downgraded node", "node", hosts[0])
-	for _, h := range append(hosts[1:], hosts[0]) {
+	replaceBinary(last, false)
+	replaceBinary(last, true)
+	c.recordEvent("downgraded node", "node", last)
+	for _, h := range hosts {
 		replaceBinary(h, false)
 	}
 	clock.SleepFor(ctx, pickValue(random, 0, c.FaultPeriod/3))

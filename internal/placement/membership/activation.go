@@ -2,7 +2,7 @@ package membership
 
 // The cluster's version is that of the system shard. An activation has two steps:
 //
-//  1. The system shard is raised, once every registered node has reported a binary with the new version. From then on
+//  1. The system shard is raised, once every registered node runs a binary with the new version. From then on
 //     the heartbeats of older binaries are refused.
 //  2. Each data shard is raised. After a crash or an outage, the system shard's leader raises each shard whose leader
 //     reports a lower version.
@@ -62,9 +62,9 @@ func (o *observations) getBuildLocked(node registeredNode, now statemachine.Time
 	return received.Build, true
 }
 
-// observeUpgradeLocked updates observations.upgrade, and returns false if a node has not reported its build. Such a
-// node does not restart the delay, because nodes join a large cluster all the time.
-func (m *machine) observeUpgradeLocked(query *statemachine.Query) bool {
+// observeUpgradeLocked updates observations.upgrade. A node that has not reported its build does not restart the
+// delay, because nodes join a large cluster all the time.
+func (m *machine) observeUpgradeLocked(query *statemachine.Query) {
 	supported, hasAllReports := version.Binary, true
 	for _, node := range m.state.Nodes {
 		build, isReported := m.observations.getBuildLocked(node, query.Time)
@@ -79,7 +79,22 @@ func (m *machine) observeUpgradeLocked(query *statemachine.Query) bool {
 	case supported > upgrade.target && hasAllReports:
 		*upgrade = pendingUpgrade{target: supported, startTime: query.Time}
 	}
-	return hasAllReports
+}
+
+// isFinalizationDueLocked requires a heartbeat of every node after the delay, because a node may have stopped for a
+// downgrade since an earlier one.
+func (m *machine) isFinalizationDueLocked(query *statemachine.Query) bool {
+	if _, isScheduled := m.getTimeUntilFinalizationLocked(query); !isScheduled {
+		return false
+	}
+	o := &m.observations
+	dueTime := o.upgrade.startTime + statemachine.Time(m.finalizationDelay)
+	for name := range m.state.Nodes {
+		if !o.isLiveLocked(name, query.Time) || o.heartbeats[name].receiveTime <= dueTime {
+			return false
+		}
+	}
+	return true
 }
 
 // getTimeUntilFinalizationLocked returns false if no automatic finalization is scheduled.
@@ -93,8 +108,8 @@ func (m *machine) getTimeUntilFinalizationLocked(query *statemachine.Query) (tim
 
 // encodeActivationLocked returns the encoded activation, or nil if no shard is due.
 func (m *machine) encodeActivationLocked(query *statemachine.Query) []byte {
-	hasAllReports := m.observeUpgradeLocked(query)
-	if remaining, isScheduled := m.getTimeUntilFinalizationLocked(query); isScheduled && remaining == 0 && hasAllReports {
+	m.observeUpgradeLocked(query)
+	if m.isFinalizationDueLocked(query) {
 		shards := []statemachine.ShardID{statemachine.SystemShard}
 		return wire.Marshal(activation{Target: m.observations.upgrade.target, Shards: shards})
 	}

@@ -116,6 +116,21 @@ func TestDowngradeRestartsTheFinalizationDelay(t *testing.T) {
 	})
 }
 
+func TestReportOfANodeThatStoppedForADowngradeActivatesNothing(t *testing.T) {
+	for _, delay := range []time.Duration{ManualFinalization, time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startUpgradeCluster(t, delay)
+			c.restartNodes(newBuild, 0)
+			c.members[0].Close()
+			c.restartNodes(newBuild, 1, 2, 3)
+			if _, err := NewClient(c).Finalize(t.Context()); errcode.GetCode(err) != errcode.VersionNotActive {
+				t.Fatalf("error=%v with delay=%s, expected VersionNotActive", err, delay)
+			}
+			c.requireVersion(version.Base, "log-00 (silent)")
+		})
+	}
+}
+
 func TestNewClusterHasTheNewestVersionBeforeANodeJoins(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service := NewService(ServiceConfig{InitialCluster: InitialCluster{LogNodes: createLogNodes(3, 3)}})

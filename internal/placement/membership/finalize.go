@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 const maxListedNodeCount = 8
 
 // Finalize activates the version of the nodes' binaries in every shard, and returns it. The cluster then refuses older
-// binaries. It returns errcode.VersionNotActive, and changes nothing, unless every registered node has that version.
+// binaries. It returns errcode.VersionNotActive, and changes nothing, unless every registered node runs that version.
 func (c *Client) Finalize(ctx context.Context) (version.Version, error) {
 	target, err := c.waitForEqualBinaries(ctx)
 	if err == nil {
@@ -33,21 +34,33 @@ func (c *Client) Finalize(ctx context.Context) (version.Version, error) {
 }
 
 // waitForEqualBinaries gives a new leader time to receive heartbeats, and to remove stopped query nodes and compactors.
+// Once all reports are equal, it waits for another heartbeat of each node, which may have stopped for a downgrade.
 func (c *Client) waitForEqualBinaries(ctx context.Context) (version.Version, error) {
+	var equalSince time.Time
 	for deadline := time.Now().Add(2 * LivenessTimeout); ; {
+		requestTime := time.Now()
 		status, err := c.GetStatus(ctx)
 		if err != nil {
 			return version.Base, err
 		}
 		target := status.getUpgradeTarget()
-		olderNodes := status.formatNodesBelow(target)
-		if olderNodes == "" || status.Version >= target {
+		if slices.ContainsFunc(status.Nodes, func(node NodeStatus) bool { return node.BinaryVersion < target }) {
+			equalSince = time.Time{}
+		} else if equalSince.IsZero() {
+			equalSince = time.Now()
+		}
+		maxHeartbeatAge := LivenessTimeout
+		if !equalSince.IsZero() {
+			maxHeartbeatAge = requestTime.Sub(equalSince)
+		}
+		awaitedNodes := status.formatAwaitedNodes(target, maxHeartbeatAge)
+		if awaitedNodes == "" || status.Version >= target {
 			return max(target, status.Version), nil
 		}
 		if time.Now().After(deadline) || !clock.SleepFor(ctx, planInterval) {
 			return version.Base, errcode.Errorf(errcode.VersionNotActive,
 				"cannot activate cluster_version=%d before these nodes report it: %s; start them with the new binary, "+
-					"or remove a replaced log node with 'logvec cluster remove'", target, olderNodes)
+					"or remove a replaced log node with 'logvec cluster remove'", target, awaitedNodes)
 		}
 	}
 }
@@ -61,11 +74,13 @@ func (s *Status) getUpgradeTarget() version.Version {
 	return target
 }
 
-func (s *Status) formatNodesBelow(target version.Version) string {
+func (s *Status) formatAwaitedNodes(target version.Version, maxHeartbeatAge time.Duration) string {
 	var labels []string
 	for _, node := range s.Nodes {
 		if node.BinaryVersion < target {
 			labels = append(labels, fmt.Sprintf("%s (release %s)", node.Name, cmp.Or(node.Release, "not reported")))
+		} else if !node.IsLive || node.HeartbeatAge >= maxHeartbeatAge {
+			labels = append(labels, node.Name+" (silent)")
 		}
 	}
 	if omittedCount := len(labels) - maxListedNodeCount; omittedCount > 0 {
@@ -78,11 +93,11 @@ func (s *Status) formatNodesBelow(target version.Version) string {
 func (s *Status) DescribeVersion() string {
 	target := s.getUpgradeTarget()
 	prefix := fmt.Sprintf("Cluster version %d.", s.Version)
-	switch olderNodes := s.formatNodesBelow(target); {
+	switch awaitedNodes := s.formatAwaitedNodes(target, LivenessTimeout); {
 	case s.Version >= target:
 		return prefix
-	case olderNodes != "":
-		return fmt.Sprintf("%s Version %d waits for %s.", prefix, target, olderNodes)
+	case awaitedNodes != "":
+		return fmt.Sprintf("%s Version %d waits for %s.", prefix, target, awaitedNodes)
 	case s.TimeUntilFinalization > 0:
 		return fmt.Sprintf("%s Version %d is activated in %s, or by 'logvec cluster finalize'.",
 			prefix, target, s.TimeUntilFinalization.Round(time.Second))
