@@ -82,16 +82,9 @@ func (r *Registry) LoadKey(key, value []byte) error {
 
 func (r *Registry) getRegistry() *Registry { return r }
 
-// registryOwner is a Machine that embeds a Registry.
-type registryOwner interface{ getRegistry() *Registry }
-
 // CheckCommand returns errcode.NewerFormat if machine lacks kind, and errcode.VersionNotActive if kind is above active.
 func CheckCommand(machine Machine, kind Kind, active version.Version) error {
-	owner, hasRegistry := machine.(registryOwner)
-	if !hasRegistry {
-		return nil
-	}
-	switch registered := &owner.getRegistry().commands[kind]; {
+	switch registered := &machine.getRegistry().commands[kind]; {
 	case registered.apply == nil:
 		return errcode.Errorf(errcode.NewerFormat, "command kind=%d is unknown to this log node; use a newer release", kind)
 	case registered.minVersion > active:
@@ -103,10 +96,7 @@ func CheckCommand(machine Machine, kind Kind, active version.Version) error {
 // WriteCheckedChanges is machine.WriteChanges. It panics on a key whose type is unregistered or above active,
 // because a binary that the cluster still accepts could not load that checkpoint.
 func WriteCheckedChanges(machine Machine, active version.Version, writer ChangeWriter) {
-	if owner, hasRegistry := machine.(registryOwner); hasRegistry {
-		writer = &checkedWriter{ChangeWriter: writer, registry: owner.getRegistry(), active: active}
-	}
-	machine.WriteChanges(writer)
+	machine.WriteChanges(&checkedWriter{ChangeWriter: writer, registry: machine.getRegistry(), active: active})
 }
 
 type checkedWriter struct {

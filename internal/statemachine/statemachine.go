@@ -145,6 +145,8 @@ type ChangeWriter interface {
 // Machine is the in-memory state of one service on one replica. Read may run concurrently with Read and
 // Admit; every other method has exclusive access.
 type Machine interface {
+	// getRegistry is provided by the Registry that every machine embeds.
+	getRegistry() *Registry
 	// Apply executes a committed command. An error must leave the state unchanged. The host records the
 	// result or error, and returns it to every retry of the request. errcode.NewerFormat stops the node instead.
 	Apply(command *Command) ([]byte, error)

@@ -16,19 +16,23 @@ import (
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/credentials"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // emptyMachine has no state, so a benchmark measures only the log.
-type emptyMachine struct{}
+type emptyMachine struct{ statemachine.Registry }
 
-func (emptyMachine) Apply(*statemachine.Command) ([]byte, error) { return []byte("offset"), nil }
-func (emptyMachine) MarkAllKeysChanged()                         {}
-func (emptyMachine) WriteChanges(statemachine.ChangeWriter)      {}
-func (emptyMachine) LoadKey(_, _ []byte) error                   { return nil }
-func (emptyMachine) FinishLoad() error                           { return nil }
-func (emptyMachine) Read(query *statemachine.Query) (statemachine.Reply, error) {
+func newEmptyMachine(statemachine.ShardID) statemachine.Machine {
+	m := &emptyMachine{}
+	m.AddCommand(kindAppend, version.Base, func(*statemachine.Command) ([]byte, error) { return []byte("offset"), nil })
+	return m
+}
+
+func (*emptyMachine) MarkAllKeysChanged() {}
+func (*emptyMachine) FinishLoad() error   { return nil }
+func (*emptyMachine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	return statemachine.Reply{Body: query.Body}, nil
 }
 
@@ -63,7 +67,7 @@ func startSocketCluster(b *testing.B, batchInterval time.Duration) func() *logcl
 			Name: founder.Name, Address: founder.Address, Directory: filepath.Join(directory, founder.Name),
 			Network: boundNetwork{network, listeners}, ObjectStore: store, InitialCluster: cluster, BatchInterval: batchInterval,
 			Services: []statemachine.Service{{
-				ID: statemachine.ServiceCollections, NewMachine: func(statemachine.ShardID) statemachine.Machine { return emptyMachine{} },
+				ID: statemachine.ServiceCollections, NewMachine: newEmptyMachine,
 			}},
 		})
 		requireSuccess(b, err)

@@ -64,16 +64,23 @@ func TestDeduplicationTableIsCheckpointedIncrementallyAndExpires(t *testing.T) {
 
 // countingMachine counts the commands that it applies.
 type countingMachine struct {
-	statemachine.Machine
+	statemachine.Registry
 	applyCount int
 }
 
-func (m *countingMachine) Apply(*statemachine.Command) ([]byte, error) {
+func (*countingMachine) MarkAllKeysChanged() {}
+func (*countingMachine) FinishLoad() error   { return nil }
+func (*countingMachine) Read(*statemachine.Query) (statemachine.Reply, error) {
+	return statemachine.Reply{}, nil
+}
+
+func (m *countingMachine) countCommand(*statemachine.Command) ([]byte, error) {
 	m.applyCount++
 	return nil, nil
 }
 
-func createDetachedReplica(machine statemachine.Machine) *replica {
+func createDetachedReplica(machine *countingMachine) *replica {
+	machine.AddCommand(0, version.Base, machine.countCommand)
 	return &replica{node: newNode(Config{}), machines: []statemachine.Machine{1: machine}, results: newDeduplicationTable(),
 		versions: statemachine.NewVersionMachine(version.Binary)}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/lognode/lognodetest"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -37,6 +38,7 @@ const (
 
 // listMachine is a list of values that stay in their Raft entries.
 type listMachine struct {
+	statemachine.Registry
 	hooks     *listHooks
 	locations []statemachine.PayloadLocation
 }
@@ -55,13 +57,22 @@ func (h *listHooks) setAdmit(admit admitFunction) { h.admit.Store(&admit) }
 func (h *listHooks) createService() statemachine.Service {
 	return statemachine.Service{
 		ID:         statemachine.ServiceCollections,
-		NewMachine: func(statemachine.ShardID) statemachine.Machine { return &listMachine{hooks: h} },
+		NewMachine: func(statemachine.ShardID) statemachine.Machine { return newListMachine(h) },
 		RunLeader: func(ctx context.Context, _ statemachine.ShardID, _ statemachine.Client) {
 			h.leaderTaskCount.Add(1)
 			<-ctx.Done()
 			h.leaderTaskCount.Add(-1)
 		},
 	}
+}
+
+func newListMachine(hooks *listHooks) *listMachine {
+	m := &listMachine{hooks: hooks}
+	for _, kind := range []statemachine.Kind{kindAppend, kindFail, kindClear} {
+		m.AddCommand(kind, version.Base, m.applyCommand)
+	}
+	m.AddKeyType('l', version.Base, m.writeList, m.loadList)
+	return m
 }
 
 func (m *listMachine) Admit(command *statemachine.Command, _ statemachine.LogStatus) (statemachine.Admission, error) {
@@ -71,7 +82,7 @@ func (m *listMachine) Admit(command *statemachine.Command, _ statemachine.LogSta
 	return statemachine.Admission{}, nil
 }
 
-func (m *listMachine) Apply(command *statemachine.Command) ([]byte, error) {
+func (m *listMachine) applyCommand(command *statemachine.Command) ([]byte, error) {
 	switch command.Kind {
 	case kindFail:
 		return nil, errcode.Errorf(errcode.AlreadyExists, "value=%s exists", command.Body)
@@ -119,12 +130,12 @@ func (m *listMachine) GetRetainedIndex() (statemachine.RaftIndex, bool) {
 
 func (*listMachine) MarkAllKeysChanged() {}
 
-func (m *listMachine) WriteChanges(writer statemachine.ChangeWriter) {
+func (m *listMachine) writeList(writer statemachine.ChangeWriter) {
 	writer.SetKey([]byte("list"), wire.Marshal(m.locations))
 }
 
-func (m *listMachine) LoadKey(_, value []byte) error { return wire.Unmarshal(value, &m.locations) }
-func (m *listMachine) FinishLoad() error             { return nil }
+func (m *listMachine) loadList(_, value []byte) error { return wire.Unmarshal(value, &m.locations) }
+func (m *listMachine) FinishLoad() error              { return nil }
 
 type testCluster struct {
 	*lognodetest.Cluster

@@ -71,7 +71,7 @@ func (s frameScenario) checkFramesAndLatency(t *testing.T) {
 			cluster := lognodetest.Start(t, lognodetest.Options{
 				NodeCount: s.nodeCount, ShardCount: s.shardCount,
 				Services: []statemachine.Service{{
-					ID: statemachine.ServiceCollections, NewMachine: func(statemachine.ShardID) statemachine.Machine { return emptyMachine{} },
+					ID: statemachine.ServiceCollections, NewMachine: newEmptyMachine,
 				}},
 				Configure: func(config *lognode.Config) {
 					registries = append(registries, prometheus.NewRegistry())

@@ -10,14 +10,14 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-var errStateless = errcode.Errorf(errcode.InvalidArgument, "the uplink service has no commands and no keys")
-
 // NewServices returns one log node's service, for the data shards and for the system shard. getMap must not return nil.
 func NewServices(getMap func() *placement.Map) []statemachine.Service {
 	aggregators := new(sync.Map)
 	service := statemachine.Service{
-		ID:         statemachine.ServiceUplink,
-		NewMachine: func(shard statemachine.ShardID) statemachine.Machine { return machine{shard, aggregators} },
+		ID: statemachine.ServiceUplink,
+		NewMachine: func(shard statemachine.ShardID) statemachine.Machine {
+			return &machine{shard: shard, aggregators: aggregators}
+		},
 		RunLeader: func(ctx context.Context, shard statemachine.ShardID, log statemachine.Client) {
 			started := &aggregator{shard: shard, log: log, getMap: getMap, wake: make(chan struct{}, 1)}
 			aggregators.Store(shard, started)
@@ -30,14 +30,15 @@ func NewServices(getMap func() *placement.Map) []statemachine.Service {
 	return []statemachine.Service{service, root}
 }
 
-// machine passes reads to the aggregator of its shard.
+// machine passes reads to the aggregator of its shard. It has no commands and no keys.
 type machine struct {
+	statemachine.Registry
 	shard statemachine.ShardID
 	// aggregators maps the shards that this node leads to their *aggregator.
 	aggregators *sync.Map
 }
 
-func (m machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
+func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	var requests []request
 	if err := wire.Unmarshal(query.Body, &requests); err != nil || query.Kind != readRequests {
 		return statemachine.Reply{}, errcode.Errorf(errcode.InvalidArgument, "uplink read of kind=%d: %v", query.Kind, err)
@@ -50,8 +51,5 @@ func (m machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	return statemachine.Reply{Await: func(ctx context.Context) []byte { return wire.Marshal(running.handleRequests(ctx, requests)) }}, nil
 }
 
-func (machine) Apply(*statemachine.Command) ([]byte, error) { return nil, errStateless }
-func (machine) LoadKey(_, _ []byte) error                   { return errStateless }
-func (machine) MarkAllKeysChanged()                         {}
-func (machine) WriteChanges(statemachine.ChangeWriter)      {}
-func (machine) FinishLoad() error                           { return nil }
+func (*machine) MarkAllKeysChanged() {}
+func (*machine) FinishLoad() error   { return nil }
