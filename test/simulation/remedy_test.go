@@ -24,6 +24,8 @@ func (c *cluster) replaceAwaitedNodes() {
 	})
 	time.Sleep(confirmationTimeout)
 	awaitedNames := c.listAwaitedNodes()
+	// A finalization awaits every registered node.
+	awaitsFinalization := c.HasUpgrade && c.finalizeUpgrade() != nil
 	c.hostMutex.Lock()
 	defer c.hostMutex.Unlock()
 	logIndex := 0
@@ -31,7 +33,7 @@ func (c *cluster) replaceAwaitedNodes() {
 		if h.role != membership.RoleLog {
 			continue
 		}
-		if h.lifetime.Err() != nil && slices.Contains(awaitedNames, h.name) {
+		if h.lifetime.Err() != nil && (slices.Contains(awaitedNames, h.name) || awaitsFinalization) {
 			c.recordEvent("replaced awaited node", "node", h)
 			c.hosts[index] = newHost(c, h.role, logIndex)
 			c.supervisors.Go(c.hosts[index].superviseProcesses)

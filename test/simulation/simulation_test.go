@@ -101,8 +101,7 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 	clients.Wait()
 
 	c.restoreAfterDestroyedNodes()
-	// A destroyed node prevents the finalization until an operator removes it.
-	if c.HasUpgrade && c.counters.getCount("destroyed log node") == 0 {
+	if c.HasUpgrade {
 		c.waitUntil(c.finalizeUpgrade)
 	}
 	c.waitUntil(model.compareAllRows)

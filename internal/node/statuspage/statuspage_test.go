@@ -51,7 +51,7 @@ func TestPageShowsStatisticsAndProblemsAsText(t *testing.T) {
 func TestPageShowsReleasesAndTheClusterVersion(t *testing.T) {
 	createNode := func(name string, build version.Build) membership.NodeStatus {
 		node := membership.Node{Name: name, Role: membership.RoleCompactor}
-		return membership.NodeStatus{Member: placement.Member{Node: node}, Build: build}
+		return membership.NodeStatus{Member: placement.Member{Node: node}, Build: build, IsLive: true}
 	}
 	requirePage(t, &membership.Status{Nodes: []membership.NodeStatus{
 		createNode("new", version.Build{Release: "0123abc<i>", BinaryVersion: 3}), createNode("old<i>", version.Build{}),
