@@ -26,7 +26,7 @@ type emptyMachine struct{ statemachine.Registry }
 
 func newEmptyMachine(statemachine.ShardID) statemachine.Machine {
 	m := &emptyMachine{}
-	m.AddCommand(0, version.Base, func(*statemachine.Command) ([]byte, error) { return []byte("offset"), nil })
+	m.AddCommand(kindAppend, version.Base, func(*statemachine.Command) ([]byte, error) { return []byte("offset"), nil })
 	return m
 }
 

@@ -85,7 +85,7 @@ func (s frameScenario) checkFramesAndLatency(t *testing.T) {
 			for index := range clientCount {
 				clients = append(clients, cluster.NewClient(fmt.Sprint("client-", index)))
 				for shard := range statemachine.ShardID(s.shardCount) {
-					if _, err := clients[index].Read(t.Context(), getAddress(shard+1, 0), nil); err != nil {
+					if _, err := clients[index].Read(t.Context(), getAddress(shard+1, kindAppend), nil); err != nil {
 						t.Fatal(err)
 					}
 				}
@@ -99,7 +99,7 @@ func (s frameScenario) checkFramesAndLatency(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 1))
 			var requests sync.WaitGroup
 			for index := range 2 * stepCount {
-				client, address := clients[random.IntN(clientCount)], getAddress(statemachine.ShardID(1+random.IntN(s.shardCount)), 0)
+				client, address := clients[random.IntN(clientCount)], getAddress(statemachine.ShardID(1+random.IntN(s.shardCount)), kindAppend)
 				send, latency := client.Read, &readLatencies[index/2]
 				if index%2 == 0 {
 					send, latency = client.Propose, &writeLatencies[index/2]
