@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -58,7 +57,7 @@ func TestRestoreAfterLaterMergesAndDeletions(t *testing.T) {
 	expected := map[string]string{"large": importLines(source, "large", 12_000, "first"), "small": importLines(source, "small", 10, "first")}
 	requireCommand(t, "backup", "create", "--data-dir", source.dataDirectory)
 	laterText := importLines(source, "large", 13_000, "later")
-	source.getAPI(0).RequireSuccess(t, http.MethodDelete, nodetest.DefaultCollectionsPath+"/small", nil, nil)
+	source.getAPI(0).DeletePermanently(t, nodetest.DefaultCollectionsPath+"/small")
 
 	// An object that no backup refers to is still deleted at once.
 	isStored := func() bool {
@@ -70,7 +69,7 @@ func TestRestoreAfterLaterMergesAndDeletions(t *testing.T) {
 	if importLines(source, "temporary", 2000, "temporary-version"); !isStored() {
 		t.Fatal("no object has the temporary collection")
 	}
-	source.getAPI(0).RequireSuccess(t, http.MethodDelete, nodetest.DefaultCollectionsPath+"/temporary", nil, nil)
+	source.getAPI(0).DeletePermanently(t, nodetest.DefaultCollectionsPath+"/temporary")
 	nodetest.WaitUntil(t, "the temporary collection's objects are deleted", func() bool { return !isStored() })
 
 	restored := &cluster{t: t, dataDirectory: t.TempDir(), port: findFreePorts(t)}
