@@ -64,7 +64,7 @@ func TestHAProxyRepeatsReadsAndNeverWrites(t *testing.T) {
 		bodyBytes    int
 		isRead       bool
 	}{
-		{http.MethodPost, recordsPath + "/query", 72_000, true},
+		{http.MethodPost, recordsPath + "/query", 36_000, true},
 		{http.MethodPost, recordsPath + "/get", 2, true},
 		{http.MethodGet, recordsPath + "/count", 0, true},
 		{http.MethodPost, recordsPath + "/add", 2, false},
