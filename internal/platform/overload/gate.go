@@ -7,133 +7,212 @@ import (
 )
 
 const (
-	// minLimitPerProcessor keeps enough requests in progress to use every processor while others wait for the log.
-	minLimitPerProcessor = 192
-	// maxRunDelay is the run delay from which the processors count as saturated. A request waits for one about four
-	// times, so its latency is then near the target of 50 ms.
-	maxRunDelay = 10 * time.Millisecond
-	// The limit changes once per adjustmentInterval. It falls only if every sample of the interval was saturated, so a
-	// pause or a garbage collection does not lower it.
-	adjustmentInterval  = 100 * time.Millisecond
-	minSaturatedSamples = 3
-	// tenantLoadDivisor bounds one tenant's part of the load, so that its backlog alone delays no other tenant.
-	tenantLoadDivisor = 4
-	// admissionTimeout absorbs a burst, because Chroma's clients do not retry. It also keeps the clients of an
-	// overloaded node waiting, where an immediate refusal would spend the CPU on their next requests.
-	admissionTimeout = 2 * time.Second
-	// maxOrderedDelay is the queueing delay that distinguishes a lasting overload from the backlog of a burst or a pause.
-	maxOrderedDelay = 500 * time.Millisecond
+	// cycleRequestsPerProcessor small requests take about 2.5 ms of a processor, including their replication and their
+	// responses. A request needs about four poll cycles.
+	cycleRequestsPerProcessor = 12
+	// The budget grows with a cycle longer than maxRequestCycle, by up to maxBudgetFactor. Such a cycle is due to other
+	// work, such as a garbage collection, a scan or an index build, which must not starve requests.
+	maxRequestCycle = 6 * time.Millisecond
+	maxBudgetFactor = 4
+	// maxUnmeasuredCycle is the time after which a half-used budget is renewed without waiting for a poll.
+	maxUnmeasuredCycle = 50 * time.Millisecond
+	// blockedCycleInterval is the length of a cycle whose waiters are all held by the limit on requests in progress.
+	blockedCycleInterval = 10 * time.Millisecond
+	// A tenant keeps its position in the order of arrival until it has a tenantShareDivisor-th of a cycle's budget.
+	tenantShareDivisor = 8
 )
 
-// gate limits the requests in progress while the processors are saturated. An account's usage is its requests. It
-// admits the waiters of tenants with an ordinary usage in order of arrival, which gives a backlog the lowest maximum
-// delay. Under a lasting overload it admits the newest first, so that the requests that succeed are also fast.
+// gate starts requests no faster than the processors finish the work that has already started.
+//
+// The Go runtime polls the network when a processor has no runnable goroutine. The time between two such polls is a
+// poll cycle, and the gate admits a fixed budget of requests per cycle. A Raft message, or a reply that an admitted
+// request needs, therefore waits for at most one budget, however many requests arrive. The excess waits here, where
+// its delay is known and its body is unread. A request that waits for a disk or a peer uses no budget.
+//
+// An account's usage is its admissions in the current dispatch, so tenants that exceed their share alternate.
 type gate struct {
 	fairQueue
-	monitor            *delayMonitor
-	minLimit, maxCount int64
+	waitForPoll                  func()
+	cycleBudget, maxRequestCount int
 
-	// limit bounds load, and the usage of each account.
-	limit int64
-	// load is the sum over all accounts of getTenantLoad.
-	load           int64
-	lastSample     *delaySample
-	adjustmentTime time.Time
-	// saturatedCount samples in a row, since saturationTime, were saturated.
-	saturatedCount int
-	saturationTime time.Time
+	remainingBudget, requestCount int
+	cycleStartTime                time.Time
+	// isCycling is set while runCycles runs, which it does at least while a request waits.
+	isCycling bool
+	// arrivals holds the waiters in order of arrival, and some that have left the queue.
+	arrivals        []*arrival
+	chargedAccounts []*account
+	monitor         QueueMonitor
 }
 
-func (g *gate) initialize(monitor *delayMonitor, processorCount, maxCount int) {
-	g.fairQueue.initialize(func(owner *account, _ *waiter) decision { return g.tryAdmitLocked(owner, g.limit) })
-	g.monitor, g.maxCount, g.limit = monitor, int64(maxCount), int64(maxCount)
-	g.minLimit = int64(min(minLimitPerProcessor*max(2, processorCount), maxCount))
-	g.minRankedUsage = g.minLimit / tenantLoadDivisor / 2
+// arrival is a request that waits for admission.
+type arrival struct {
+	waiter
+	owner     *account
+	startTime time.Time
+	isRefused bool
 }
 
-func (g *gate) getTenantLoad(owner *account) int64 {
-	return min(owner.usage, g.minLimit/tenantLoadDivisor)
+func (g *gate) initialize(waitForPoll func(), processorCount, maxRequestCount int) {
+	g.fairQueue.initialize(g.tryAdmitWaiterLocked)
+	g.waitForPoll, g.maxRequestCount = waitForPoll, maxRequestCount
+	g.cycleBudget = cycleRequestsPerProcessor * processorCount
+	g.remainingBudget, g.minRankedUsage = g.cycleBudget, int64(g.cycleBudget/tenantShareDivisor)
 }
 
-func (g *gate) addRequestsLocked(owner *account, count int64) {
-	g.load -= g.getTenantLoad(owner)
-	g.addUsageLocked(owner, count)
-	g.load += g.getTenantLoad(owner)
+// tryStartLocked applies the limit on requests in progress. A tenant may have no more than remain free.
+func (g *gate) tryStartLocked(owner *account) bool {
+	if owner.requestCount >= g.maxRequestCount-g.requestCount {
+		return false
+	}
+	owner.requestCount++
+	g.requestCount++
+	return true
 }
 
-func (g *gate) tryAdmitLocked(owner *account, limit int64) decision {
-	switch {
-	case g.load >= limit || g.totalUsage >= g.maxCount:
+func (g *gate) tryAdmitWaiterLocked(owner *account, _ *waiter) decision {
+	if g.remainingBudget <= 0 {
 		return decisionStop
-	case owner.usage >= min(limit, g.maxCount-g.totalUsage):
+	}
+	if !g.tryStartLocked(owner) {
 		return decisionSkip
 	}
-	g.addRequestsLocked(owner, 1)
+	g.remainingBudget--
+	if owner.usage == 0 {
+		g.chargedAccounts = append(g.chargedAccounts, owner)
+	}
+	g.addUsageLocked(owner, 1)
 	return decisionGrant
 }
 
-// admitRequest returns the account for finishRequest. A forwarded request never waits, and is subject to maxCount only.
+// admitRequest returns the account for finishRequest. A forwarded request never waits, and needs no budget.
 func (g *gate) admitRequest(ctx context.Context, tenant string, isForwarded bool) (*account, error) {
 	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.adjustLimitLocked()
-	owner, limit := g.openAccountLocked(tenant), g.limit
-	if isForwarded {
-		limit = g.maxCount
+	owner, err := g.openAccountLocked(tenant), errTimeout
+	switch {
+	case isForwarded:
+		if g.tryStartLocked(owner) {
+			err = nil
+		}
+	case g.remainingBudget > 0 && g.tryStartLocked(owner):
+		g.spendBudgetLocked()
+		err = nil
+	default:
+		err = g.waitForAdmissionLocked(ctx, owner)
 	}
-	if g.tryAdmitLocked(owner, limit) == decisionGrant {
+	if err == nil {
+		g.mutex.Unlock()
 		return owner, nil
 	}
-	err := errTimeout
-	if !isForwarded {
-		if err = g.waitForAdmissionLocked(ctx, owner); err == nil {
-			return owner, nil
-		}
-	}
-	if errors.Is(err, errTimeout) {
-		err = newOverloadedError("query node is overloaded: tenant %q has %d of its %d requests in progress", tenant, owner.usage, g.totalUsage)
-	}
+	tenantCount, totalCount := owner.requestCount+len(owner.waiters), g.requestCount+g.waiterCount
 	g.closeAccountLocked(owner)
+	g.mutex.Unlock()
+	if errors.Is(err, errTimeout) {
+		err = newOverloadedError("query node is overloaded: tenant %q has %d of its %d requests in progress or waiting",
+			tenant, tenantCount, totalCount)
+	}
 	return nil, err
 }
 
+// spendBudgetLocked asks for the next poll at half of the budget, so that no request waits while a processor is idle.
+func (g *gate) spendBudgetLocked() {
+	g.remainingBudget--
+	if g.isCycling || g.remainingBudget > g.cycleBudget/2 {
+		return
+	}
+	if now := time.Now(); now.Sub(g.cycleStartTime) > maxUnmeasuredCycle {
+		g.startCycleLocked(now, 0)
+	} else {
+		g.requestCyclesLocked()
+	}
+}
+
 func (g *gate) waitForAdmissionLocked(ctx context.Context, owner *account) error {
-	startTime := time.Now()
-	err := g.waitLocked(ctx, owner, waiter{priority: g.takeSequenceLocked()}, getQueueDeadline(ctx, admissionTimeout))
-	g.isNewestFirst = g.waiterCount > 0 && (g.isNewestFirst || time.Since(startTime) > maxOrderedDelay)
-	return err
+	waiting := &arrival{owner: owner, startTime: time.Now()}
+	waiting.priority, waiting.granted = g.takeSequenceLocked(), make(chan struct{})
+	g.addWaiterLocked(owner, &waiting.waiter)
+	g.arrivals = append(g.arrivals, waiting)
+	g.requestCyclesLocked()
+	g.mutex.Unlock()
+	err := waitForGrant(ctx, waiting.granted, time.Time{})
+	g.mutex.Lock()
+	switch {
+	case waiting.isRefused:
+		return errTimeout
+	case waiting.isQueued:
+		g.removeWaiterLocked(owner, &waiting.waiter)
+		return err
+	}
+	return nil
 }
 
 func (g *gate) finishRequest(owner *account) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.addRequestsLocked(owner, -1)
+	owner.requestCount--
+	g.requestCount--
 	g.closeAccountLocked(owner)
-	g.adjustLimitLocked()
-	g.dispatchLocked()
 }
 
-// adjustLimitLocked takes no sample while even the lowest limit would admit every request.
-func (g *gate) adjustLimitLocked() {
-	if g.limit == g.maxCount && g.totalUsage < g.minLimit {
-		g.saturatedCount = 0
-		return
+func (g *gate) requestCyclesLocked() {
+	if !g.isCycling {
+		g.isCycling = true
+		go g.runCycles()
 	}
-	sample := g.monitor.getSample()
-	if sample == g.lastSample {
-		return
+}
+
+func (g *gate) runCycles() {
+	for hasWaiters, isBlocked := true, false; hasWaiters; {
+		if isBlocked {
+			time.Sleep(blockedCycleInterval)
+		}
+		startTime := time.Now()
+		g.waitForPoll()
+		g.mutex.Lock()
+		now := time.Now()
+		g.startCycleLocked(now, now.Sub(startTime))
+		hasWaiters, isBlocked = g.waiterCount > 0, g.remainingBudget > 0
+		g.isCycling = hasWaiters
+		g.mutex.Unlock()
 	}
-	if g.lastSample = sample; sample.runDelay < maxRunDelay {
-		g.saturatedCount = 0
-	} else if g.saturatedCount++; g.saturatedCount == 1 {
-		g.saturationTime = sample.endTime
+}
+
+// startCycleLocked renews the budget, admits waiters, and refuses the old ones of a standing queue.
+func (g *gate) startCycleLocked(now time.Time, pollDelay time.Duration) {
+	factor := min(max(1, float64(pollDelay)/float64(maxRequestCycle)), maxBudgetFactor)
+	g.remainingBudget, g.cycleStartTime = int(factor*float64(g.cycleBudget)), now
+	g.dispatchLocked()
+	for _, owner := range g.chargedAccounts {
+		g.addUsageLocked(owner, -owner.usage)
 	}
-	switch {
-	case sample.endTime.Sub(g.adjustmentTime) < adjustmentInterval:
-	case sample.runDelay < maxRunDelay:
-		g.limit, g.adjustmentTime = min(g.maxCount, g.limit+g.limit/4), sample.endTime
-		g.dispatchLocked()
-	case g.saturatedCount >= minSaturatedSamples && sample.endTime.Sub(g.saturationTime) >= adjustmentInterval:
-		g.limit, g.adjustmentTime = max(g.minLimit, min(g.limit, g.totalUsage)*3/4), sample.endTime
+	g.chargedAccounts = g.chargedAccounts[:0]
+
+	state := g.monitor.ObserveQueue(now, g.getDelayLocked(now), g.waiterCount)
+	g.isNewestFirst, g.minRankedUsage = state >= QueueGrowing, int64(g.cycleBudget/tenantShareDivisor)
+	if g.isNewestFirst {
+		g.minRankedUsage = 1 // Every usage is 0, so the order of the accounts stays valid.
 	}
+	for state == QueueStanding && g.getDelayLocked(now) > maxStandingDelay {
+		oldest := g.arrivals[0]
+		oldest.isRefused = true
+		g.removeWaiterLocked(oldest.owner, &oldest.waiter)
+		close(oldest.granted)
+	}
+}
+
+// getDelayLocked returns the wait of the oldest waiter, which it makes the first of arrivals.
+func (g *gate) getDelayLocked(now time.Time) time.Duration {
+	for len(g.arrivals) > 0 && !g.arrivals[0].isQueued {
+		g.arrivals[0], g.arrivals = nil, g.arrivals[1:]
+	}
+	if len(g.arrivals) == 0 {
+		return 0
+	}
+	return now.Sub(g.arrivals[0].startTime)
+}
+
+func (g *gate) getDelay() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.getDelayLocked(time.Now())
 }

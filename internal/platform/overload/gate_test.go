@@ -1,52 +1,209 @@
 package overload
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
-// measureAdmissionDelays sends burstCount requests at once, and then requestsPerMillisecond for 5 s, to a saturated gate
-// that completes 9.6 per millisecond. One tenant sends every tenth. It returns the sorted delays of the admitted ones.
-func measureAdmissionDelays(t *testing.T, burstCount, requestsPerMillisecond int) (delays []time.Duration) {
-	runWithScheduler(t, Config{ProcessorCount: 2, MeasureRunDelay: func() time.Duration { return maxRunDelay }}, func(t *testing.T, s *Scheduler) {
-		s.gate.limit = s.gate.minLimit
+// saturatedCycle is the poll cycle at which two processors admit 9.6 requests per millisecond.
+const saturatedCycle = 2 * cycleRequestsPerProcessor * time.Second / 9600
+
+var saturatedConfig = Config{ProcessorCount: 2, WaitForPoll: func() { time.Sleep(saturatedCycle) }}
+
+// loadPhase sends burstCount requests at once, and then requestsPerMillisecond for duration.
+type loadPhase struct {
+	burstCount, requestsPerMillisecond int
+	duration                           time.Duration
+}
+
+// phaseResult holds sorted waits.
+type phaseResult struct{ admissionDelays, refusalDelays []time.Duration }
+
+// measureAdmission sends phases to a saturated gate. One tenant sends every tenth request.
+func measureAdmission(t *testing.T, phases ...loadPhase) []phaseResult {
+	results := make([]phaseResult, len(phases))
+	runWithScheduler(t, saturatedConfig, func(t *testing.T, s *Scheduler) {
 		var mutex sync.Mutex
 		var requests sync.WaitGroup
-		for index := range burstCount + 5000*requestsPerMillisecond {
-			if index >= burstCount && index%requestsPerMillisecond == 0 {
-				time.Sleep(time.Millisecond)
+		sendRequest := func(tenant string, result *phaseResult) {
+			startTime := time.Now()
+			request, err := s.AdmitRequest(t.Context(), tenant)
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch errcode.GetCode(err) {
+			case errcode.OK:
+				result.admissionDelays = append(result.admissionDelays, time.Since(startTime))
+				request.Close()
+			case errcode.Overloaded:
+				result.refusalDelays = append(result.refusalDelays, time.Since(startTime))
+			default:
+				t.Error(err)
 			}
-			requests.Go(func() {
-				startTime := time.Now()
-				if request, err := s.AdmitRequest(t.Context(), fmt.Sprint("tenant", index*min(1, index%10))); err == nil {
-					mutex.Lock()
-					delays = append(delays, time.Since(startTime))
-					mutex.Unlock()
-					time.Sleep(40 * time.Millisecond)
-					request.Close()
+		}
+		for phaseIndex, phase := range phases {
+			for index := range phase.burstCount + int(phase.duration.Milliseconds())*phase.requestsPerMillisecond {
+				if index >= phase.burstCount && index%phase.requestsPerMillisecond == 0 {
+					time.Sleep(time.Millisecond)
 				}
-			})
+				requests.Go(func() { sendRequest(fmt.Sprint("tenant", index*min(1, index%10)), &results[phaseIndex]) })
+			}
 		}
 		requests.Wait()
 	})
-	slices.Sort(delays)
-	return delays
+	for _, result := range results {
+		slices.Sort(result.admissionDelays)
+		slices.Sort(result.refusalDelays)
+	}
+	return results
 }
 
 func TestBacklogBelowCapacityStarvesNoRequest(t *testing.T) {
-	const burstCount, requestsPerMillisecond = 1500, 9
-	delays := measureAdmissionDelays(t, burstCount, requestsPerMillisecond)
-	if len(delays) != burstCount+5000*requestsPerMillisecond || slices.Max(delays) > 200*time.Millisecond {
-		t.Errorf("admitted_count=%d, max_delay=%v of virtual time, expected all within the burst's service time", len(delays), slices.Max(delays))
+	result := measureAdmission(t, loadPhase{1500, 9, 5 * time.Second})[0]
+	if maxDelay := slices.Max(result.admissionDelays); len(result.refusalDelays) > 0 || maxDelay > 200*time.Millisecond {
+		t.Errorf("refusal_count=%d max_delay=%v, expected admission within the burst's service time",
+			len(result.refusalDelays), maxDelay)
 	}
 }
 
-func TestLastingOverloadAdmitsTheNewestRequests(t *testing.T) {
-	delays := measureAdmissionDelays(t, 0, 15)
-	if median := delays[len(delays)/2]; median > 50*time.Millisecond {
-		t.Errorf("median_delay=%v of virtual time, expected at most 50 ms", median)
+func TestBurstsAreNotRefused(t *testing.T) {
+	quiet := loadPhase{0, 3, 6 * time.Second}
+	for name, phases := range map[string][]loadPhase{
+		"two seconds of work at once": {{20_000, 1, 3 * time.Second}},
+		"twice the capacity, briefly": {{0, 20, 500 * time.Millisecond}, quiet},
+		"after an overload":           {{0, 20, 3 * time.Second}, quiet, {5000, 3, 2 * time.Second}},
+	} {
+		results := measureAdmission(t, phases...)
+		if len(phases) == 3 {
+			results = results[2:]
+		}
+		for _, result := range results {
+			if len(result.refusalDelays) > 0 {
+				t.Errorf("%s: refusal_count=%d, expected 0", name, len(result.refusalDelays))
+			}
+		}
 	}
+}
+
+func TestLastingOverloadAdmitsTheNewestRequestsAndRefusesEarly(t *testing.T) {
+	results := measureAdmission(t,
+		loadPhase{0, 15, 2 * time.Second}, loadPhase{0, 15, 3 * time.Second}, loadPhase{0, 5, time.Second})
+	for index, result := range results {
+		if median := result.admissionDelays[len(result.admissionDelays)/2]; median > 10*time.Millisecond {
+			t.Errorf("phase=%d: median_delay=%v, expected at most 10 ms", index, median)
+		}
+	}
+	standing, recovered := results[1], results[2]
+	maxDelay := slices.Max(slices.Concat(standing.admissionDelays, standing.refusalDelays))
+	if len(standing.admissionDelays) < 3*9500 || maxDelay > 110*time.Millisecond {
+		t.Errorf("admitted_count=%d max_delay=%v, expected the capacity and at most 110 ms",
+			len(standing.admissionDelays), maxDelay)
+	}
+	if len(recovered.refusalDelays) > 0 {
+		t.Errorf("refusal_count=%d after the overload, expected 0", len(recovered.refusalDelays))
+	}
+}
+
+func TestOccasionalBacklogsDoNotProlongAnOverload(t *testing.T) {
+	phases := slices.Repeat([]loadPhase{{1500, 3, 2 * time.Second}}, 6)
+	results := measureAdmission(t, append([]loadPhase{{0, 15, 2 * time.Second}}, phases...)...)
+	if first, last := len(results[0].refusalDelays), len(results[6].refusalDelays); first == 0 || last > 0 {
+		t.Errorf("refusal_count=%d in the overload, and %d for a backlog 10 s later", first, last)
+	}
+}
+
+func TestOtherWorkDoesNotStarveAdmission(t *testing.T) {
+	config := Config{ProcessorCount: 2, WaitForPoll: func() { time.Sleep(20 * time.Millisecond) }}
+	runWithScheduler(t, config, func(t *testing.T, s *Scheduler) {
+		counts, stop := runClients(t, s, "tenant", 200)
+		defer stop()
+		time.Sleep(time.Second)
+		if admittedCount := counts[0].Load(); admittedCount < 3900 {
+			t.Errorf("admitted_count=%d in 1 s, expected 2,000 per processor", admittedCount)
+		}
+	})
+}
+
+// runClients runs closed-loop clients of tenant, and counts their admissions and refusals.
+func runClients(t *testing.T, s *Scheduler, tenant string, clientCount int) (counts *[2]atomic.Int64, stop func()) {
+	counts = new([2]atomic.Int64)
+	return counts, runWorkers(t, clientCount, func(ctx context.Context, _ int) {
+		request, err := s.AdmitRequest(ctx, tenant)
+		if err == nil {
+			counts[0].Add(1)
+			request.Close()
+		} else if ctx.Err() == nil {
+			counts[1].Add(1)
+		}
+	})
+}
+
+func TestOnlySaturatedProcessorsLimitRequests(t *testing.T) {
+	runWithScheduler(t, Config{ProcessorCount: 2}, func(t *testing.T, s *Scheduler) {
+		defer runWorkers(t, 1000, func(_ context.Context, index int) {
+			startTime := time.Now()
+			request, err := s.AdmitRequest(t.Context(), fmt.Sprint("tenant", index%100))
+			if err != nil || time.Since(startTime) > 0 || s.IsSaturated() {
+				t.Errorf("error = %v after %v, expected an immediate admission", err, time.Since(startTime))
+			}
+			time.Sleep(time.Duration(100+index%50) * time.Millisecond) // This is a slow network.
+			request.Close()
+		})()
+		time.Sleep(3 * time.Second)
+	})
+}
+
+// Behind a load balancer with a connection limit, the queue cannot grow, and its delay stays far below a second.
+func TestQueueOfConstantLengthIsRefusedOnlyAboveTheTargetDelay(t *testing.T) {
+	for clientCount, isOverloaded := range map[int]bool{300: false, 2000: true} {
+		runWithScheduler(t, saturatedConfig, func(t *testing.T, s *Scheduler) {
+			counts, stop := runClients(t, s, "tenant", clientCount)
+			defer stop()
+			time.Sleep(1500 * time.Millisecond)
+			if refusalCount := counts[1].Load(); (refusalCount > 0) != isOverloaded || s.IsSaturated() != isOverloaded {
+				t.Errorf("client_count=%d: refusal_count=%d is_saturated=%t", clientCount, refusalCount, s.IsSaturated())
+			}
+		})
+	}
+}
+
+func TestBacklogOfOneTenantDoesNotDelayTheAdmissionOfAnother(t *testing.T) {
+	runWithScheduler(t, saturatedConfig, func(t *testing.T, s *Scheduler) {
+		largeCounts, stopLarge := runClients(t, s, "large", 4000)
+		defer stopLarge()
+		smallCounts, stopSmall := runClients(t, s, "small", 500)
+		defer stopSmall()
+		for range 300 {
+			time.Sleep(10 * time.Millisecond)
+			startTime := time.Now()
+			request, err := s.AdmitRequest(t.Context(), "other")
+			if err != nil || time.Since(startTime) > saturatedCycle {
+				t.Fatalf("error = %v after %v, expected admission in the next poll cycle", err, time.Since(startTime))
+			}
+			request.Close()
+		}
+		if large, small := largeCounts[0].Load(), smallCounts[0].Load(); 20*max(large, small) > 21*min(large, small) {
+			t.Errorf("the tenants had %d and %d admissions, expected equal shares", large, small)
+		}
+	})
+}
+
+func TestWaitForAdmissionEndsWithItsContext(t *testing.T) {
+	runWithScheduler(t, Config{MaxRequestCount: 2}, func(t *testing.T, s *Scheduler) {
+		first, _ := s.AdmitRequest(t.Context(), "tenant")
+		defer first.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Millisecond)
+		defer cancel()
+		startTime := time.Now()
+		_, err := s.AdmitRequest(ctx, "tenant")
+		if errcode.GetCode(err) != errcode.Overloaded || time.Since(startTime) != 30*time.Millisecond {
+			t.Errorf("error = %v after %v, expected Overloaded at the deadline", err, time.Since(startTime))
+		}
+	})
 }

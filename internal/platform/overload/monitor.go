@@ -1,7 +1,6 @@
 package overload
 
 import (
-	"os"
 	"sync/atomic"
 	"time"
 )
@@ -44,27 +43,8 @@ func (m *delayMonitor) getSample() *delaySample {
 	return sample
 }
 
-// measureRunDelay makes a pipe readable, and waits until the network poller reports that. The lateness of a timer
-// would miss most of the delay: a busy Go process polls rarely, so its backlog is in the kernel's list of ready
-// sockets. It returns 0 if the process has no free file descriptor.
 func measureRunDelay() time.Duration {
-	reader, writer, err := os.Pipe()
-	if err != nil {
-		return 0
-	}
-	defer func() { _, _ = reader.Close(), writer.Close() }()
-	descriptor, err := reader.SyscallConn()
-	if err != nil {
-		return 0
-	}
-	startTime, isWritten := time.Now(), false
-	_ = descriptor.Read(func(uintptr) (isDone bool) {
-		if isWritten {
-			return true
-		}
-		_, err := writer.Write([]byte{0})
-		isWritten = true
-		return err != nil
-	})
+	startTime := time.Now()
+	waitForNetworkPoll()
 	return time.Since(startTime)
 }

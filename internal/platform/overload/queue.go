@@ -42,6 +42,8 @@ type account struct {
 	priorityOverdraft *reservation
 	// slotCount belongs to a processorPool.
 	slotCount int
+	// requestCount belongs to a gate.
+	requestCount int
 }
 
 type waiter struct {
@@ -52,6 +54,7 @@ type waiter struct {
 	// The waiter of an account with the lowest priority value is served first.
 	priority int64
 	granted  chan struct{}
+	isQueued bool
 }
 
 // decision is a policy's answer for the next waiter of an account.
@@ -166,6 +169,7 @@ func (q *fairQueue) addWaiterLocked(owner *account, added *waiter) {
 	index, _ := slices.BinarySearchFunc(owner.waiters, added, compareWaiters)
 	owner.waiters, owner.sequence = slices.Insert(owner.waiters, index, added), q.takeSequenceLocked()
 	owner.blockedUsage += added.heldAmount
+	added.isQueued = true
 	q.waiterCount++
 	q.linkAccountLocked(owner)
 }
@@ -178,6 +182,7 @@ func (q *fairQueue) removeWaiterLocked(owner *account, removed *waiter) (isFound
 		q.unlinkAccountLocked(owner)
 		owner.waiters = slices.Delete(owner.waiters, index, index+1)
 		owner.blockedUsage -= removed.heldAmount
+		removed.isQueued = false
 		q.waiterCount--
 		q.linkAccountLocked(owner)
 	}

@@ -3,8 +3,8 @@
 // Every resource is a fairQueue: what a tenant uses is charged to it, and what becomes free goes to the waiting
 // tenant that has the least. A Request holds its admission and its memory. A Meter charges the CPU time of
 // one computation, and a Limiter counts work that runs elsewhere.
-// The only signal of overload is the delay of runnable goroutines, so waiting for a disk or a
-// network never causes a refusal. See journal/decisions/tenant-scheduling.md.
+// Admission follows the delay of runnable goroutines, so waiting for a disk or a network never causes a refusal. See
+// load-controller.md and tenant-scheduling.md in journal/decisions.
 //
 // Invariants:
 //  1. Computations longer than one quantum yield after every quantum. One tenant's occupy at most half of the
@@ -38,6 +38,8 @@ type Config struct {
 	ProcessorCount int
 	// MeasureRunDelay replaces the measurement of how long a request that arrives now waits for a processor.
 	MeasureRunDelay func() time.Duration
+	// WaitForPoll replaces the wait until a processor has no runnable goroutine and polls the network.
+	WaitForPoll func()
 }
 
 // Scheduler is the accounting of one node. It is safe for concurrent use, and has no goroutine while it is idle.
@@ -53,7 +55,10 @@ type Scheduler struct {
 func NewScheduler(config Config, registerer prometheus.Registerer) *Scheduler {
 	processorCount := cmp.Or(config.ProcessorCount, runtime.GOMAXPROCS(0))
 	s := &Scheduler{monitor: newDelayMonitor(config.MeasureRunDelay), metrics: promauto.With(registerer)}
-	s.gate.initialize(s.monitor, processorCount, cmp.Or(config.MaxRequestCount, defaultMaxRequestCount))
+	if config.WaitForPoll == nil {
+		config.WaitForPoll = waitForNetworkPoll
+	}
+	s.gate.initialize(config.WaitForPoll, processorCount, cmp.Or(config.MaxRequestCount, defaultMaxRequestCount))
 	s.memory.initialize(cmp.Or(config.MemoryBytes, defaultMemoryBytes))
 	s.processors.initialize(max(1, processorCount/2))
 	s.registerMetrics()
@@ -68,15 +73,10 @@ func (s *Scheduler) GetMeteredTime() time.Duration {
 	return time.Duration(s.processors.meteredTime.Load())
 }
 
-// IsSaturated reports whether saturated processors limit the requests in progress, or many computations wait for one.
+// IsSaturated reports whether requests wait long for admission, or many computations wait for a processor.
 func (s *Scheduler) IsSaturated() bool {
 	const minWaiterCount = 16
-	if s.processors.getWaiterCount() >= minWaiterCount {
-		return true
-	}
-	s.gate.mutex.Lock()
-	defer s.gate.mutex.Unlock()
-	return s.gate.limit < s.gate.maxCount
+	return s.processors.getWaiterCount() >= minWaiterCount || s.gate.getDelay() >= targetDelay
 }
 
 func (s *Scheduler) registerMetrics() {

@@ -29,6 +29,7 @@ func runWithScheduler(t *testing.T, config Config, test func(*testing.T, *Schedu
 	synctest.Test(t, func(t *testing.T) {
 		s := NewScheduler(config, nil)
 		test(t, s)
+		time.Sleep(time.Second) // The gate's last poll cycle ends.
 		requireIdle(t, &s.gate.fairQueue, &s.memory.fairQueue, &s.processors.fairQueue)
 	})
 }
@@ -63,53 +64,6 @@ func runComputation(ctx context.Context, s *Scheduler, tenant string, stepCount 
 		usedTime += stepTime
 	}
 	return usedTime, nil
-}
-
-func TestOnlySaturatedProcessorsLimitRequests(t *testing.T) {
-	const clientCount = 1000
-	var runDelay atomic.Int64
-	runWithScheduler(t, Config{ProcessorCount: 2, MeasureRunDelay: func() time.Duration { return time.Duration(runDelay.Load()) }}, func(t *testing.T, s *Scheduler) {
-		defer runWorkers(t, clientCount, func(ctx context.Context, index int) {
-			if request, err := s.AdmitRequest(ctx, fmt.Sprint("tenant", index%100)); err == nil {
-				time.Sleep(time.Duration(100+index%50) * time.Millisecond) // This is a slow network.
-				request.Close()
-			}
-		})()
-		for _, phase := range []struct {
-			runDelay      time.Duration
-			expectedCount int64
-		}{{0, clientCount}, {maxRunDelay, s.gate.minLimit}, {0, clientCount}} {
-			runDelay.Store(int64(phase.runDelay))
-			time.Sleep(3 * time.Second)
-			synctest.Wait()
-			if count := s.gate.getTotalUsage(); count != phase.expectedCount {
-				t.Errorf("run_delay=%v: %d requests are in progress, expected %d", phase.runDelay, count, phase.expectedCount)
-			}
-		}
-	})
-}
-
-func TestBacklogOfOneTenantDoesNotDelayTheAdmissionOfAnother(t *testing.T) {
-	runWithScheduler(t, Config{ProcessorCount: 2, MeasureRunDelay: func() time.Duration { return maxRunDelay }}, func(t *testing.T, s *Scheduler) {
-		defer runWorkers(t, 4000, func(ctx context.Context, _ int) {
-			if request, err := s.AdmitRequest(ctx, "flooding"); err == nil {
-				time.Sleep(time.Second)
-				request.Close()
-			}
-		})()
-		for range 300 {
-			time.Sleep(10 * time.Millisecond)
-			startTime := time.Now()
-			request, err := s.AdmitRequest(t.Context(), "other")
-			if err != nil || time.Since(startTime) > 0 {
-				t.Fatalf("error = %v after %v, expected an immediate admission", err, time.Since(startTime))
-			}
-			request.Close()
-		}
-		if count := s.gate.getTotalUsage(); count > s.gate.minLimit {
-			t.Errorf("the flooding tenant has %d requests in progress, expected at most %d", count, s.gate.minLimit)
-		}
-	})
 }
 
 func TestTenantsGetEqualTimeWhateverTheirConcurrencyAndEstimates(t *testing.T) {
@@ -197,7 +151,7 @@ func TestRequestsThatGrowTheirMemoryAllFinishWithinTheLimit(t *testing.T) {
 
 func TestRunDelayIsHighOnlyWhileProcessorsAreBusy(t *testing.T) {
 	waitForSample := func(isSaturated bool) {
-		for deadline := time.Now().Add(time.Minute); (measureRunDelay() >= maxRunDelay) != isSaturated; {
+		for deadline := time.Now().Add(time.Minute); (measureRunDelay() >= 10*time.Millisecond) != isSaturated; {
 			if time.Now().After(deadline) {
 				t.Fatalf("no sample had is_saturated=%t", isSaturated)
 			}

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,10 @@ import (
 
 	"golang.org/x/sys/unix"
 )
+
+// eventsPerProcessor bounds one poll. It is several times what package overload admits per poll, so that the backlog
+// of an overload moves from the kernel to the admission queue, which can order and refuse it.
+const eventsPerProcessor = 1024
 
 // poller reports the readiness of its sockets in batches. The runtime's poller wakes a thread for every arriving
 // packet, which on a node with idle cores costs more than the request (journal/decisions/hot-path.md).
@@ -148,7 +153,7 @@ func (p *poller) stopIfUnused() {
 // runPolls ignores the errors of calls that fail only for an invalid descriptor.
 func (p *poller) runPolls() {
 	defer func() { _, _ = unix.Close(p.socketEpoll), unix.Close(p.timer) }()
-	events := make([]unix.EpollEvent, 128)
+	events := make([]unix.EpollEvent, eventsPerProcessor*runtime.GOMAXPROCS(0))
 	wakeSource, _ := p.wakeFile.SyscallConn()
 	_ = wakeSource.Read(func(uintptr) (isDone bool) {
 		if len(takeEvents(p.wakeEpoll, events)) == 0 {
