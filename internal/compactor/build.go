@@ -18,6 +18,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/panics"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
@@ -37,6 +38,7 @@ type segmentPlan struct {
 	earlierBatches [][]byte
 	// indexedBatches is nil, or the index of input.Batches.
 	indexedBatches []record.IndexedBatch
+	clusterVersion version.Version
 }
 
 // segmentCaches are the caches of a table.Compaction. Each may be nil.
@@ -77,7 +79,7 @@ func (r *jobRun) planSegments() []segmentPlan {
 			extraBits := input.Manifest.PartitionBits - input.Hashes.Bits
 			for index := range uint32(1) << extraBits {
 				hashes := collection.HashRange{Prefix: input.Hashes.Prefix<<extraBits + index, Bits: input.Manifest.PartitionBits}
-				plans = append(plans, segmentPlan{input, inputIndex, hashes, r.earlierBatches, indexedBatches})
+				plans = append(plans, segmentPlan{input, inputIndex, hashes, r.earlierBatches, indexedBatches, r.job.ClusterVersion})
 			}
 		}
 	}
@@ -131,6 +133,7 @@ func (p *segmentPlan) writeSegment(ctx context.Context, fetcher table.Fetcher, c
 			Config:   table.Config{Space: input.Space, Dimension: input.Dimension, Hashes: p.hashes, Fetcher: fetcher},
 			Segments: segments, EarlierBatches: p.earlierBatches, Batches: input.Batches, IndexedBatches: p.indexedBatches,
 			BatchOffset: input.Manifest.CompactedOffset, StartOffset: startOffset, Cache: caches.lookups, InputCache: caches.inputs, Trials: caches.trials,
+			ClusterVersion: p.clusterVersion,
 		}, output)
 	case shardproto.TaskConcatenate:
 		entry, err = concatenateDeltas(ctx, fetcher, replaced, p.hashes, output)

@@ -72,7 +72,18 @@ type uncachedFile struct {
 
 func (f *uncachedFile) GetBytes() []byte { return f.data }
 
-func (f *uncachedFile) ReadRange(ctx context.Context, position int64, destination []byte) error {
+func (f *uncachedFile) IsStreamed() bool { return true }
+
+func (f *uncachedFile) HasRange(position, length int64) bool {
+	for block := position / uncachedBlockBytes; block < countUncachedBlocks(position+length); block++ {
+		if !f.isPresent[block].Load() {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *uncachedFile) DownloadRange(ctx context.Context, position int64, destination []byte) error {
 	return objectstore.ReadBlobRange(ctx, f.store, f.key, f.position+position, destination)
 }
 
@@ -85,7 +96,7 @@ func (f *uncachedFile) FetchRange(ctx context.Context, position, length int64) e
 		return nil
 	}
 	start, end := firstBlock*uncachedBlockBytes, min(endBlock*uncachedBlockBytes, int64(len(f.data)))
-	err := f.ReadRange(ctx, start, f.data[start:end])
+	err := f.DownloadRange(ctx, start, f.data[start:end])
 	f.setPresent(start, end-start, err == nil)
 	return err
 }

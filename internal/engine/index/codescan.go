@@ -205,6 +205,7 @@ func (c *codeScan) refinePositions(list *codeList, terms *centroidTerms, firstPo
 	products, recordSize := scratch.products[:len(offsets)], c.quantizer.getRecordSize()
 	records := list.records[firstPosition*recordSize:]
 	vector.ComputeNibbleProducts(products, c.query.bytes, records, recordSize, offsets)
+	defer c.index.verifyRecords(records, offsets)
 	bounded, threshold := scratch.bounded[:0], c.search.candidates.getThreshold()
 	limit := float64(c.query.getScoreLimit(terms, threshold))
 	step, productOffset := c.query.byteStep, terms.nibbleMargin-c.query.nibbleOffset

@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/vector"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -71,6 +72,9 @@ type Index struct {
 	codeArray
 	listCentroids
 	data []byte
+	// verify and copiedBytes are set by OpenMapped.
+	verify      VerifyFunc
+	copiedBytes int
 	// planes is nil unless it replaces the sign blocks.
 	planes              []byte
 	planeBounds         planeBounds
@@ -83,9 +87,17 @@ type Index struct {
 }
 
 // mapIndex returns an Index that aliases the sections of data, whose size matches header.
-func mapIndex(header *indexHeader, data []byte) *Index {
+func mapIndex(header *indexHeader, data []byte) *Index { return mapSections(header, data, data) }
+
+// mapSections is mapIndex that takes the sections before the codes from tables.
+func mapSections(header *indexHeader, tables, data []byte) *Index {
 	offsets := header.getSectionOffsets()
-	getSection := func(index int) []byte { return data[offsets[index]:offsets[index+1]] }
+	getSection := func(index int) []byte {
+		if index < signSection {
+			return tables[offsets[index]:offsets[index+1]]
+		}
+		return data[offsets[index]:offsets[index+1]]
+	}
 	center := wire.CastFromBytes[float32](getSection(0))[:header.Dimension]
 	x := &Index{
 		data:      data,
@@ -108,33 +120,45 @@ func mapIndex(header *indexHeader, data []byte) *Index {
 // Open returns the index that Build serialized to data. The caller has verified the checksum of data,
 // and keeps it valid and unchanged while a Search runs. An address that is a multiple of 64 is fastest.
 func Open(data []byte) (*Index, error) {
-	var header indexHeader
-	if _, err := binary.Decode(data, binary.LittleEndian, &header); err != nil || header.Magic != formatMagic {
-		return nil, errcode.Errorf(errcode.Corruption, "open index: no header in size_bytes=%d", len(data))
+	header, err := decodeHeader(data, len(data))
+	if err != nil {
+		return nil, err
 	}
-	if header.Version != blockFormatVersion && header.Version != planeFormatVersion {
-		return nil, errcode.Errorf(errcode.Corruption, "open index: version=%d is not one of the supported versions %d and %d", header.Version, blockFormatVersion, planeFormatVersion)
+	x := mapIndex(&header, data)
+	if err := x.openLists(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// decodeHeader validates the header at the start of prefix, for an index of sizeBytes.
+func decodeHeader(prefix []byte, sizeBytes int) (header indexHeader, _ error) {
+	if _, err := binary.Decode(prefix, binary.LittleEndian, &header); err != nil || header.Magic != formatMagic {
+		return header, errcode.Errorf(errcode.Corruption, "open index: no header in size_bytes=%d", sizeBytes)
+	}
+	if err := version.CheckFormat("a vector index", header.Version, planeFormatVersion); err != nil {
+		return header, err
 	}
 	if header.Space > uint32(collection.SpaceInnerProduct) || header.Dimension == 0 || header.Dimension > maxDimension ||
 		header.Version == planeFormatVersion && (header.ListCount > 1 || !(header.PlaneBounds.MaxResidualNorm > 0)) ||
 		header.ListCount == 0 || header.ListCount > header.RowCount || slices.Contains(header.ProbeRowCounts[:], 0) ||
-		!(header.InputScale > 0 && header.InputScale <= math.MaxFloat64) || header.getSectionOffsets()[sectionCount] != len(data) {
-		return nil, errcode.Errorf(errcode.Corruption, "open index: header=%+v is invalid for size_bytes=%d", header, len(data))
+		!(header.InputScale > 0 && header.InputScale <= math.MaxFloat64) || header.getSectionOffsets()[sectionCount] != sizeBytes {
+		return header, errcode.Errorf(errcode.Corruption, "open index: header=%+v is invalid for size_bytes=%d", header, sizeBytes)
 	}
-	x := mapIndex(&header, data)
-	if !slices.IsSorted(x.listEnds) || x.listEnds[x.listCount-1] != header.RowCount ||
-		x.listCount > 1 && max(slices.Max(x.rows), slices.Max(x.positions)) >= header.RowCount {
-		return nil, errcode.Errorf(errcode.Corruption, "open index: list_count=%d lists do not partition row_count=%d rows", x.listCount, x.rowCount)
+	return header, nil
+}
+
+func (x *Index) openLists() error {
+	if !slices.IsSorted(x.listEnds) || x.listEnds[x.listCount-1] != uint32(x.rowCount) ||
+		x.listCount > 1 && max(slices.Max(x.rows), slices.Max(x.positions)) >= uint32(x.rowCount) {
+		return errcode.Errorf(errcode.Corruption, "open index: list_count=%d lists do not partition row_count=%d rows", x.listCount, x.rowCount)
 	}
 	if x.HasLists() {
 		x.encodeCentroids(x.quantizer)
 		x.computeListRadii()
 	}
-	return x, nil
+	return nil
 }
-
-// GetBytes returns the serialized bytes that a search reads.
-func (x *Index) GetBytes() []byte { return x.data }
 
 // GetRowCount returns the number of rows.
 func (x *Index) GetRowCount() int { return x.rowCount }
@@ -147,7 +171,7 @@ func (x *Index) GetDimension() int { return x.dimension }
 
 // GetMemorySize returns the heap bytes used beside the serialized data.
 func (x *Index) GetMemorySize() int64 {
-	return int64(int(unsafe.Sizeof(*x)) + x.getMemorySize() + len(x.centroidRecords) + 8*len(x.listRadii))
+	return int64(int(unsafe.Sizeof(*x)) + x.getMemorySize() + len(x.centroidRecords) + 8*len(x.listRadii) + x.copiedBytes)
 }
 
 func (x *Index) getCentroid(listIndex int) []float32 {

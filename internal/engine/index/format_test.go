@@ -23,7 +23,10 @@ func TestBuildIsDeterministicAndOpenChecksTheSize(t *testing.T) {
 	}
 	futureVersion := bytes.Clone(serialized)
 	futureVersion[4] = planeFormatVersion + 1
-	for _, invalid := range [][]byte{nil, serialized[:64], serialized[:len(serialized)-1], futureVersion} {
+	if _, err := Open(futureVersion); errcode.GetCode(err) != errcode.NewerFormat {
+		t.Errorf("Open of a future version: error=%v, expected NewerFormat", err)
+	}
+	for _, invalid := range [][]byte{nil, serialized[:64], serialized[:len(serialized)-1]} {
 		if _, err := Open(invalid); errcode.GetCode(err) != errcode.Corruption {
 			t.Errorf("Open of %d bytes: error=%v, expected Corruption", len(invalid), err)
 		}

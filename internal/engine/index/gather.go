@@ -57,6 +57,7 @@ func (c *codeScan) gatherListRows(scratch *scanScratch) {
 				bounded = bounded[:0]
 			}
 		}
+		x.verifyRecords(x.records, positions)
 		candidates.addRows(c.partIndex, bounded)
 		scratch.bounded = bounded
 	}

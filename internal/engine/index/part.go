@@ -20,8 +20,6 @@ type Part struct {
 	Index *Index
 	// Fetch is required with Index.
 	Fetch FetchFunc
-	// VerifyVector, if not nil, is called on the calling goroutine before a search reads the vector of a row of Set.
-	VerifyVector func(row uint32)
 	// RowCount limits a Set to rows [0, RowCount), the caller's snapshot. It is ignored with Index.
 	RowCount int
 	// AllowedBitmap allows row if bit row%64 of word row/64 is set. Missing words are 0.

@@ -102,6 +102,7 @@ func (c *codeScan) scanPlaneUnit(unit int, scratch *scanScratch) {
 	cosine := max(c.convertToCosine(c.search.candidates.getThreshold()), computeTailCosine(c.search.resultShare, c.quantizer.dimension))
 	if cosine > 0 {
 		scratch.planeScanner.ScanPlanes(masks, &c.planeQuery, c.index.planes, firstRow, c.getMismatchLimit(cosine))
+		c.index.verifyPlanes(firstRow, endRow)
 	}
 	scratch.planeOffsets = resizeSlice(scratch.planeOffsets, planeUnitRowCount)
 	list, passed, recordSize := c.index.getList(0), vector.ListPositions(scratch.planeOffsets, masks), c.quantizer.getRecordSize()
@@ -111,5 +112,8 @@ func (c *codeScan) scanPlaneUnit(unit int, scratch *scanScratch) {
 	}
 	for offsets := range slices.Chunk(passed, len(scratch.products)) {
 		c.refinePositions(&list, &c.terms, firstRow, offsets, scratch)
+	}
+	if cosine > 0 && c.index.hasMappedCodes() { // FilterRows has also read the records that it removed.
+		c.index.verifyRecords(list.records[firstRow*recordSize:], vector.ListPositions(scratch.planeOffsets, masks))
 	}
 }

@@ -422,9 +422,6 @@ func (s *search) computeExactDistances(ctx context.Context, partIndex int, rows 
 			for ; prefetchedCount < min(len(rows), index+exactPrefetchRowCount); prefetchedCount++ {
 				vector.Prefetch(part.Set.GetVector(rows[prefetchedCount]))
 			}
-			if part.VerifyVector != nil {
-				part.VerifyVector(row)
-			}
 			values = part.Set.GetVector(row)
 		}
 		s.nearest.addRow(scoredRow{s.ranking.ComputeDistance(values), int32(partIndex), row})

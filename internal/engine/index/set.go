@@ -29,7 +29,7 @@ type Set struct {
 	rowCount atomic.Uint32
 	// codedSlotCount is the number of byte records in use. It may be newer than a storage loaded earlier.
 	codedSlotCount atomic.Uint32
-	// ownedChunkCount excludes the chunks that AppendAlias added.
+	// ownedChunkCount excludes the chunks that AppendPlaceholder added.
 	ownedChunkCount atomic.Int32
 	storage         atomic.Pointer[setStorage]
 	setWriter
@@ -50,6 +50,8 @@ type setWriter struct {
 	// encoder is nil below MinIndexedRowCount rows.
 	encoder                      *rowEncoder
 	expectedRowCount, chunkCount int
+	// zeroVector is nil until AppendPlaceholder.
+	zeroVector *float32
 	slotAllocator
 }
 
@@ -120,7 +122,7 @@ func (s *Set) getChunkIndex(slot uint32) int { return int((slot - s.aliasedSlotC
 func (s *Set) allocateChunks() {
 	expectedChunkCount := (s.expectedRowCount - int(s.aliasedSlotCount) + 1<<s.chunkShift - 1) >> s.chunkShift
 	count := min(max(1, s.chunkCount/allocationDivisor, expectedChunkCount-s.chunkCount), maxAllocationChunkCount)
-	if s.hasAliases && s.CanAliasRows() {
+	if s.hasAliases && s.chunkShift == 0 {
 		count = 1 // The next rows may be aliases too.
 	}
 	storage, chunkLength := s.reserveChunks(s.chunkCount+count), s.dimension<<s.chunkShift

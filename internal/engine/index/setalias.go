@@ -1,37 +1,24 @@
 package index
 
-import (
-	"slices"
-	"unsafe"
-)
+import "unsafe"
 
-// CanAliasRows reports whether each row has its own chunk, which AppendAlias requires.
-func (s *Set) CanAliasRows() bool { return s.chunkShift == 0 }
-
-// AppendAlias is Append without the copy. values must stay valid and unchanged while the Set is used.
-func (s *Set) AppendAlias(values []float32) uint32 {
+// AppendPlaceholder appends a zero vector, for a row that the caller excludes from every search. Placeholders share
+// their memory if each row has its own chunk, which holds above 1,024 dimensions.
+func (s *Set) AppendPlaceholder() {
+	if s.zeroVector == nil {
+		s.zeroVector = unsafe.SliceData(make([]float32, s.dimension))
+	}
+	if s.chunkShift > 0 {
+		s.Append(unsafe.Slice(s.zeroVector, s.dimension))
+		return
+	}
 	row := s.rowCount.Load()
-	if slot := s.assignSlot(row); s.getChunkIndex(slot) == s.chunkCount {
+	chunkIndex := s.getChunkIndex(s.assignSlot(row))
+	if chunkIndex == s.chunkCount {
 		s.reserveChunks(s.chunkCount + 1)
 		s.chunkCount++
 	}
 	s.hasAliases = true
-	s.MoveAlias(row, values)
+	s.storage.Load().chunks[chunkIndex] = s.zeroVector
 	s.publishRows(row, row+1)
-	return row
-}
-
-// ForkSet returns a Set with the same rows, on which MoveAlias does not affect s. Only one of the two may be changed afterwards.
-func (s *Set) ForkSet() *Set {
-	storage := *s.storage.Load()
-	storage.chunks = slices.Clone(storage.chunks)
-	forked := s.copySet(&storage)
-	forked.rowCount.Store(s.rowCount.Load())
-	return forked
-}
-
-// MoveAlias makes a row from AppendAlias refer to values, and keeps its codes. No other goroutine may be able to read the row.
-func (s *Set) MoveAlias(row uint32, values []float32) {
-	storage := s.storage.Load()
-	storage.chunks[s.getChunkIndex(storage.getSlot(row))] = unsafe.SliceData(values[:s.dimension])
 }

@@ -1,6 +1,8 @@
 package index
 
 import (
+	"slices"
+
 	"github.com/nerola/logvec/internal/engine/vector"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -25,18 +27,6 @@ type codeTile struct {
 
 func getByteRecordSize(dimension int) int {
 	return vector.PadDimension(dimension) + vector.ByteFactorBytes
-}
-
-// GetEncodingStartRow returns the lowest row whose vector the next append may read to compute codes. Only the writer may call it.
-func (s *Set) GetEncodingStartRow() uint32 {
-	switch row := s.rowCount.Load(); {
-	case s.encoder != nil && row%tileRowCount == 0:
-		return row - tileRowCount
-	case s.encoder == nil && (row+1 >= MinIndexedRowCount || s.storage.Load().byteRecords == nil && s.slotCount+1 >= minByteCodedRowCount):
-		return 0
-	default:
-		return row
-	}
 }
 
 func (s *Set) encodeByteRecords(startRow, endRow uint32) {
@@ -101,6 +91,13 @@ func (s *Set) sampleRows(startRow, endRow, count int) [][]float32 {
 	sample := make([][]float32, count)
 	for index := range sample {
 		sample[index] = s.GetVector(uint32(startRow + index*(endRow-startRow)/count))
+	}
+	if s.hasAliases {
+		// Zero vectors are then placeholders, which would move the centroid away from the searched rows.
+		nonzero := slices.DeleteFunc(slices.Clone(sample), func(values []float32) bool { return vector.ComputeNorm(values) == 0 })
+		if len(nonzero) > 0 {
+			return nonzero
+		}
 	}
 	return sample
 }

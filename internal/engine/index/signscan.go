@@ -54,7 +54,9 @@ func (b *signBatch) scanBlocks(firstBlock, blockCount int, nextBlocks []byte, pe
 	if len(pending.offsets) > 0 {
 		prefetch.Records = pending.list.records[pending.firstPosition*prefetch.Stride:]
 	}
-	vector.ScanBlocks(scans[:len(b.members)], b.list.getBlocks(firstBlock, blockCount, q.getBlockSize()), &prefetch)
+	blocks := b.list.getBlocks(firstBlock, blockCount, q.getBlockSize())
+	vector.ScanBlocks(scans[:len(b.members)], blocks, &prefetch)
+	b.members[0].scan.index.verifyCodes(blocks)
 	b.firstPosition = firstBlock * vector.BlockRowCount
 	for index := range b.members {
 		b.offsets = slices.Grow(b.offsets, blockCount*vector.BlockRowCount)

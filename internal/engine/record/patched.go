@@ -46,6 +46,9 @@ func (m PatchedMetadata) AddSharedPatch(patch Metadata) (_ PatchedMetadata, size
 	return m, sizeBytes
 }
 
+// GetSize returns the length of the result of EncodeFields(nil).
+func (m PatchedMetadata) GetSize() int { return measureFields(m.IterateFields()) }
+
 // IterateFields yields the keys and values in ascending key order.
 func (m PatchedMetadata) IterateFields() iter.Seq2[[]byte, Value] {
 	return m.iterateNewestFields(false)
@@ -87,7 +90,7 @@ func (m PatchedMetadata) iterateNewestFields(keepsNulls bool) iter.Seq2[[]byte, 
 
 func measureFields(fields iter.Seq2[[]byte, Value]) (sizeBytes int) {
 	for key, value := range fields {
-		sizeBytes += getFieldSize(len(key)) + getFieldSize(len(value))
+		sizeBytes += GetFieldSize(len(key)) + GetFieldSize(len(value))
 	}
 	return sizeBytes
 }

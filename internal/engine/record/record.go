@@ -44,22 +44,16 @@ func AppendRecord(destination []byte, record *Record) []byte {
 	return destination
 }
 
-// GetEncodedSize returns the number of bytes that AppendRecord appends.
-func (r *Record) GetEncodedSize() int {
-	sizeBytes := 1
-	if len(r.Vector) > 0 {
-		sizeBytes += getFieldSize(4 * len(r.Vector))
-	}
-	for _, field := range [...][]byte{r.ID, r.Document, r.URI, r.Metadata} {
-		if field != nil {
-			sizeBytes += getFieldSize(len(field))
-		}
-	}
-	return sizeBytes
-}
+// HeaderSize is the encoded size of a record without fields.
+const HeaderSize = 1
 
-// getFieldSize returns the size of length bytes with their length prefix.
-func getFieldSize(length int) int { return (bits.Len(uint(length)|1)+6)/7 + length }
+// GetFieldSize returns the size of length bytes with their length prefix, or 0 for the length -1 of an absent field.
+func GetFieldSize(length int) int {
+	if length < 0 {
+		return 0
+	}
+	return (bits.Len(uint(length)|1)+6)/7 + length
+}
 
 // ReadRecord decodes a record written by AppendRecord.
 func ReadRecord(reader *wire.Reader) Record {

@@ -3,7 +3,6 @@ package segment
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
@@ -18,10 +18,19 @@ import (
 type Source interface {
 	// GetBytes returns the whole segment. Only fetched ranges are valid.
 	GetBytes() []byte
+	// HasRange reports whether a range has been fetched.
+	HasRange(position, length int64) bool
 	// FetchRange makes a range valid. It is cheap if the range is present.
 	FetchRange(ctx context.Context, position, length int64) error
 	// DiscardRange forgets a range that failed its checksum, so that FetchRange reads it again.
 	DiscardRange(position, length int64)
+	// DownloadRange reads a range from the object store, and does not keep it.
+	DownloadRange(ctx context.Context, position int64, destination []byte) error
+}
+
+// StreamSource is a Source that keeps its fetched ranges in memory. A Reader therefore only downloads from it.
+type StreamSource interface {
+	IsStreamed() bool
 }
 
 // PageLoader is a Source in a mapped file.
@@ -48,27 +57,32 @@ const (
 // extent is a byte range of a body.
 type extent struct{ position, length int }
 
-// blockFile is a body whose blocks are fetched and verified on first use. Later uses of a mapped file verify them again.
+func (e extent) getEnd() int { return e.position + e.length }
+
+// blockFile is the body of a segment, whose blocks are fetched on first use.
 type blockFile struct {
-	entry         collection.Segment
+	entry collection.Segment
+	// body can change at any time if isMapped is set. trailer is verified, and on the heap.
 	body, trailer []byte
-	// source is nil if the whole body has been verified.
-	source         Source
-	verifiedBlocks []atomic.Uint64
-	// verificationTimes holds, for each block, a duration since openTime. It is nil unless the file is mapped.
-	verificationTimes []atomic.Int64
-	readStartTime     atomic.Int64
-	openTime          time.Time
-	// blockGroups is nil unless the file is mapped.
-	blockGroups []blockGroup
+	// source is nil if the whole body is on the heap and verified.
+	source               Source
+	isMapped, isStreamed bool
+	// storedChecksums is the section of chunk checksums, which may be empty.
+	storedChecksums extent
+	// derivedChecksums has an element per block if isMapped is set. loadSections fills those of its blocks.
+	derivedChecksums  []atomic.Pointer[chunkChecksums]
+	derivedBlockCount atomic.Int64
 	// diskReadTime is when a pageReader last found a page outside the page cache, or nil.
 	diskReadTime atomic.Pointer[time.Time]
 }
 
-func (f *blockFile) getBytes(e extent) []byte {
-	data := f.body[e.position : e.position+e.length : e.position+e.length]
-	f.reverifyBytes(data)
-	return data
+// getUnverifiedBytes returns a range of the body.
+func (f *blockFile) getUnverifiedBytes(e extent) []byte {
+	return f.body[e.position:e.getEnd():e.getEnd()]
+}
+
+func (f *blockFile) hasExtent(e extent) bool {
+	return f.source == nil || e.length == 0 || f.source.HasRange(int64(e.position), int64(e.length))
 }
 
 // fetchVerified fetches a range of the segment and runs verify. It repeats both once after a failure
@@ -82,8 +96,8 @@ func (f *blockFile) fetchVerified(ctx context.Context, e extent, verify func() e
 		if loader, isLoader := f.source.(PageLoader); isLoader && loader.RequestPages(int64(e.position), int64(e.length)) {
 			loader.LoadPages(int64(e.position), int64(e.length))
 		}
-		if err = verify(); err == nil {
-			return nil
+		if err = verify(); errcode.GetCode(err) != errcode.Corruption {
+			return err
 		}
 		f.source.DiscardRange(int64(e.position), int64(e.length))
 	}
@@ -96,91 +110,32 @@ type blockRange struct {
 	start, end int
 }
 
+func (f *blockFile) findBlocks(e extent) blockRange {
+	return blockRange{f, e.position / blockSize, countBlocks(e.getEnd())}
+}
+
 func (r blockRange) getExtent() extent {
 	return extent{r.start * blockSize, min(r.end*blockSize, len(r.file.body)) - r.start*blockSize}
 }
 
-// fetchUnverified makes the blocks present in the Source.
-func (r blockRange) fetchUnverified(ctx context.Context) error {
+// fetchBlocks makes the blocks present in the Source. It does not verify them.
+func (r blockRange) fetchBlocks(ctx context.Context) error {
 	e := r.getExtent()
 	return r.file.source.FetchRange(ctx, int64(e.position), int64(e.length))
 }
 
-func (r blockRange) fetchBlocks(ctx context.Context) error {
-	file := r.file
-	err := file.fetchVerified(ctx, r.getExtent(), func() error {
-		err := verifyBlocks(&file.entry, file.body, file.trailer, r.start, r.end)
-		if err != nil {
-			file.reverifyTrailer()
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	r.markVerified()
-	return nil
-}
-
-// reverifyTrailer raises a fault for a damaged trailer in a mapped file. Fetching blocks again would not repair their checksums.
-func (f *blockFile) reverifyTrailer() {
-	if f.verificationTimes != nil && verifyTrailer(&f.entry, f.trailer) != nil {
-		pagefault.RaiseFault(f.trailer)
-	}
-}
-
-func (f *blockFile) isVerified(block int) bool {
-	return f.verifiedBlocks[block/64].Load()&(1<<(block%64)) != 0
-}
-
-func (r blockRange) markVerified() {
-	for block := r.start; block < r.end; block++ {
-		if r.file.verificationTimes != nil {
-			r.file.verificationTimes[block].Store(int64(time.Since(r.file.openTime)))
-		}
-		r.file.verifiedBlocks[block/64].Or(1 << (block % 64))
-	}
-}
-
-// fetchShortRanges verifies the ranges that are on the disk on the calling goroutine, while the kernel reads them in
-// parallel. It starts goroutines only for the others, and for those that fail their checksum.
-func fetchShortRanges(ctx context.Context, ranges []blockRange) error {
-	var requested, absent []blockRange
-	for _, r := range ranges {
-		e := r.getExtent()
-		if loader, isLoader := r.file.source.(PageLoader); isLoader && loader.RequestPages(int64(e.position), int64(e.length)) {
-			requested = append(requested, r)
-		} else {
-			absent = append(absent, r)
-		}
-	}
-	for _, r := range requested {
-		file, e := r.file, r.getExtent()
-		file.source.(PageLoader).LoadPages(int64(e.position), int64(e.length))
-		if verifyBlocks(&file.entry, file.body, file.trailer, r.start, r.end) == nil {
-			r.markVerified()
-		} else {
-			absent = append(absent, r)
-		}
-	}
-	return visitRanges(ctx, absent, maxFetchConcurrency, blockRange.fetchBlocks)
-}
-
-// fetchPlan collects the unverified blocks that a read needs, from any number of files.
+// fetchPlan collects the absent blocks that a read needs, from any number of files.
 type fetchPlan struct{ ranges []blockRange }
 
-// addExtent reports whether e has an unverified block.
-func (p *fetchPlan) addExtent(file *blockFile, e extent) (isAdded bool) {
-	if file.source == nil || e.length == 0 {
-		return false
+func (p *fetchPlan) addExtent(file *blockFile, e extent) {
+	if file.hasExtent(e) {
+		return
 	}
-	for block := e.position / blockSize; block*blockSize < e.position+e.length; block++ {
-		if !file.isVerified(block) {
-			p.addRange(blockRange{file, block, block + 1})
-			isAdded = true
+	for block := e.position / blockSize; block*blockSize < e.getEnd(); block++ {
+		if added := (blockRange{file, block, block + 1}); !file.hasExtent(added.getExtent()) {
+			p.addRange(added)
 		}
 	}
-	return isAdded
 }
 
 // addRange extends the last range if added begins inside it or at its end.
@@ -195,11 +150,8 @@ func (p *fetchPlan) addRange(added blockRange) {
 	p.ranges = append(p.ranges, added)
 }
 
-// runPlan fetches and verifies the collected blocks in parallel, and empties the plan.
+// runPlan fetches the collected blocks in parallel, and empties the plan.
 func (p *fetchPlan) runPlan(ctx context.Context) error {
-	if len(p.ranges) == 0 {
-		return nil
-	}
 	collected := p.ranges
 	slices.SortFunc(collected, func(left, right blockRange) int {
 		return cmp.Or(cmp.Compare(left.file.entry.Checksum, right.file.entry.Checksum), cmp.Compare(left.start, right.start))
@@ -208,29 +160,16 @@ func (p *fetchPlan) runPlan(ctx context.Context) error {
 	for _, blocks := range collected {
 		p.addRange(blocks)
 	}
-	ranges := p.ranges
+	ranges, concurrency := p.ranges, maxFetchConcurrency
 	p.ranges = nil
-	if !slices.ContainsFunc(ranges, func(r blockRange) bool { return r.end-r.start > maxVerifyBlockCount }) {
-		return fetchShortRanges(ctx, ranges)
+	if slices.ContainsFunc(ranges, func(r blockRange) bool { return r.end-r.start > maxVerifyBlockCount }) {
+		concurrency = sectionFetchConcurrency
 	}
-	// Whole sections are verified on one goroutine that yields. In parallel they would take every core for
-	// as long as 100 ms per segment, and delay all queries of the node.
-	if err := visitRanges(ctx, ranges, sectionFetchConcurrency, blockRange.fetchUnverified); err != nil {
-		return err
-	}
-	for _, r := range ranges {
-		for start := r.start; start < r.end; start += maxVerifyBlockCount {
-			if err := (blockRange{r.file, start, min(r.end, start+maxVerifyBlockCount)}).fetchBlocks(ctx); err != nil {
-				return err
-			}
-			runtime.Gosched()
-		}
-	}
-	return nil
+	return visitRanges(ctx, ranges, concurrency, blockRange.fetchBlocks)
 }
 
 // visitRanges calls visit for each range, in parallel.
-func visitRanges(ctx context.Context, ranges []blockRange, concurrency int, visit func(blockRange, context.Context) error) error {
+func visitRanges[R any](ctx context.Context, ranges []R, concurrency int, visit func(R, context.Context) error) error {
 	switch len(ranges) {
 	case 0:
 		return nil

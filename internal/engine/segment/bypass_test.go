@@ -15,7 +15,7 @@ func TestBypassReadsPostingsOfASegmentOnTheHeap(t *testing.T) {
 	s, err := OpenBytes(&entry, data)
 	requireNoError(t, err)
 	ctx := &BypassContext{Context: t.Context()}
-	if isBypassing, err := FetchOrBypass(ctx, func() error { return blobcache.ErrFull }); !isBypassing {
+	if isBypassing, err := fetchUnlessFull(ctx, func() error { return blobcache.ErrFull }); !isBypassing {
 		t.Fatalf("is_bypassing=false error=%v with a full cache, expected true", err)
 	}
 	for _, leaf := range testLeaves {
@@ -24,51 +24,56 @@ func TestBypassReadsPostingsOfASegmentOnTheHeap(t *testing.T) {
 	}
 }
 
-// downloadingSource is a cachedSource that reports every range as present, so each unfetched one is a damaged copy.
+// downloadingSource has no space once isFull is set. It then reports every second block as present, so each of those
+// that was not fetched is a damaged copy.
 type downloadingSource struct {
 	Source
-	PageLoader
 	downloaded []byte
+	isFull     *bool
 }
 
-func (downloadingSource) RequestPages(int64, int64) bool { return true }
-func (downloadingSource) LoadPages(int64, int64)         {}
-func (downloadingSource) CanFetchAll() bool              { return false }
+func (s downloadingSource) HasRange(position, length int64) bool {
+	return *s.isFull && position/blockSize%2 == 0 || s.Source.HasRange(position, length)
+}
+
+func (s downloadingSource) FetchRange(ctx context.Context, position, length int64) error {
+	if *s.isFull {
+		return blobcache.ErrFull
+	}
+	return s.Source.FetchRange(ctx, position, length)
+}
 
 func (s downloadingSource) DownloadRange(_ context.Context, position int64, destination []byte) error {
 	copy(destination, s.downloaded[position:])
 	return nil
 }
 
-func TestValueReaderVerifiesCachedAndDownloadedBlocks(t *testing.T) {
-	records := makeRecords(minPostingsRowCount)
+func TestReaderVerifiesCachedAndDownloadedBlocks(t *testing.T) {
+	records := makeDocumentRecords()
 	entry, data := writeTestSegment(t, records)
-	source := downloadingSource{Source: newTestSource(data, -1), downloaded: slices.Clone(data)}
+	source := downloadingSource{Source: newTestSource(data, -1), downloaded: slices.Clone(data), isFull: new(bool)}
 	s, err := OpenSource(t.Context(), &entry, source)
 	requireNoError(t, err)
+	*source.isFull = true
 	var requests []ValueRequest
 	for row := range uint32(len(records)) {
 		for column := range columnCount {
-			requests = append(requests, ValueRequest{s, row, column})
+			requests = append(requests, ValueRequest{Segment: s, Row: row, Column: column})
 		}
 	}
 	readValues := func() error {
-		reader, err := OpenValueReader(t.Context(), requests)
-		if err != nil {
+		var reader Reader
+		if err := reader.LocateValues(t.Context(), requests); err != nil {
 			return err
 		}
-		for _, request := range requests {
-			value, err := reader.ReadValue(t.Context())
-			if err != nil {
-				return err
-			}
+		return reader.VisitValues(t.Context(), requests, func(index int, value []byte) {
+			request := requests[index]
 			if expected := records.GetValue(request.Row, request.Column); !bytes.Equal(value, expected) {
 				t.Fatalf("row=%d column=%d: value=%q, expected %q", request.Row, request.Column, value, expected)
 			}
-		}
-		return nil
+		})
 	}
 	requireNoError(t, readValues())
-	source.downloaded[s.locateVector(minPostingsRowCount/2).position] ^= 1
+	source.downloaded[s.directory.columns[ColumnVector].values.length/2] ^= 1
 	requireCorruption(t, readValues(), "damaged download")
 }

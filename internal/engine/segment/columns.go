@@ -3,6 +3,9 @@ package segment
 import (
 	"context"
 	"encoding/binary"
+
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // Column is one field of a record. The values are stored.
@@ -18,10 +21,17 @@ const (
 	columnCount
 )
 
+const (
+	// ColumnInsertionOffset is not a field of a record, but a Reader reads it like one.
+	ColumnInsertionOffset = columnCount + iota
+	// ReadableColumnCount exceeds every Column.
+	ReadableColumnCount
+)
+
 // Columns is a set of columns.
 type Columns uint8
 
-// AllColumns holds every Column.
+// AllColumns holds every field of a record.
 const AllColumns Columns = 1<<columnCount - 1
 
 // GetMask returns the set that holds only the column.
@@ -33,40 +43,52 @@ func (c Columns) HasColumn(column Column) bool { return c&column.GetMask() != 0 
 // hasPresenceByte reports whether an empty value of the column differs from an absent one.
 func (c Column) hasPresenceByte() bool { return c == ColumnDocument || c == ColumnURI }
 
-// GetValue returns the value of a fetched column, or nil if it is absent. A vector is returned as its
-// little-endian bytes. The result aliases the segment.
-func (s *Indexed) GetValue(row uint32, column Column) []byte {
-	location, _ := s.locateValue(row, column)
-	if location.length == 0 {
+// decodeValue returns nil for an absent value.
+func (c Column) decodeValue(stored []byte) []byte {
+	if len(stored) == 0 {
 		return nil
 	}
-	return column.removePresenceByte(s.file.getBytes(location))
-}
-
-// GetUnfetchedValue returns the slice that GetValue would, after FetchValueLocations. Its contents are valid only once the row is fetched.
-func (s *Indexed) GetUnfetchedValue(row uint32, column Column) []byte {
-	location, _ := s.locateValue(row, column)
-	if location.length == 0 {
-		return nil
-	}
-	end := location.position + location.length
-	return column.removePresenceByte(s.file.body[location.position:end:end])
-}
-
-func (c Column) removePresenceByte(stored []byte) []byte {
 	if c.hasPresenceByte() {
 		return stored[1:]
 	}
 	return stored
 }
 
-func (s *Indexed) locateVector(row uint32) extent {
-	size := 4 * s.directory.dimension
-	return extent{s.directory.columns[ColumnVector].values.position + int(row)*size, size}
+// GetValue returns ValueRequest.Value for a segment from OpenBytes. The result aliases the segment.
+func (s *Indexed) GetValue(row uint32, column Column) []byte {
+	if s.file.source != nil {
+		panic("segment: GetValue of a segment that is not on the heap")
+	}
+	location, _ := s.decodeEnds(row, column, s.file.getUnverifiedBytes(s.locateEnds(row, column)))
+	return column.decodeValue(s.file.getUnverifiedBytes(location))
 }
 
-// locateEnds returns the part of the ends section that locateValue reads.
+// GetRecord is GetValue for all fields.
+func (s *Indexed) GetRecord(row uint32) record.Record {
+	return record.Record{
+		ID: s.GetValue(row, ColumnID), Vector: wire.CastFromBytes[float32](s.GetValue(row, ColumnVector)),
+		Document: s.GetValue(row, ColumnDocument), URI: s.GetValue(row, ColumnURI), Metadata: s.GetValue(row, ColumnMetadata),
+	}
+}
+
+// ReadID returns the ID of a row or a tombstone, read-only. It aliases buffer or the segment.
+func (s *Indexed) ReadID(buffer []byte, row uint32) []byte {
+	var endsBuffer [16]byte
+	location, _ := s.decodeEnds(row, ColumnID, s.file.readLoaded(endsBuffer[:], s.locateEnds(row, ColumnID)))
+	return s.file.readLoaded(buffer, location)
+}
+
+// IDBufferSize is a size of the buffer of ReadID that most IDs fit.
+const IDBufferSize = 128
+
+// GetColumnBytes returns the size of all values of a field.
+func (s *Indexed) GetColumnBytes(column Column) int { return s.directory.columns[column].values.length }
+
+// locateEnds returns the bytes that decodeEnds needs.
 func (s *Indexed) locateEnds(row uint32, column Column) extent {
+	if column == ColumnVector || column == ColumnInsertionOffset {
+		return extent{}
+	}
 	sections := &s.directory.columns[column]
 	endSize := getEndSize(sections.values.length)
 	if row == 0 {
@@ -75,15 +97,14 @@ func (s *Indexed) locateEnds(row uint32, column Column) extent {
 	return extent{sections.ends.position + int(row-1)*endSize, 2 * endSize}
 }
 
-func (s *Indexed) locateValue(row uint32, column Column) (location extent, isValid bool) {
-	if column == ColumnVector {
-		return s.locateVector(row), true
-	}
-	return s.decodeEnds(row, column, s.file.getBytes(s.locateEnds(row, column)))
-}
-
 func (s *Indexed) decodeEnds(row uint32, column Column, ends []byte) (location extent, isValid bool) {
+	if column == ColumnInsertionOffset {
+		return extent{s.directory.insertionOffsets.position + 8*int(row), 8}, true
+	}
 	values := s.directory.columns[column].values
+	if size := 4 * s.directory.dimension; column == ColumnVector {
+		return extent{values.position + int(row)*size, size}, true
+	}
 	var start, end uint64
 	switch getEndSize(values.length) {
 	case 4:
@@ -104,99 +125,47 @@ func (s *Indexed) newValueError(row uint32, column Column) error {
 	return newCorruptionError(&s.file.entry, "value of row=%d lies outside column=%d", row, column)
 }
 
-// GetMissingColumns returns those of columns that are not fetched whole.
-func (s *Indexed) GetMissingColumns(columns Columns) Columns {
-	return columns &^ Columns(s.fetchedColumns.Load())
-}
-
-// FetchColumns makes every value of columns readable.
-func (s *Indexed) FetchColumns(ctx context.Context, columns Columns) error {
-	return s.fetchColumnsAndExtents(ctx, s.GetMissingColumns(columns))
-}
-
-func (s *Indexed) fetchColumnsAndExtents(ctx context.Context, columns Columns, extents ...extent) error {
-	var plan fetchPlan
-	for _, e := range extents {
-		plan.addExtent(&s.file, e)
+// validateEnds checks that every value of column, whose ends are loaded, lies inside its section.
+func (s *Indexed) validateEnds(column Column) error {
+	sections, isValid := &s.directory.columns[column], false
+	if size := sections.values.length; getEndSize(size) == 8 {
+		isValid = isAscendingUpTo(openNumberArray[uint64](&s.file, sections.ends), uint64(size))
+	} else {
+		isValid = isAscendingUpTo(openNumberArray[uint32](&s.file, sections.ends), uint32(size))
 	}
-	for column := range columnCount {
-		if sections := &s.directory.columns[column]; sections.values.length == 0 {
-			columns |= column.GetMask()
-		} else if columns.HasColumn(column) {
-			plan.addExtent(&s.file, sections.values)
-			plan.addExtent(&s.file, sections.ends)
-		}
+	if !isValid {
+		return newCorruptionError(&s.file.entry, "a value lies outside column=%d", column)
 	}
-	if err := plan.runPlan(ctx); err != nil {
-		return err
-	}
-	for column := range columnCount {
-		if column == ColumnVector || !columns.HasColumn(column) || s.directory.columns[column].values.length == 0 {
-			continue
-		}
-		for row := range uint32(s.directory.countValues(column)) {
-			if _, isValid := s.locateValue(row, column); !isValid {
-				return s.newValueError(row, column)
-			}
-		}
-	}
-	s.fetchedColumns.Or(uint32(columns))
 	return nil
 }
 
-// RowRequest names values that FetchRows makes readable.
-type RowRequest struct {
-	Segment *Indexed
-	Row     uint32
-	Columns Columns
-}
-
-// FetchRows makes the requested values readable and resident, in at most two parallel rounds over all segments.
-// ColumnID includes the insertion offset.
-func FetchRows(ctx context.Context, requests []RowRequest) error {
-	var round readRound
-	for column := range columnCount {
-		for _, request := range requests {
-			if s := request.Segment; column != ColumnVector && request.Columns.HasColumn(column) {
-				if round.addExtent(&s.file, s.locateEnds(request.Row, column)); column == ColumnID {
-					round.addExtent(&s.file, extent{s.directory.insertionOffsets.position + 8*int(request.Row), 8})
-				}
+// isAscendingUpTo reports whether no element exceeds its successor or maximum.
+func isAscendingUpTo[T ~uint32 | ~uint64](array numberArray[T], maximum T) bool {
+	var previous T
+	for _, values := range array.iterateRanges(0, array.getLength()) {
+		for _, value := range values {
+			if value < previous {
+				return false
 			}
+			previous = value
 		}
 	}
-	if err := round.finishRound(ctx); err != nil {
-		return err
-	}
+	return previous <= maximum
+}
+
+// FetchColumns fetches whole columns into the disk cache, in fewer requests than a Reader would need. A full cache is
+// blobcache.ErrFull, unless ctx derives from a BypassContext.
+func (s *Indexed) FetchColumns(ctx context.Context, columns Columns) error {
+	var plan fetchPlan
 	for column := range columnCount {
-		for _, request := range requests {
-			if s := request.Segment; request.Columns.HasColumn(column) {
-				location, isValid := s.locateValue(request.Row, column)
-				if !isValid {
-					return s.newValueError(request.Row, column)
-				}
-				round.addExtent(&s.file, location)
-			}
+		if columns.HasColumn(column) && !s.file.isStreamed {
+			plan.addExtent(&s.file, s.directory.columns[column].values)
+			plan.addExtent(&s.file, s.directory.columns[column].ends)
 		}
 	}
-	return round.finishRound(ctx)
-}
-
-// readRound is one round of FetchRows.
-type readRound struct {
-	plan  fetchPlan
-	pages pageReader
-}
-
-func (r *readRound) addExtent(file *blockFile, e extent) {
-	if !r.plan.addExtent(file, e) {
-		r.pages.addExtent(file, e)
+	if len(plan.ranges) == 0 || getBypassContext(ctx) == nil {
+		return plan.runPlan(ctx)
 	}
-}
-
-func (r *readRound) finishRound(ctx context.Context) error {
-	if len(r.pages.requested)+len(r.plan.ranges) > 0 {
-		_ = ctx.Done() // This frees the processor slot of an overload.Meter while the disk is read.
-	}
-	defer r.pages.waitForPages()
-	return r.plan.runPlan(ctx)
+	_, err := fetchUnlessFull(ctx, func() error { return plan.runPlan(ctx) })
+	return err
 }

@@ -28,6 +28,8 @@ import (
 //	insertion offsets section, ID index section, vector index section
 //	whether every field has postings (0 or 1), field count
 //	per field: length-prefixed name, postings section, whether it has collisions (0 or 1)
+//	from format 2, the typed sections: their count, and per section its sectionType, its position and length,
+//	and length-prefixed parameters
 type directory struct {
 	space                    collection.Space
 	dimension                int
@@ -38,6 +40,41 @@ type directory struct {
 	idIndex, vectorIndex     extent
 	hasAllFields             bool
 	fields                   []fieldSection
+	chunkChecksums           extent
+	// unsupportedSection is 0, or the type of a required section that this release does not know.
+	unsupportedSection sectionType
+}
+
+// sectionType identifies a typed section. The values are stored. A reader skips an unknown even type. An odd type
+// is required, because it changes the meaning of other sections: an unknown one is errcode.NewerFormat.
+// journal/decisions/segment-format-2.md reserves further values.
+type sectionType uint64
+
+// sectionChunkChecksums holds the chunkChecksums of every block before it, and starts at a multiple of blockSize.
+const sectionChunkChecksums sectionType = 2
+
+func appendTypedSections(destination []byte, d *directory) []byte {
+	if d.chunkChecksums.length == 0 {
+		return wire.AppendUvarint(destination, 0)
+	}
+	destination = wire.AppendUvarint(wire.AppendUvarint(destination, 1), uint64(sectionChunkChecksums))
+	return wire.AppendBytes(appendExtent(destination, d.chunkChecksums), nil)
+}
+
+func (d *directory) readTypedSections(reader *wire.Reader, bodySize int) {
+	for range reader.ReadCount() {
+		kind, section := sectionType(reader.ReadUvarint()), readExtent(reader, bodySize)
+		reader.ReadBytes()
+		switch {
+		case kind == sectionChunkChecksums:
+			d.chunkChecksums = section
+			if section.position%blockSize != 0 || section.length != section.position/blockSize*chunkChecksumsSize {
+				reader.Fail()
+			}
+		case kind%2 == 1:
+			d.unsupportedSection = kind
+		}
+	}
 }
 
 type columnSections struct{ values, ends extent }
@@ -48,7 +85,7 @@ func appendExtent(destination []byte, e extent) []byte {
 	return wire.AppendUvarint(wire.AppendUvarint(destination, uint64(e.position)), uint64(e.length))
 }
 
-func appendDirectory(destination []byte, d *directory) []byte {
+func appendDirectory(destination []byte, d *directory, format byte) []byte {
 	startIndex := len(destination)
 	for _, value := range [...]uint64{
 		uint64(d.space), uint64(d.dimension), uint64(d.rowCount), uint64(d.tombstoneCount), uint64(d.offsets.Start), uint64(d.offsets.End),
@@ -62,6 +99,9 @@ func appendDirectory(destination []byte, d *directory) []byte {
 	destination = wire.AppendUvarint(wire.AppendBool(destination, d.hasAllFields), uint64(len(d.fields)))
 	for _, field := range d.fields {
 		destination = wire.AppendBool(appendExtent(wire.AppendString(destination, field.name), field.postings), field.hasCollisions)
+	}
+	if format >= sectionFormat {
+		destination = appendTypedSections(destination, d)
 	}
 	return wire.AppendUint32(destination, uint32(len(destination)-startIndex))
 }
@@ -82,7 +122,7 @@ func readExtent(reader *wire.Reader, bodySize int) extent {
 
 // decodeDirectory reports whether data is well formed, with sections that lie inside the body and whose
 // sizes agree with the row count.
-func (d *directory) decodeDirectory(data []byte, bodySize int) bool {
+func (d *directory) decodeDirectory(data []byte, bodySize int, format byte) bool {
 	reader := wire.NewReader(data)
 	d.space = collection.Space(readBoundedInt(&reader, int(collection.SpaceInnerProduct)))
 	d.dimension = readBoundedInt(&reader, 1<<24)
@@ -96,6 +136,9 @@ func (d *directory) decodeDirectory(data []byte, bodySize int) bool {
 	d.fields = make([]fieldSection, readBoundedInt(&reader, maxFieldCount))
 	for index := range d.fields {
 		d.fields[index] = fieldSection{name: reader.ReadString(), postings: readExtent(&reader, bodySize), hasCollisions: reader.ReadBool()}
+	}
+	if format >= sectionFormat {
+		d.readTypedSections(&reader, bodySize)
 	}
 	for column := range columnCount {
 		sections := d.columns[column]

@@ -2,17 +2,18 @@
 //
 // Invariants: no byte is interpreted before its checksum has been verified against the manifest entry,
 // and malformed bytes produce an errcode.Corruption error, never a shorter result or a panic. The bytes
-// of a segment do not depend on its position in a blob.
+// of a segment do not depend on its position in a blob. No value that the package returns aliases a mapped file.
 package segment
 
 import (
-	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -23,10 +24,13 @@ import (
 //	         uint8  collection.SegmentKind
 //	         uint8  format version
 //
-// The manifest entry holds the CRC-32C of the trailer, and its Length determines the block count.
+// The manifest entry holds the CRC-32C of the trailer, and its Length determines the block count. No format
+// changes this envelope, so a reader can always tell a newer format from damage.
 const (
-	formatVersion = 1
-	// blockSize bounds the bytes verified for one random read. The trailer is 0.025% of the body.
+	// sectionFormat adds typed sections to the directory of an indexed segment. A delta segment has baseFormat.
+	baseFormat, sectionFormat byte = 1, 2
+	newestFormat                   = sectionFormat
+	// blockSize is the unit of a fetch. The trailer is 0.025% of the body.
 	blockSize          = 16 << 10
 	checksumSize       = 4
 	trailerSuffixSize  = 2
@@ -35,6 +39,9 @@ const (
 	writeBufferSize    = 16 * blockSize
 	maxSectionPadBytes = 64
 )
+
+// MaxWholeLookupBytes is the size above which a segment is mapped if only its IDs, about 2% of it, are needed.
+const MaxWholeLookupBytes = 1 << 20
 
 // IsSmall reports whether the segment is read whole rather than through a Source.
 func IsSmall(entry *collection.Segment) bool {
@@ -72,7 +79,7 @@ func Verify(entry *collection.Segment, data []byte) error {
 	if err := verifyTrailer(entry, trailer); err != nil {
 		return err
 	}
-	return verifyBlocks(entry, body, trailer, 0, countBlocks(len(body)))
+	return verifyBlocks(entry, body, trailer, 0)
 }
 
 func countBlocks(bodySize int) int { return (bodySize + blockSize - 1) / blockSize }
@@ -100,24 +107,27 @@ func verifyTrailer(entry *collection.Segment, trailer []byte) error {
 	if checksum := wire.ComputeChecksum(trailer); checksum != entry.Checksum {
 		return newCorruptionError(entry, "trailer checksum=%08x, expected %08x", checksum, entry.Checksum)
 	}
-	kind, version := trailer[len(trailer)-2], trailer[len(trailer)-1]
-	if kind != byte(entry.Kind) || version != formatVersion {
-		return newCorruptionError(entry, "kind=%d version=%d, expected kind=%d version=%d", kind, version, entry.Kind, formatVersion)
+	if err := version.CheckFormat("a segment", getFormat(trailer), newestFormat); err != nil {
+		return fmt.Errorf("object=%s position=%d: %w", entry.Object.FormatKey(), entry.Position, err)
+	}
+	if kind := trailer[len(trailer)-2]; kind != byte(entry.Kind) {
+		return newCorruptionError(entry, "kind=%d, expected %d", kind, entry.Kind)
 	}
 	return nil
 }
 
-func verifyBlocks(entry *collection.Segment, body, trailer []byte, startBlock, endBlock int) error {
-	for block := startBlock; block < endBlock; block++ {
-		if err := verifyBlock(entry, body[block*blockSize:min((block+1)*blockSize, len(body))], trailer, block); err != nil {
-			return err
-		}
+func getFormat(trailer []byte) byte { return trailer[len(trailer)-1] }
+
+// verifyBlocks verifies data, the consecutive blocks from firstBlock on.
+func verifyBlocks(entry *collection.Segment, data, trailer []byte, firstBlock int) (err error) {
+	for start := 0; start < len(data) && err == nil; start += blockSize {
+		err = verifyBlock(entry, data[start:min(start+blockSize, len(data))], trailer, firstBlock+start/blockSize)
 	}
-	return nil
+	return err
 }
 
 func verifyBlock(entry *collection.Segment, data, trailer []byte, block int) error {
-	if checksum, expected := wire.ComputeChecksum(data), binary.LittleEndian.Uint32(trailer[block*checksumSize:]); checksum != expected {
+	if checksum, expected := wire.ComputeChecksum(data), getBlockChecksum(trailer, block); checksum != expected {
 		return newCorruptionError(entry, "block=%d checksum=%08x, expected %08x", block, checksum, expected)
 	}
 	return nil
@@ -136,13 +146,17 @@ type envelopeWriter struct {
 	// bodySize counts buffered bytes too.
 	bodySize int
 	err      error
+	format   byte
+	// chunkChecksums receives those of each flushed block while addsChunkChecksums is set.
+	chunkChecksums     []byte
+	addsChunkChecksums bool
 }
 
 var envelopeWriterPool = sync.Pool{New: func() any { return &envelopeWriter{buffer: make([]byte, 0, writeBufferSize)} }}
 
 func acquireEnvelopeWriter(output io.Writer) *envelopeWriter {
 	writer := envelopeWriterPool.Get().(*envelopeWriter)
-	writer.output = output
+	writer.output, writer.format = output, baseFormat
 	return writer
 }
 
@@ -174,8 +188,14 @@ func (w *envelopeWriter) alignBody(alignment int) {
 }
 
 func (w *envelopeWriter) flushBuffer() {
-	for start := 0; start < len(w.buffer); start += blockSize {
-		w.trailer = wire.AppendUint32(w.trailer, wire.ComputeChecksum(w.buffer[start:min(start+blockSize, len(w.buffer))]))
+	for block := range slices.Chunk(w.buffer, blockSize) {
+		checksum := wire.ComputeChecksum(block)
+		w.trailer = wire.AppendUint32(w.trailer, checksum)
+		if w.addsChunkChecksums {
+			var checksums chunkChecksums
+			checksums.computeChecksums(block, checksum)
+			w.chunkChecksums = append(w.chunkChecksums, wire.CastToBytes(checksums[:])...)
+		}
 	}
 	if w.err == nil {
 		_, w.err = w.output.Write(w.buffer)
@@ -183,10 +203,27 @@ func (w *envelopeWriter) flushBuffer() {
 	w.buffer = w.buffer[:0]
 }
 
+// writeChunkChecksums pads the body to whole blocks, and writes the checksums of their chunks. It omits them from a
+// segment that is always read whole.
+func (w *envelopeWriter) writeChunkChecksums() extent {
+	isNeeded := w.addsChunkChecksums && w.bodySize > MaxWholeLookupBytes
+	if isNeeded {
+		w.writeBytes(make([]byte, countBlocks(w.bodySize)*blockSize-w.bodySize))
+		w.flushBuffer()
+	}
+	w.addsChunkChecksums = false
+	if !isNeeded {
+		return extent{}
+	}
+	section := extent{w.bodySize, len(w.chunkChecksums)}
+	w.writeBytes(w.chunkChecksums)
+	return section
+}
+
 // finishSegment writes the trailer, and returns entry with Length and Checksum set.
 func (w *envelopeWriter) finishSegment(entry collection.Segment) (collection.Segment, error) {
 	w.flushBuffer()
-	w.trailer = append(w.trailer, byte(entry.Kind), formatVersion)
+	w.trailer = append(w.trailer, byte(entry.Kind), w.format)
 	if w.err == nil {
 		_, w.err = w.output.Write(w.trailer)
 	}

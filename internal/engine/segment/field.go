@@ -16,8 +16,8 @@ const minSpanLength = 32
 // fieldIndex is a fetched field.
 type fieldIndex struct {
 	segment       *Indexed
-	sortKeys      []uint64
-	rows          []uint32
+	sortKeys      numberArray[uint64]
+	rows          numberArray[uint32]
 	hasCollisions bool
 	// isScalar is set if a row has at most one posting.
 	isScalar bool
@@ -47,61 +47,73 @@ func (s *Indexed) fetchField(ctx context.Context, fieldNumber int) (*fieldIndex,
 		return field, nil
 	}
 	section := &s.directory.fields[fieldNumber]
-	startEpoch := StartEpoch()
-	data, heapBytes, err := s.readPostings(ctx, section.postings)
+	field := &fieldIndex{
+		segment: s, hasCollisions: section.hasCollisions, isScalar: fieldClass(section.name[0]) != classElement,
+	}
+	heapBytes, err := field.loadPostings(ctx, section.postings)
 	if err != nil {
 		return nil, err
 	}
-	rowsPosition := len(data) / postingSize * 8
-	field := &fieldIndex{
-		segment: s, sortKeys: wire.CastFromBytes[uint64](data[:rowsPosition]), rows: wire.CastFromBytes[uint32](data[rowsPosition:]),
-		hasCollisions: section.hasCollisions, isScalar: fieldClass(section.name[0]) != classElement,
+	if size := section.postings.length; size == 0 || size%postingSize != 0 || !field.hasValidRows() || !field.buildSpans() {
+		return nil, newCorruptionError(&s.file.entry, "malformed postings: field=%q size=%d", section.name, size)
 	}
-	if len(data) == 0 || len(data)%postingSize != 0 || int(slices.Max(field.rows)) >= s.directory.rowCount || !slices.IsSorted(field.sortKeys) {
-		return nil, newCorruptionError(&s.file.entry, "malformed postings: field=%q size=%d", section.name, len(data))
-	}
-	field.buildSpans()
-	s.VerifyUsedBlocks(startEpoch)
 	if s.fields[fieldNumber].CompareAndSwap(nil, field) {
 		s.fieldMemoryBytes.Add(int64(heapBytes + 16*cap(field.spans) + 8*cap(field.lastKeys)))
 	}
 	return s.fields[fieldNumber].Load(), nil
 }
 
-// readPostings returns a copy of heapBytes if the read bypasses the disk cache.
-func (s *Indexed) readPostings(ctx context.Context, postings extent) (data []byte, heapBytes int, err error) {
-	isBypassing, err := FetchOrBypass(ctx, func() error { return s.file.fetchExtents(ctx, postings) })
-	if err != nil {
-		return nil, 0, err
-	}
-	if !isBypassing || s.file.isFetched(postings) {
-		return s.file.getBytes(postings), 0, nil
-	}
-	data, err = s.file.copyExtent(ctx, postings)
-	return data, postings.position%blockSize + cap(data), err
-}
-
-func (f *fieldIndex) buildSpans() {
-	spanLength := minSpanLength
-	for start, end := 0, 0; start < len(f.sortKeys); start = end {
-		sortKey := f.sortKeys[start]
-		for end < len(f.sortKeys) && f.sortKeys[end] == sortKey {
-			end++
+// loadPostings sets sortKeys and rows. They take heapBytes if the disk cache is full.
+func (f *fieldIndex) loadPostings(ctx context.Context, section extent) (heapBytes int, err error) {
+	file, postingCount, isFull := &f.segment.file, section.length/postingSize, false
+	if !file.hasExtent(section) {
+		if isFull, err = fetchUnlessFull(ctx, func() error { return file.fetchExtents(ctx, section) }); err != nil {
+			return 0, err
 		}
-		if max(spanLength, end-start) >= minSpanLength {
-			f.spans, f.lastKeys, spanLength = append(f.spans, postingSpan{firstKey: sortKey}), append(f.lastKeys, 0), 0
-		}
-		f.spans[len(f.spans)-1].end, f.lastKeys[len(f.spans)-1] = end, sortKey
-		spanLength += end - start
 	}
+	if !isFull {
+		f.sortKeys = openNumberArray[uint64](file, extent{section.position, 8 * postingCount})
+		f.rows = openNumberArray[uint32](file, extent{section.position + 8*postingCount, 4 * postingCount})
+		return 0, file.loadSections(ctx, section)
+	}
+	data, err := file.downloadSection(ctx, section)
+	f.sortKeys.unverified = wire.CastFromBytes[uint64](data[:8*postingCount])
+	f.rows.unverified = wire.CastFromBytes[uint32](data[8*postingCount:])
+	return len(data), err
 }
 
-func (f *fieldIndex) getRows(start, end int) []uint32 {
-	return reverifyValues(&f.segment.file, f.rows[start:end])
+func (f *fieldIndex) hasValidRows() bool {
+	for _, rows := range f.rows.iterateRanges(0, f.rows.getLength()) {
+		if int(slices.Max(rows)) >= f.segment.directory.rowCount {
+			return false
+		}
+	}
+	return true
 }
 
-func (f *fieldIndex) getSortKey(position int) uint64 {
-	return reverifyValues(&f.segment.file, f.sortKeys[position:position+1])[0]
+// buildSpans returns false unless the sort keys ascend.
+func (f *fieldIndex) buildSpans() bool {
+	spanLength, runStart, runKey := minSpanLength, 0, f.sortKeys.readValue(0)
+	endRun := func(end int) {
+		if max(spanLength, end-runStart) >= minSpanLength {
+			f.spans, f.lastKeys, spanLength = append(f.spans, postingSpan{firstKey: runKey}), append(f.lastKeys, 0), 0
+		}
+		f.spans[len(f.spans)-1].end, f.lastKeys[len(f.spans)-1] = end, runKey
+		spanLength, runStart = spanLength+end-runStart, end
+	}
+	for start, sortKeys := range f.sortKeys.iterateRanges(0, f.sortKeys.getLength()) {
+		for index, sortKey := range sortKeys {
+			if sortKey < runKey {
+				return false
+			}
+			if sortKey > runKey {
+				endRun(start + index)
+				runKey = sortKey
+			}
+		}
+	}
+	endRun(f.sortKeys.getLength())
+	return true
 }
 
 // findRun returns the bounds of the postings whose sort key is sortKey.
@@ -116,12 +128,13 @@ func (f *fieldIndex) findRun(sortKey uint64) (start, end int) {
 	if end = f.spans[spanIndex].end; f.spans[spanIndex].firstKey == f.lastKeys[spanIndex] {
 		return start, end
 	}
-	reverifyValues(&f.segment.file, f.sortKeys[start:end])
-	for f.sortKeys[start] < sortKey {
-		start++
-	}
-	for f.sortKeys[end-1] > sortKey {
-		end--
+	var buffer [2 * minSpanLength]uint64
+	for _, key := range f.sortKeys.readRange(buffer[:], start, end) {
+		if key < sortKey {
+			start++
+		} else if key > sortKey {
+			end--
+		}
 	}
 	return start, end
 }

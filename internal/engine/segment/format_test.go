@@ -2,14 +2,17 @@ package segment
 
 import (
 	"bytes"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -19,7 +22,8 @@ var shouldWriteFixtures = flag.Bool("write-fixtures", false, "add the missing fi
 // collection.AppendSegment writes it, and then the segment. Existing fixtures are never rewritten.
 func readFixtures(t *testing.T, name string, currentEntry collection.Segment, currentData []byte) (entries []collection.Segment, segments [][]byte) {
 	t.Helper()
-	for version := 1; version <= formatVersion; version++ {
+	formatVersion := getFormat(currentData)
+	for version := baseFormat; version <= formatVersion; version++ {
 		path := filepath.Join("testdata", fmt.Sprintf("v%d-%s.segment", version, name))
 		if _, err := os.Stat(path); err != nil && *shouldWriteFixtures && version == formatVersion {
 			requireNoError(t, os.WriteFile(path, append(collection.AppendSegment(nil, &currentEntry), currentData...), 0o600))
@@ -64,7 +68,13 @@ func TestDeltaFixtures(t *testing.T) {
 // FuzzOpenBytes bypasses the checksums, so that the decoder sees every mutation.
 func FuzzOpenBytes(f *testing.F) {
 	for _, rowCount := range []int{0, 6, minPostingsRowCount} {
-		_, data := writeTestSegment(f, makeRecords(rowCount))
+		for _, active := range []version.Version{version.Base, version.Binary} {
+			_, data := writeSegmentAtVersion(f, makeRecords(rowCount), active)
+			f.Add(data)
+		}
+	}
+	for _, kind := range []sectionType{sectionChunkChecksums, 100} {
+		_, data := writeSegmentWithSection(f, kind)
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -72,7 +82,7 @@ func FuzzOpenBytes(f *testing.F) {
 		if err == nil {
 			err = readEverything(t.Context(), s)
 		}
-		if err != nil {
+		if err != nil && errcode.GetCode(err) != errcode.NewerFormat {
 			requireCorruption(t, err, "mutated segment")
 		}
 	})
@@ -95,3 +105,78 @@ func FuzzReadDelta(f *testing.F) {
 }
 
 func getError[T any](_ T, err error) error { return err }
+
+// wrapBody returns an indexed segment with valid checksums.
+func wrapBody(t testing.TB, body []byte, format byte) (collection.Segment, []byte) {
+	var output bytes.Buffer
+	writer := acquireEnvelopeWriter(&output)
+	defer writer.releaseWriter()
+	writer.format = format
+	writer.writeBytes(body)
+	entry, err := writer.finishSegment(collection.Segment{Kind: collection.SegmentIndexed, Offsets: testOffsets})
+	requireNoError(t, err)
+	return entry, output.Bytes()
+}
+
+// writeSegmentWithSection returns makeRecords(5) with one empty typed section that has parameters.
+func writeSegmentWithSection(t testing.TB, kind sectionType) (collection.Segment, []byte) {
+	entry, data := writeSegmentAtVersion(t, makeRecords(5), version.Base)
+	body, _, err := splitEnvelope(&entry, data)
+	requireNoError(t, err)
+	sections, end := []byte{1, byte(kind), 0, 0, 2, 7, 7}, len(body)-directorySizeBytes
+	directorySize := binary.LittleEndian.Uint32(body[end:]) + uint32(len(sections))
+	return wrapBody(t, wire.AppendUint32(slices.Concat(body[:end], sections), directorySize), sectionFormat)
+}
+
+func TestClusterVersionSelectsTheFormat(t *testing.T) {
+	for active, fixture := range map[version.Version]string{
+		version.SegmentSections - 1: "v1-postings.segment", version.SegmentSections: "v2-postings.segment",
+	} {
+		expected, err := os.ReadFile(filepath.Join("testdata", fixture))
+		requireNoError(t, err)
+		if _, data := writeSegmentAtVersion(t, makeRecords(1024), active); !bytes.HasSuffix(expected, data) {
+			t.Errorf("cluster_version=%d: the segment differs from %s", active, fixture)
+		}
+	}
+}
+
+func TestUnknownOptionalSectionIsSkipped(t *testing.T) {
+	entry, data := writeSegmentWithSection(t, 100)
+	s, err := OpenBytes(&entry, data)
+	requireNoError(t, err)
+	checkContents(t, s, makeRecords(5))
+}
+
+func TestUnknownFormatOrRequiredSectionIsANewerFormat(t *testing.T) {
+	sectionEntry, sectionData := writeSegmentWithSection(t, 101)
+	formatEntry, formatData := wrapBody(t, []byte("unknown"), newestFormat+1)
+	for index, err := range []error{
+		getError(OpenBytes(&sectionEntry, sectionData)),
+		getError(OpenSource(t.Context(), &sectionEntry, newTestSource(sectionData, -1))),
+		Verify(&formatEntry, formatData),
+		getError(OpenSource(t.Context(), &formatEntry, newTestSource(formatData, -1))),
+	} {
+		if errcode.GetCode(err) != errcode.NewerFormat {
+			t.Errorf("case_index=%d: error=%v, expected errcode.NewerFormat", index, err)
+		}
+	}
+}
+
+// FuzzOpenMappedSource gives each mutated body valid checksums, and reads it like a file of the disk cache.
+func FuzzOpenMappedSource(f *testing.F) {
+	for _, rowCount := range []int{0, 6, minPostingsRowCount} {
+		entry, data := writeTestSegment(f, makeRecords(rowCount))
+		body, _, _ := splitEnvelope(&entry, data)
+		f.Add(body)
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		entry, data := wrapBody(t, body, sectionFormat)
+		s, err := OpenSource(t.Context(), &entry, newMappedSource(t, data))
+		if err == nil {
+			err = readEverything(t.Context(), s)
+		}
+		if err != nil && errcode.GetCode(err) != errcode.NewerFormat {
+			requireCorruption(t, err, "mutated segment")
+		}
+	})
+}

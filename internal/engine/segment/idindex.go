@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/nerola/logvec/internal/engine/vector"
 	"github.com/nerola/logvec/internal/model/collection"
 )
 
@@ -22,8 +23,7 @@ var overflowSeed = maphash.MakeSeed()
 // idIndex finds rows by the high 32 bits of their ID hash. Because the entries are sorted by hash, a
 // hash range is contiguous, and a join of two segments reads both sequentially.
 type idIndex struct {
-	file    *blockFile
-	entries []uint64
+	entries numberArray[uint64]
 	// firstEntry and lastEntry are copies, which need no verification.
 	firstEntry, lastEntry uint64
 	// bucketStarts[(hash - first hash) >> bucketShift] is the first entry of a bucket of 4 to 16 entries.
@@ -36,24 +36,32 @@ type idIndex struct {
 func makeIDEntry(hash uint64, row uint32) uint64 { return hash>>32<<32 | uint64(row) }
 
 // openIndex reports whether entries are ascending and name valid rows.
-func (x *idIndex) openIndex(file *blockFile, entries []uint64) bool {
-	if x.file, x.entries = file, entries; len(entries) > 0 {
-		x.firstEntry, x.lastEntry = entries[0], entries[len(entries)-1]
-	}
-	for index, entry := range entries {
-		if int(uint32(entry)) >= len(entries) || (index > 0 && entry <= entries[index-1]) {
-			return false
-		}
-	}
-	if len(entries) < minBucketedEntryCount {
+func (x *idIndex) openIndex(entries numberArray[uint64]) bool {
+	x.entries = entries
+	entryCount := entries.getLength()
+	if entryCount == 0 {
 		return true
 	}
-	firstHash := entries[0] >> 32
-	hashSpan := entries[len(entries)-1]>>32 - firstHash
-	x.bucketShift = max(0, bits.Len64(hashSpan)-bits.Len(uint(len(entries)/8)))
-	x.bucketStarts = make([]uint32, hashSpan>>x.bucketShift+2)
-	for _, entry := range entries {
-		x.bucketStarts[(entry>>32-firstHash)>>x.bucketShift+1]++
+	x.firstEntry, x.lastEntry = entries.readValue(0), entries.readValue(entryCount-1)
+	if x.lastEntry < x.firstEntry {
+		return false
+	}
+	if entryCount >= minBucketedEntryCount || entries.mappedFile != nil {
+		hashSpan := x.lastEntry>>32 - x.firstEntry>>32
+		x.bucketShift = max(0, bits.Len64(hashSpan)-bits.Len(uint(entryCount/8)))
+		x.bucketStarts = make([]uint32, hashSpan>>x.bucketShift+2)
+	}
+	var previous uint64
+	for startIndex, values := range x.entries.iterateRanges(0, entryCount) {
+		for index, entry := range values {
+			if int(uint32(entry)) >= entryCount || entry > x.lastEntry || startIndex+index > 0 && entry <= previous {
+				return false
+			}
+			previous = entry
+			if x.bucketStarts != nil {
+				x.bucketStarts[x.findBucket(entry)+1]++
+			}
+		}
 	}
 	for bucket := 1; bucket < len(x.bucketStarts); bucket++ {
 		x.bucketStarts[bucket] += x.bucketStarts[bucket-1]
@@ -61,14 +69,20 @@ func (x *idIndex) openIndex(file *blockFile, entries []uint64) bool {
 	return true
 }
 
-// indexOverflowingBuckets fills overflowEntries. The IDs must have been fetched.
+// findBucket returns at least len(bucketStarts)-1 for a hash outside all buckets.
+func (x *idIndex) findBucket(hash uint64) uint64 {
+	return (hash>>32 - x.firstEntry>>32) >> x.bucketShift
+}
+
+// indexOverflowingBuckets fills overflowEntries. The IDs must have been loaded.
 func (s *Indexed) indexOverflowingBuckets() {
 	x := &s.ids
 	for bucket := 1; bucket < len(x.bucketStarts); bucket++ {
-		if entries := x.entries[x.bucketStarts[bucket-1]:x.bucketStarts[bucket]]; len(entries) > maxScannedBucketLength {
-			for _, entry := range entries {
-				row := uint32(entry)
-				x.overflowEntries = append(x.overflowEntries, makeIDEntry(maphash.Bytes(overflowSeed, s.GetValue(row, ColumnID)), row))
+		if start, end := int(x.bucketStarts[bucket-1]), int(x.bucketStarts[bucket]); end-start > maxScannedBucketLength {
+			var buffer [IDBufferSize]byte
+			for _, entry := range x.entries.readRange(nil, start, end) {
+				hash := maphash.Bytes(overflowSeed, s.ReadID(buffer[:], uint32(entry)))
+				x.overflowEntries = append(x.overflowEntries, makeIDEntry(hash, uint32(entry)))
 			}
 		}
 	}
@@ -82,21 +96,45 @@ func (x *idIndex) findOverflowEntries(id []byte) []uint64 {
 	return selectLeadingEntries(x.overflowEntries[start:], hash)
 }
 
+// entryWindow holds a copy of the entries [start, end) of one mapped idIndex.
+type entryWindow struct {
+	start, end int
+	// readsAhead is set if the hashes of consecutive lookups ascend in small steps.
+	readsAhead bool
+	entries    [maxScannedBucketLength]uint64
+}
+
+// readBucket returns the entries [start, end), of which there are at most maxScannedBucketLength.
+func (x *idIndex) readBucket(window *entryWindow, start, end int) []uint64 {
+	if x.entries.mappedFile == nil || start == end {
+		return x.entries.unverified[start:end]
+	}
+	if start < window.start || end > window.end {
+		window.start, window.end = start, end
+		if window.readsAhead {
+			window.end = min(start+len(window.entries), x.entries.getLength())
+		}
+		x.entries.readRange(window.entries[:], window.start, window.end)
+	}
+	return window.entries[start-window.start : end-window.start]
+}
+
 // findEntries returns the entries whose high 32 bits equal those of hash, unless their bucket has overflowed.
-func (x *idIndex) findEntries(hash uint64) (_ []uint64, hasOverflowed bool) {
-	entries, firstEntry := x.entries, makeIDEntry(hash, 0)
-	var start int
+func (x *idIndex) findEntries(window *entryWindow, hash uint64) (entries []uint64, hasOverflowed bool) {
+	start, firstEntry := 0, makeIDEntry(hash, 0)
 	if x.bucketStarts == nil {
-		start, _ = slices.BinarySearch(reverifyValues(x.file, entries), firstEntry)
+		entries = x.entries.unverified
+		start, _ = slices.BinarySearch(entries, firstEntry)
 	} else {
-		bucket := (hash>>32 - x.firstEntry>>32) >> x.bucketShift
+		bucket := x.findBucket(hash)
 		if bucket >= uint64(len(x.bucketStarts)-1) {
 			return nil, false
 		}
-		if entries = entries[x.bucketStarts[bucket]:x.bucketStarts[bucket+1]]; len(entries) > maxScannedBucketLength {
+		bucketStart, bucketEnd := int(x.bucketStarts[bucket]), int(x.bucketStarts[bucket+1])
+		if bucketEnd-bucketStart > maxScannedBucketLength {
 			return nil, true
 		}
-		entries = reverifyValues(x.file, entries)
+		entries = x.readBucket(window, bucketStart, bucketEnd)
 		for start < len(entries) && entries[start] < firstEntry {
 			start++
 		}
@@ -113,14 +151,11 @@ func selectLeadingEntries(entries []uint64, hash uint64) []uint64 {
 	return entries[:end]
 }
 
-// selectEntries returns the entries in hashes.
-func (x *idIndex) selectEntries(hashes collection.HashRange) []uint64 {
-	findPrefix := func(prefix uint64) int {
-		return sort.Search(len(x.entries), func(index int) bool {
-			return reverifyValues(x.file, x.entries[index:index+1])[0]>>(64-hashes.Bits) >= prefix
-		})
-	}
-	return reverifyValues(x.file, x.entries[findPrefix(uint64(hashes.Prefix)):findPrefix(uint64(hashes.Prefix)+1)])
+// findPrefix returns the index of the first entry whose high bitCount bits are at least prefix.
+func (x *idIndex) findPrefix(prefix uint64, bitCount uint8) int {
+	return sort.Search(x.entries.getLength(), func(index int) bool {
+		return x.entries.readValue(index)>>(64-bitCount) >= prefix
+	})
 }
 
 // FindRow returns the row of id, whose collection.HashRecordID is hash. A tombstone is not found.
@@ -131,42 +166,33 @@ func (s *Indexed) FindRow(hash uint64, id []byte) (row uint32, isFound bool) {
 
 // FindRowOrTombstone is FindRow that also finds a tombstone, whose number is GetRowCount or more.
 func (s *Indexed) FindRowOrTombstone(hash uint64, id []byte) (row uint32, isFound bool) {
-	entries, hasOverflowed := s.ids.findEntries(hash)
+	var window entryWindow
+	entries, hasOverflowed := s.ids.findEntries(&window, hash)
 	if hasOverflowed {
 		entries = s.ids.findOverflowEntries(id)
 	}
 	for _, entry := range entries {
-		if row := uint32(entry); bytes.Equal(s.GetValue(row, ColumnID), id) {
+		var buffer [IDBufferSize]byte
+		if row := uint32(entry); bytes.Equal(s.ReadID(buffer[:], row), id) {
 			return row, true
 		}
 	}
 	return 0, false
 }
 
-// maxPreloadCount lookups touch 8 KiB, which stays in the L1 cache.
-const maxPreloadCount = 64
+// maxPreloadCount lookups touch 12 KiB, which stays in the L1 cache.
+const maxPreloadCount = 32
 
 // AppendCandidates appends the indexes of those hashes that may have a row or a tombstone. Its loads are independent,
 // so their cache misses overlap, unlike those of consecutive calls of FindRowOrTombstone.
 func (s *Indexed) AppendCandidates(destination []uint32, hashes []uint64) []uint32 {
 	x := &s.ids
-	if len(x.entries) == 0 {
-		return destination
-	}
-	firstHash, lastIndex := x.entries[0]>>32, len(x.entries)-1
-	var starts [maxPreloadCount]uint64
+	var window entryWindow
 	for base := 0; base < len(hashes); base += maxPreloadCount {
-		chunk := hashes[base:min(base+maxPreloadCount, len(hashes))]
-		if x.bucketStarts != nil {
-			for index, hash := range chunk {
-				starts[index] = uint64(x.bucketStarts[min((hash>>32-firstHash)>>x.bucketShift, uint64(len(x.bucketStarts)-1))])
-			}
-			for index, start := range starts[:len(chunk)] {
-				starts[index] = x.entries[min(int(start), lastIndex)] ^ x.entries[min(int(start)+7, lastIndex)]
-			}
-		}
-		for index, hash := range chunk {
-			if entries, hasOverflowed := x.findEntries(hash); hasOverflowed || len(entries) > 0 {
+		batch := hashes[base:min(base+maxPreloadCount, len(hashes))]
+		s.prefetchBuckets(batch)
+		for index, hash := range batch {
+			if entries, hasOverflowed := x.findEntries(&window, hash); hasOverflowed || len(entries) > 0 {
 				destination = append(destination, uint32(base+index))
 			}
 		}
@@ -174,26 +200,58 @@ func (s *Indexed) AppendCandidates(destination []uint32, hashes []uint64) []uint
 	return destination
 }
 
+// prefetchBuckets starts loading the first chunk of the buckets of at most maxPreloadCount hashes into the CPU cache.
+func (s *Indexed) prefetchBuckets(hashes []uint64) {
+	x := &s.ids
+	if x.bucketStarts == nil {
+		return
+	}
+	var starts [maxPreloadCount]uint32
+	for index, hash := range hashes {
+		starts[index] = x.bucketStarts[min(x.findBucket(hash), uint64(len(x.bucketStarts)-2))]
+	}
+	for _, start := range starts[:len(hashes)] {
+		vector.Prefetch(s.file.getUnverifiedBytes(s.file.alignExtent(extent{x.entries.position + 8*int(start), 8}, chunkSize)))
+	}
+}
+
 // IterateShadowedRows yields the rows in hashes whose ID has a row or a tombstone in newer. Its cost follows
 // the smaller of the two segments.
 func (s *Indexed) IterateShadowedRows(newer *Indexed, hashes collection.HashRange) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		isOlderSmaller := len(s.ids.entries) < len(newer.ids.entries)
+		isOlderSmaller := s.ids.entries.getLength() < newer.ids.entries.getLength()
 		scanned, probed := newer, s
 		if isOlderSmaller {
 			scanned, probed = s, newer
 		}
-		for _, scannedEntry := range scanned.ids.selectEntries(hashes) {
-			probedEntries, hasOverflowed := probed.ids.findEntries(scannedEntry)
+		scanned.joinIDs(probed, hashes, func(scannedRow, row uint32) bool {
+			if isOlderSmaller {
+				row = scannedRow
+			}
+			return int(row) >= s.directory.rowCount || yield(row)
+		})
+	}
+}
+
+// joinIDs yields the rows or tombstones of s and probed that have the same ID in hashes.
+func (s *Indexed) joinIDs(probed *Indexed, hashes collection.HashRange, yield func(row, probedRow uint32) bool) {
+	const maxReadaheadRatio = 16
+	window := entryWindow{readsAhead: probed.ids.entries.getLength() <= maxReadaheadRatio*s.ids.entries.getLength()}
+	var idBuffer, probedIDBuffer [IDBufferSize]byte
+	start := s.ids.findPrefix(uint64(hashes.Prefix), hashes.Bits)
+	for _, entries := range s.ids.entries.iterateRanges(start, s.ids.findPrefix(uint64(hashes.Prefix)+1, hashes.Bits)) {
+		for _, entry := range entries {
+			probedEntries, hasOverflowed := probed.ids.findEntries(&window, entry)
+			if len(probedEntries) == 0 && !hasOverflowed {
+				continue
+			}
+			id := s.ReadID(idBuffer[:], uint32(entry))
 			if hasOverflowed {
-				probedEntries = probed.ids.findOverflowEntries(scanned.GetValue(uint32(scannedEntry), ColumnID))
+				probedEntries = probed.ids.findOverflowEntries(id)
 			}
 			for _, probedEntry := range probedEntries {
-				row, newerRow := uint32(probedEntry), uint32(scannedEntry)
-				if isOlderSmaller {
-					row, newerRow = newerRow, row
-				}
-				if int(row) < s.directory.rowCount && s.hasEqualID(row, newer, newerRow) && !yield(row) {
+				probedRow := uint32(probedEntry)
+				if bytes.Equal(id, probed.ReadID(probedIDBuffer[:], probedRow)) && !yield(uint32(entry), probedRow) {
 					return
 				}
 			}
@@ -201,21 +259,9 @@ func (s *Indexed) IterateShadowedRows(newer *Indexed, hashes collection.HashRang
 	}
 }
 
-// hasEqualID compares two rows whose hashes are equal. Damage would make equal IDs differ, so only that result is verified.
-func (s *Indexed) hasEqualID(row uint32, other *Indexed, otherRow uint32) bool {
-	id := s.getUnverifiedID(row)
-	return len(id) > 0 && bytes.Equal(id, other.getUnverifiedID(otherRow)) || bytes.Equal(s.GetValue(row, ColumnID), other.GetValue(otherRow, ColumnID))
-}
-
-func (s *Indexed) getUnverifiedID(row uint32) []byte {
-	ends := s.locateEnds(row, ColumnID)
-	location, _ := s.decodeEnds(row, ColumnID, s.file.body[ends.position:][:ends.length])
-	return s.file.body[location.position:][:location.length]
-}
-
 // HasRowsOutside reports whether the ID hash of a row or a tombstone is not in hashes.
 func (s *Indexed) HasRowsOutside(hashes collection.HashRange) bool {
-	return len(s.ids.entries) > 0 && (!hashes.ContainsHash(s.ids.firstEntry) || !hashes.ContainsHash(s.ids.lastEntry))
+	return s.ids.entries.getLength() > 0 && (!hashes.ContainsHash(s.ids.firstEntry) || !hashes.ContainsHash(s.ids.lastEntry))
 }
 
 // IterateRowsOutside yields the rows whose ID hash is not in hashes.
@@ -224,19 +270,21 @@ func (s *Indexed) IterateRowsOutside(hashes collection.HashRange) iter.Seq[uint3
 		if !s.HasRowsOutside(hashes) {
 			return
 		}
-		for _, entry := range reverifyValues(&s.file, s.ids.entries) {
-			if row := uint32(entry); !hashes.ContainsHash(entry) && int(row) < s.directory.rowCount && !yield(row) {
-				return
+		for _, entries := range s.ids.entries.iterateRanges(0, s.ids.entries.getLength()) {
+			for _, entry := range entries {
+				if row := uint32(entry); !hashes.ContainsHash(entry) && int(row) < s.directory.rowCount && !yield(row) {
+					return
+				}
 			}
 		}
 	}
 }
 
-// IterateTombstones yields the deleted IDs. They alias the segment.
+// IterateTombstones yields the deleted IDs. They are valid as long as the segment.
 func (s *Indexed) IterateTombstones() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for row := s.directory.rowCount; row < s.directory.countValues(ColumnID); row++ {
-			if !yield(s.GetValue(uint32(row), ColumnID)) {
+			if !yield(s.ReadID(nil, uint32(row))) {
 				return
 			}
 		}

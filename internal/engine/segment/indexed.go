@@ -1,32 +1,26 @@
 package segment
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
-	"slices"
 	"sync/atomic"
-	"time"
 
-	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/pagefault"
-	"github.com/nerola/logvec/internal/platform/wire"
-	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
-// Indexed reads an indexed segment in place. IDs, the ID index and insertion offsets are readable once
-// it is open; other values are readable after FetchRows or FetchColumns. It is safe for concurrent use.
+// Indexed is an open indexed segment. Its IDs, ID index and insertion offsets are loaded, and a Reader reads its other
+// values. It is safe for concurrent use.
 type Indexed struct {
 	file      blockFile
 	directory directory
-	// fetchedColumns is the Columns whose values are all verified.
-	fetchedColumns atomic.Uint32
 	// fields is parallel to directory.fields. An element is nil until it is fetched.
 	fields           []atomic.Pointer[fieldIndex]
 	fieldMemoryBytes atomic.Int64
 	rankColumnCount  atomic.Int32
-	insertionOffsets []collection.Offset
+	insertionOffsets numberArray[collection.Offset]
 	ids              idIndex
 }
 
@@ -50,16 +44,17 @@ func OpenSource(ctx context.Context, entry *collection.Segment, source Source) (
 	if err != nil {
 		return nil, err
 	}
-	s := &Indexed{file: blockFile{
-		entry: *entry, body: body, trailer: trailer,
-		source: source, verifiedBlocks: make([]atomic.Uint64, countBlocks(len(body))/64+1),
-	}}
-	if pagefault.IsRegistered(body) {
-		s.file.verificationTimes, s.file.openTime = make([]atomic.Int64, countBlocks(len(body))), time.Now()
-		s.file.blockGroups = make([]blockGroup, countBlocks(len(body))/groupBlockCount+1)
+	s := &Indexed{file: blockFile{entry: *entry, body: body, source: source, isMapped: pagefault.IsRegistered(body)}}
+	if s.file.isMapped {
+		s.file.derivedChecksums = make([]atomic.Pointer[chunkChecksums], countBlocks(len(body)))
 	}
-	defer s.VerifyUsedBlocks(StartEpoch())
-	if err := s.file.fetchVerified(ctx, extent{len(body), len(trailer)}, func() error { return verifyTrailer(entry, trailer) }); err != nil {
+	if stream, isStream := source.(StreamSource); isStream {
+		s.file.isStreamed = stream.IsStreamed()
+	}
+	if err := s.file.fetchVerified(ctx, extent{len(body), len(trailer)}, func() error {
+		s.file.trailer = bytes.Clone(trailer)
+		return verifyTrailer(entry, s.file.trailer)
+	}); err != nil {
 		return nil, err
 	}
 	if err := s.openBody(ctx, ColumnID.GetMask()); err != nil {
@@ -68,20 +63,30 @@ func OpenSource(ctx context.Context, entry *collection.Segment, source Source) (
 	return s, nil
 }
 
+// openBody validates the ends of columns, which must be loaded with the IDs.
 func (s *Indexed) openBody(ctx context.Context, columns Columns) error {
 	if err := s.readDirectory(ctx); err != nil {
 		return err
 	}
 	d := &s.directory
 	s.fields = make([]atomic.Pointer[fieldIndex], len(d.fields))
-	if err := s.fetchColumnsAndExtents(ctx, columns, d.insertionOffsets, d.idIndex); err != nil {
+	s.file.storedChecksums = d.chunkChecksums
+	ids := &d.columns[ColumnID]
+	if err := s.file.loadSections(ctx, ids.values, ids.ends, d.insertionOffsets, d.idIndex); err != nil {
 		return err
 	}
-	s.insertionOffsets = wire.CastFromBytes[collection.Offset](s.file.getBytes(d.insertionOffsets))
-	if !slices.IsSorted(s.insertionOffsets) || (d.rowCount > 0 && s.insertionOffsets[d.rowCount-1] >= d.offsets.End) {
+	for column := range columnCount {
+		if column != ColumnVector && columns.HasColumn(column) {
+			if err := s.validateEnds(column); err != nil {
+				return err
+			}
+		}
+	}
+	s.insertionOffsets = openNumberArray[collection.Offset](&s.file, d.insertionOffsets)
+	if d.rowCount > 0 && (d.offsets.End == 0 || !isAscendingUpTo(s.insertionOffsets, d.offsets.End-1)) {
 		return newCorruptionError(&s.file.entry, "insertion offsets are not ascending and below end_offset=%d", d.offsets.End)
 	}
-	if !s.ids.openIndex(&s.file, wire.CastFromBytes[uint64](s.file.getBytes(d.idIndex))) {
+	if !s.ids.openIndex(openNumberArray[uint64](&s.file, d.idIndex)) {
 		return newCorruptionError(&s.file.entry, "malformed ID index: entry_count=%d", d.countValues(ColumnID))
 	}
 	s.indexOverflowingBuckets()
@@ -94,17 +99,22 @@ func (s *Indexed) readDirectory(ctx context.Context) error {
 	if end < 0 {
 		return newCorruptionError(&file.entry, "indexed body_size=%d", len(file.body))
 	}
-	if err := file.fetchExtents(ctx, extent{end, directorySizeBytes}); err != nil {
+	if err := file.loadSections(ctx, extent{end, directorySizeBytes}); err != nil {
 		return err
 	}
-	size := int(binary.LittleEndian.Uint32(file.getBytes(extent{end, directorySizeBytes})))
+	size := int(binary.LittleEndian.Uint32(file.readLoaded(nil, extent{end, directorySizeBytes})))
 	if size > end {
 		return newCorruptionError(&file.entry, "directory_size=%d exceeds the body", size)
 	}
-	if err := file.fetchExtents(ctx, extent{end - size, size}); err != nil {
+	if err := file.loadSections(ctx, extent{end - size, size}); err != nil {
 		return err
 	}
-	if !d.decodeDirectory(file.getBytes(extent{end - size, size}), end-size) {
+	isValid := d.decodeDirectory(file.readLoaded(nil, extent{end - size, size}), end-size, getFormat(file.trailer))
+	if d.unsupportedSection != 0 {
+		return errcode.Errorf(errcode.NewerFormat, "segment of object=%s needs section_type=%d; use a newer release",
+			file.entry.Object.FormatKey(), d.unsupportedSection)
+	}
+	if !isValid {
 		return newCorruptionError(&file.entry, "malformed directory: directory_size=%d", size)
 	}
 	if d.offsets != file.entry.Offsets {
@@ -124,7 +134,7 @@ func (s *Indexed) GetRowCount() int { return s.directory.rowCount }
 
 // GetInsertionOffset returns the insertion offset of a row. It ascends with the row number.
 func (s *Indexed) GetInsertionOffset(row uint32) collection.Offset {
-	return reverifyValues(&s.file, s.insertionOffsets[row:row+1])[0]
+	return s.insertionOffsets.readValue(int(row))
 }
 
 // IsInInsertionOrder implements index.InsertionOrder.
@@ -136,76 +146,9 @@ func (s *Indexed) GetMemoryBytes() int64 {
 	size := len(s.file.body)
 	if d := &s.directory; s.file.source != nil {
 		size = d.vectorIndex.length + d.idIndex.length + d.insertionOffsets.length + len(s.file.trailer)
+		size += 8*len(s.file.derivedChecksums) + chunkChecksumsSize*int(s.file.derivedBlockCount.Load())
 	}
 	return int64(size+4*len(s.ids.bucketStarts)+8*cap(s.ids.overflowEntries)) + s.fieldMemoryBytes.Load()
-}
-
-// OpenVectors fetches what a search scans, and returns it as a part that allows every row, with the
-// memory that it adds to GetMemoryBytes. The segment must have rows.
-func (s *Indexed) OpenVectors(ctx context.Context) (part index.Part, memoryBytes int64, err error) {
-	defer s.VerifyUsedBlocks(StartEpoch())
-	d := &s.directory
-	if d.vectorIndex.length == 0 {
-		vectors, err := s.readAllVectors(ctx)
-		if err != nil {
-			return index.Part{}, 0, err
-		}
-		set := index.NewSetFromVectors(d.space, d.dimension, wire.CastFromBytes[float32](vectors))
-		if memoryBytes = set.GetMemorySize(); s.file.source == nil {
-			memoryBytes -= int64(len(vectors))
-		}
-		return index.Part{Set: set, RowCount: d.rowCount, Insertions: s}, memoryBytes, nil
-	}
-	// With the positions of the values, a result of a segment that is not on the disk takes one round of fetches.
-	if err := s.file.fetchExtents(ctx, d.vectorIndex, d.columns[ColumnDocument].ends, d.columns[ColumnMetadata].ends); err != nil {
-		return index.Part{}, 0, err
-	}
-	codes := s.file.getBytes(d.vectorIndex)
-	if loader, isLoader := s.file.source.(PageLoader); isLoader {
-		codes = loader.PinRange(int64(d.vectorIndex.position), int64(d.vectorIndex.length))
-	}
-	vectorIndex, err := index.Open(codes)
-	if err != nil {
-		return index.Part{}, 0, newCorruptionError(&s.file.entry, "%v", err)
-	}
-	if vectorIndex.GetRowCount() != d.rowCount || vectorIndex.GetDimension() != d.dimension {
-		return index.Part{}, 0, newCorruptionError(&s.file.entry, "vector index has row_count=%d dimension=%d, expected %d and %d",
-			vectorIndex.GetRowCount(), vectorIndex.GetDimension(), d.rowCount, d.dimension)
-	}
-	return index.Part{Index: vectorIndex, Fetch: s.copyVectors, Insertions: s}, vectorIndex.GetMemorySize(), nil
-}
-
-// readAllVectors returns the vector column. That of a mapped file is copied, because a search does not verify what it
-// scans. The copy bypasses a disk cache that has no space for the segment.
-func (s *Indexed) readAllVectors(ctx context.Context) ([]byte, error) {
-	values := s.directory.columns[ColumnVector].values
-	if source, isCached := s.file.source.(cachedSource); isCached && !source.CanFetchAll() {
-		return s.file.copyExtent(ctx, values)
-	}
-	switch err := s.FetchColumns(ctx, ColumnVector.GetMask()); {
-	case errors.Is(err, blobcache.ErrFull):
-		return s.file.copyExtent(ctx, values)
-	case err != nil:
-		return nil, err
-	case s.file.verificationTimes != nil:
-		return wire.AppendLarge(nil, s.file.getBytes(values)), nil
-	default:
-		return s.file.getBytes(values), nil
-	}
-}
-
-// copyVectors is an index.FetchFunc.
-func (s *Indexed) copyVectors(ctx context.Context, rows []uint32, destination []float32) error {
-	var plan fetchPlan
-	for _, row := range rows {
-		plan.addExtent(&s.file, s.locateVector(row))
-	}
-	isBypassing, err := FetchOrBypass(ctx, func() error { return plan.runPlan(ctx) })
-	if err != nil {
-		return err
-	}
-	output := wire.CastToBytes(destination)
-	return s.visitValues(ctx, rows, ColumnVector, isBypassing, func(_ int, vector []byte) { output = output[copy(output, vector):] })
 }
 
 // Prefetch makes the whole segment present in its Source. Blocks are still verified on first use.

@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -18,21 +19,21 @@ import (
 type RowReader interface {
 	GetRowCount() int
 	GetInsertionOffset(row uint32) collection.Offset
-	// GetValue has the contract of Indexed.GetValue.
+	// GetValue returns a ValueRequest.Value, which is valid until the next call.
 	GetValue(row uint32, column Column) []byte
 }
 
 // Contents is the input of WriteIndexed.
 type Contents struct {
-	Space     collection.Space
-	Dimension int
-	Offsets   collection.OffsetRange
-	Rows      RowReader
+	// ClusterVersion selects the newest format that every node reads.
+	ClusterVersion version.Version
+	Space          collection.Space
+	Dimension      int
+	Offsets        collection.OffsetRange
+	Rows           RowReader
 	// GetMetadata, if not nil, replaces Rows.GetValue for ColumnMetadata, which would have to copy patched metadata.
 	GetMetadata func(row uint32) record.PatchedMetadata
-	// ReverifyValue, if not nil, is called after the output may have blocked while a value was being copied.
-	ReverifyValue func(value []byte)
-	// Tombstones are distinct IDs that have no row. They must not alias a mapped file.
+	// Tombstones are distinct IDs that have no row.
 	Tombstones [][]byte
 	// IsPartition is set for the rows of a partitioned collection.
 	IsPartition bool
@@ -58,6 +59,9 @@ func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (co
 		rowCount: contents.Rows.GetRowCount(), tombstoneCount: len(contents.Tombstones),
 	}}
 	defer w.output.releaseWriter()
+	if contents.ClusterVersion >= version.SegmentSections {
+		w.output.format, w.output.addsChunkChecksums = sectionFormat, true
+	}
 	d := &w.directory
 	w.integers = make([]uint64, d.countValues(ColumnID))
 	// The sections that opening reads are last, beside the directory and the trailer.
@@ -80,8 +84,9 @@ func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (co
 	w.writeColumn(ColumnID)
 	w.writeInsertionOffsets()
 	w.writeIDIndex()
+	d.chunkChecksums = w.output.writeChunkChecksums()
 	var directoryBuffer [128]byte
-	w.output.writeBytes(appendDirectory(directoryBuffer[:0], d))
+	w.output.writeBytes(appendDirectory(directoryBuffer[:0], d, w.output.format))
 	return w.output.finishSegment(collection.Segment{
 		Kind: collection.SegmentIndexed, Offsets: d.offsets, RowCount: uint32(d.rowCount), TombstoneCount: uint32(d.tombstoneCount),
 		HasOversizedMetadata: w.maxMetadataBytes > record.MaxMetadataBytes,
@@ -104,21 +109,17 @@ func (w *indexedWriter) getMetadata(row uint32) record.PatchedMetadata {
 }
 
 func (w *indexedWriter) writeValue(row int, column Column) {
-	var value []byte
-	position, bufferedBytes := w.output.bodySize, len(w.output.buffer)
 	if column == ColumnMetadata {
-		metadata := w.getMetadata(uint32(row))
-		metadata.WriteFields(w.output.writeBytes)
-		value, w.maxMetadataBytes = metadata.Base, max(w.maxMetadataBytes, w.output.bodySize-position)
-	} else {
-		if value = w.getValue(row, column); value != nil && column.hasPresenceByte() {
-			w.output.writeBytes([]byte{0})
-		}
-		w.output.writeBytes(value)
+		position := w.output.bodySize
+		w.getMetadata(uint32(row)).WriteFields(w.output.writeBytes)
+		w.maxMetadataBytes = max(w.maxMetadataBytes, w.output.bodySize-position)
+		return
 	}
-	if hasFlushed := len(w.output.buffer)-bufferedBytes < w.output.bodySize-position; hasFlushed && w.contents.ReverifyValue != nil {
-		w.contents.ReverifyValue(value)
+	value := w.getValue(row, column)
+	if value != nil && column.hasPresenceByte() {
+		w.output.writeBytes([]byte{0})
 	}
+	w.output.writeBytes(value)
 }
 
 func (w *indexedWriter) writeColumn(column Column) {

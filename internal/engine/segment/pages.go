@@ -14,7 +14,7 @@ const (
 	pagedOutDuration = 5 * time.Millisecond
 )
 
-// pageReader makes values in verified blocks resident. Once one of them turns out to have left the page cache, it
+// pageReader makes fetched values resident. Once one of them turns out to have left the page cache, it
 // requests all others at once, so that they cost one disk latency instead of one page fault each.
 type pageReader struct {
 	// accessTime is zero until the first access has been timed.
@@ -28,6 +28,23 @@ type pageReader struct {
 type fileExtent struct {
 	loader PageLoader
 	extent
+}
+
+// addRun adds the bytes that the copy and the verification of e read.
+func (r *pageReader) addRun(file *blockFile, e extent) {
+	checksums, stored := file.findChunkChecksums(e.position / blockSize)
+	unitSize := chunkSize
+	if checksums == nil {
+		unitSize = blockSize
+	}
+	e = file.alignExtent(e, unitSize)
+	r.addExtent(file, stored)
+	requestCount := len(r.requested)
+	r.addExtent(file, e)
+	// A timed access reads only two pages. One system call costs less than the page faults of the others.
+	if loader, isLoader := file.source.(PageLoader); isLoader && len(r.requested) == requestCount && e.length > 4*blockSize {
+		r.requestExtent(file, fileExtent{loader, e})
+	}
 }
 
 func (r *pageReader) addExtent(file *blockFile, e extent) {
@@ -71,5 +88,5 @@ func (r *pageReader) waitForPages() {
 	for _, e := range r.requested {
 		e.loader.LoadPages(int64(e.position), int64(e.length))
 	}
-	r.requested, r.accessTime = r.requested[:0], time.Time{}
+	r.requested, r.accessTime, r.isPagedOut = r.requested[:0], time.Time{}, false
 }

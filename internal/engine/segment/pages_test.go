@@ -2,6 +2,7 @@ package segment
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,8 +75,10 @@ func TestDiskReadFreesTheProcessorSlot(t *testing.T) {
 				t.Error(err)
 			}
 		}()
-		round := readRound{pages: pageReader{isPagedOut: true}}
-		round.pages.addExtent(&blockFile{source: loader, body: make([]byte, 1)}, extent{0, 1})
-		requireNoError(t, round.finishRound(&reading))
+		loader.Source = newMappedSource(t, make([]byte, 1))
+		file := &blockFile{source: loader, body: loader.GetBytes(), isMapped: true}
+		file.derivedChecksums = make([]atomic.Pointer[chunkChecksums], 1)
+		reader := Reader{pages: pageReader{isPagedOut: true}}
+		requireNoError(t, reader.fetchRuns(&reading, []run{{file: file, extent: extent{0, 1}}}))
 	})
 }

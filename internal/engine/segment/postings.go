@@ -86,8 +86,13 @@ type PostingRange struct {
 	start, end int
 }
 
-// GetRows returns the rows of the range, in no order. They alias the segment.
-func (r PostingRange) GetRows() []uint32 { return r.field.getRows(r.start, r.end) }
+// AppendRows appends the rows of the range, in no order.
+func (r PostingRange) AppendRows(destination []uint32) []uint32 {
+	for _, rows := range r.field.rows.iterateRanges(r.start, r.end) {
+		destination = append(destination, rows...)
+	}
+	return destination
+}
 
 // GetRowCount returns the length of GetRows without reading them.
 func (r PostingRange) GetRowCount() int { return r.end - r.start }
@@ -183,7 +188,7 @@ func (r PostingRange) selectSide(comparison filter.Comparison, isExact bool) Pos
 	if comparison == filter.Less || comparison == filter.LessOrEqual {
 		return PostingRange{r.field, 0, r.start}
 	}
-	return PostingRange{r.field, r.end, len(r.field.rows)}
+	return PostingRange{r.field, r.end, r.field.rows.getLength()}
 }
 
 // appendConfirmedRuns appends the runs whose first row matches leaf.
@@ -191,18 +196,12 @@ func (s *Indexed) appendConfirmedRuns(ctx context.Context, destination, runs []P
 	if len(runs) == 0 {
 		return destination, nil
 	}
-	var requestBuffer [4]RowRequest
-	var rowBuffer [len(requestBuffer)]uint32
-	requests, rows := requestBuffer[:0], rowBuffer[:0]
+	var rowBuffer [4]uint32
+	rows := rowBuffer[:0]
 	for _, run := range runs {
-		row := run.field.getRows(run.start, run.start+1)[0]
-		requests, rows = append(requests, RowRequest{s, row, ColumnMetadata.GetMask()}), append(rows, row)
+		rows = append(rows, run.field.rows.readValue(run.start))
 	}
-	isBypassing, err := FetchOrBypass(ctx, func() error { return FetchRows(ctx, requests) })
-	if err != nil {
-		return nil, err
-	}
-	err = s.visitValues(ctx, rows, ColumnMetadata, isBypassing, func(index int, metadata []byte) {
+	err := s.visitColumn(ctx, rows, ColumnMetadata, func(index int, metadata []byte) {
 		if leaf.MatchValue(record.Metadata(metadata).FindValue(leaf.Key)) != leaf.IsNegated {
 			destination = append(destination, runs[index])
 		}

@@ -32,14 +32,14 @@ func (f *fieldIndex) getRanks() *rankColumn {
 			return
 		}
 		column := &rankColumn{ranks: make([]uint16, s.directory.rowCount)}
-		for len(f.rows)>>column.shift >= math.MaxUint16-1 {
+		for f.rows.getLength()>>column.shift >= math.MaxUint16-1 {
 			column.shift++
 		}
-		startEpoch := StartEpoch()
-		for position, row := range f.getRows(0, len(f.rows)) {
-			column.ranks[row] = uint16(1 + position>>column.shift)
+		for start, rows := range f.rows.iterateRanges(0, f.rows.getLength()) {
+			for index, row := range rows {
+				column.ranks[row] = uint16(1 + (start+index)>>column.shift)
+			}
 		}
-		s.VerifyUsedBlocks(startEpoch)
 		f.ranks = column
 		s.fieldMemoryBytes.Add(2 * int64(len(column.ranks)))
 	})
@@ -59,7 +59,11 @@ func (r PostingRange) convertToRanks() (*rankColumn, rankInterval) {
 		return nil, rankInterval{}
 	}
 	first, end := (r.start+1<<column.shift-1)>>column.shift, r.end>>column.shift
-	return column, rankInterval{uint16(1 + first), uint16(end - first), r.field.getRows(r.start, first<<column.shift), r.field.getRows(end<<column.shift, r.end)}
+	return column, rankInterval{
+		low: uint16(1 + first), width: uint16(end - first),
+		rowsBefore: r.field.rows.readRange(nil, r.start, first<<column.shift),
+		rowsAfter:  r.field.rows.readRange(nil, end<<column.shift, r.end),
+	}
 }
 
 // MarkRows sets the bit of each row of the range. bitmap has a bit for each row of the segment.
@@ -72,7 +76,9 @@ func (r PostingRange) MarkRows(bitmap []uint64) {
 			return
 		}
 	}
-	vector.SetBits(bitmap, r.GetRows())
+	for _, rows := range r.field.rows.iterateRanges(r.start, r.end) {
+		vector.SetBits(bitmap, rows)
+	}
 }
 
 // ProbeRows sets bit i of matches if the range holds rows[i], at a cost that does not follow the length of the
@@ -101,11 +107,11 @@ func (r PostingRange) ProbeRows(matches []uint64, rows []uint32) bool {
 
 // searchRows is ProbeRows without a rank column. It needs a range of one sort key, whose rows ascend.
 func (r PostingRange) searchRows(matches []uint64, rows []uint32) bool {
-	if r.start < r.end && r.field.getSortKey(r.start) != r.field.getSortKey(r.end-1) {
+	if r.start < r.end && r.field.sortKeys.readValue(r.start) != r.field.sortKeys.readValue(r.end-1) {
 		return false
 	}
 	for index, row := range rows {
-		compareRow := func(offset int) int { return cmp.Compare(row, r.field.getRows(r.start+offset, r.start+offset+1)[0]) }
+		compareRow := func(offset int) int { return cmp.Compare(row, r.field.rows.readValue(r.start+offset)) }
 		if _, isFound := sort.Find(r.GetRowCount(), compareRow); isFound {
 			matches[index/64] |= 1 << (index % 64)
 		}

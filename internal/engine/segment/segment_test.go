@@ -13,6 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -81,9 +82,15 @@ func requireCorruption(t *testing.T, err error, description string) {
 
 func writeTestSegment(t testing.TB, records recordList) (collection.Segment, []byte) {
 	t.Helper()
+	return writeSegmentAtVersion(t, records, version.Binary)
+}
+
+func writeSegmentAtVersion(t testing.TB, records recordList, active version.Version) (collection.Segment, []byte) {
+	t.Helper()
 	var output bytes.Buffer
 	entry, err := WriteIndexed(t.Context(), &output, &Contents{
-		Space: collection.SpaceCosine, Dimension: 2, Offsets: testOffsets, Rows: records, Tombstones: testTombstones,
+		ClusterVersion: active,
+		Space:          collection.SpaceCosine, Dimension: 2, Offsets: testOffsets, Rows: records, Tombstones: testTombstones,
 	})
 	requireNoError(t, err)
 	return entry, output.Bytes()
@@ -98,6 +105,12 @@ func makeTestBatches() []byte {
 	return builder.FinishBatch()
 }
 
+// readValue returns a copy of one value.
+func readValue(ctx context.Context, s *Indexed, row uint32, column Column) (value []byte, _ error) {
+	err := s.visitColumn(ctx, []uint32{row}, column, func(_ int, stored []byte) { value = bytes.Clone(stored) })
+	return value, err
+}
+
 // checkContents compares every value, lookup and posting list of s with records.
 func checkContents(t *testing.T, s *Indexed, records recordList) {
 	t.Helper()
@@ -105,9 +118,10 @@ func checkContents(t *testing.T, s *Indexed, records recordList) {
 		t.Fatalf("row_count=%d dimension=%d space=%d, expected %d, 2 and cosine", s.GetRowCount(), s.GetDimension(), s.GetSpace(), len(records))
 	}
 	for row := range uint32(len(records)) {
-		requireNoError(t, FetchRows(t.Context(), []RowRequest{{s, row, AllColumns}}))
 		for column := range columnCount {
-			if value, expected := s.GetValue(row, column), records.GetValue(row, column); !bytes.Equal(value, expected) || (value == nil) != (expected == nil) {
+			value, err := readValue(t.Context(), s, row, column)
+			requireNoError(t, err)
+			if expected := records.GetValue(row, column); !bytes.Equal(value, expected) || (value == nil) != (expected == nil) {
 				t.Fatalf("row=%d column=%d: value=%#v, expected %#v", row, column, value, expected)
 			}
 		}
@@ -131,7 +145,7 @@ func checkContents(t *testing.T, s *Indexed, records recordList) {
 
 func concatenateRows(ranges []PostingRange) (rows []uint32) {
 	for _, postings := range ranges {
-		rows = append(rows, postings.GetRows()...)
+		rows = postings.AppendRows(rows)
 	}
 	return rows
 }
@@ -165,6 +179,17 @@ func newTestSource(stored []byte, damagedPosition int) *testSource {
 }
 
 func (s *testSource) GetBytes() []byte { return s.data }
+
+func (s *testSource) HasRange(position, length int64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !slices.Contains(s.isFetched[position:position+length], false)
+}
+
+func (s *testSource) DownloadRange(_ context.Context, position int64, destination []byte) error {
+	copy(destination, s.stored[position:])
+	return nil
+}
 
 func (s *testSource) FetchRange(_ context.Context, position, length int64) error {
 	s.mutex.Lock()
@@ -254,7 +279,10 @@ func readEverything(ctx context.Context, s *Indexed) error {
 	rows := slices.AppendSeq(slices.Collect(s.IterateShadowedRows(s, collection.HashRange{})), s.IterateRowsOutside(collection.HashRange{Bits: 1}))
 	for _, row := range rows {
 		for column := range columnCount {
-			value := s.GetValue(row, column)
+			value, err := readValue(ctx, s, row, column)
+			if err != nil {
+				return err
+			}
 			s.FindRow(collection.HashRecordID(value), value)
 		}
 	}

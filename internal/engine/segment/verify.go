@@ -24,10 +24,8 @@ func VerifyRanges(entry *collection.Segment, read func(position int64, destinati
 		if err := read(int64(position), chunk); err != nil {
 			return err
 		}
-		for start := 0; start < len(chunk); start += blockSize {
-			if err := verifyBlock(entry, chunk[start:min(start+blockSize, len(chunk))], trailer, (position+start)/blockSize); err != nil {
-				return err
-			}
+		if err := verifyBlocks(entry, chunk, trailer, position/blockSize); err != nil {
+			return err
 		}
 	}
 	return nil

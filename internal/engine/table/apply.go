@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
-	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
@@ -35,6 +34,8 @@ type stagedOperation struct {
 	isInSegment bool
 	// isCombined is set once operand includes earlier merges.
 	isCombined bool
+	// replacedIndex locates segmentRow in scratch.replacedRows, if the operation is a merge.
+	replacedIndex int32
 }
 
 // ApplyBatches folds concatenated batches, the first at startOffset. Batches that are already applied
@@ -134,7 +135,7 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 		defer meter.Stop()
 	}
 	endOffset, groupBatches, inheritedBytes := v.offset, batches, 0
-	for len(batches) > 0 && len(s.operations) < maxGroupOperationCount/max(1, config.groupDivisor) {
+	for len(batches) > 0 && len(s.operations) < maxGroupOperationCount {
 		batch, remaining, err := record.ReadBatch(batches)
 		if err != nil {
 			return nil, err
@@ -155,7 +156,7 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 		endOffset, batches = endOffset+batch.GetOffsetCount(), remaining
 	}
 	v.locateReplacedRows(s)
-	if err := v.fetchReplacedRows(ctx, s); err != nil {
+	if err := v.readReplacedRows(ctx, s); err != nil {
 		return nil, err
 	}
 	for index := range s.operations {
@@ -200,67 +201,6 @@ func (v *version) stageBatch(config *Config, s *scratch, batch *record.Batch, st
 	return err
 }
 
-// locateReplacedRows locates the staged IDs in the segments.
-func (v *version) locateReplacedRows(s *scratch) {
-	if v.segmentCount == 0 {
-		return
-	}
-	// Most IDs of a bulk load are in no segment. Testing them against one segment at a time avoids most cache misses.
-	s.hashes = s.hashes[:0]
-	for index := range s.operations {
-		s.hashes = append(s.hashes, s.operations[index].hash)
-	}
-	candidates := s.rows.allocateSlice(len(s.operations))
-	for _, p := range v.getSegmentParts() {
-		for _, index := range p.segment.AppendCandidates(candidates[:0], s.hashes) {
-			s.operations[index].isInSegment = true
-		}
-	}
-	s.hashes = s.hashes[:0]
-	for index := range s.operations {
-		staged := &s.operations[index]
-		if !staged.isInSegment {
-			continue
-		}
-		staged.segmentRow, staged.isInSegment = v.findLiveRow(staged.hash, staged.operand.ID, 0, v.segmentCount)
-	}
-}
-
-// fetchReplacedRows fetches the values that operations inherit, except those that streamedRows reads later.
-func (v *version) fetchReplacedRows(ctx context.Context, s *scratch) error {
-	for index := range s.operations {
-		if staged := &s.operations[index]; record.GetEffect(staged.operation, staged.isInSegment) == record.EffectReplace {
-			p, row := &v.parts[staged.segmentRow.partIndex], staged.segmentRow.row
-			columns := p.removeDeferredColumns(row, getInheritedColumns(&staged.operand))
-			if v.borrowsVectors && p.segment.isStreamed() {
-				columns &^= segment.ColumnVector.GetMask()
-			}
-			s.requests = p.appendRowRequest(s.requests, row, columns)
-		}
-	}
-	if v.omitsStreamedText {
-		if err := omitStreamedText(ctx, v.getSegmentParts(), s.requests); err != nil {
-			return err
-		}
-	}
-	return s.fetchRequests(ctx)
-}
-
-// getInheritedColumns returns the columns of the current row that record.MergeRecord reads.
-func getInheritedColumns(operand *record.Record) segment.Columns {
-	columns := segment.ColumnMetadata.GetMask()
-	if operand.Vector == nil {
-		columns |= segment.ColumnVector.GetMask()
-	}
-	if operand.Document == nil {
-		columns |= segment.ColumnDocument.GetMask()
-	}
-	if operand.URI == nil {
-		columns |= segment.ColumnURI.GetMask()
-	}
-	return columns
-}
-
 // applyOperation returns the bytes that it inherited from a replaced row.
 func (v *version) applyOperation(config *Config, s *scratch, operationIndex int) int {
 	staged := &s.operations[operationIndex]
@@ -275,16 +215,25 @@ func (v *version) applyOperation(config *Config, s *scratch, operationIndex int)
 	case record.EffectNone:
 		return 0
 	case record.EffectRemove:
-		v.deleteRow(config, location, staged.offset)
+		v.deleteRow(config, location, staged.operand.ID, staged.offset)
 		return 0
 	case record.EffectReplace:
 		p := &v.parts[location.partIndex]
-		inheritedBytes, insertionOffset = p.measureInheritedValues(location.row, &staged.operand), p.getInsertionOffset(location.row)
+		insertionOffset = p.getInsertionOffset(location.row)
+		if p.memtable != nil {
+			inheritedBytes = p.memtable.measureInheritedValues(location.row, &staged.operand, v.dimension)
+		} else {
+			inheritedBytes = s.replacedRows[staged.replacedIndex].measureInheritedValues(&staged.operand)
+		}
 		isRepeated := p.memtable != nil && p.memtable.rows[location.row].writeOffset >= v.offset
-		if (isRepeated || inheritedBytes >= minCombinedRowBytes) && s.deferMerge(operationIndex, config.HistoryDuration > 0, v.borrowsVectors) {
+		if (isRepeated || inheritedBytes >= minCombinedRowBytes) && s.deferMerge(operationIndex, config.HistoryDuration > 0, v.isCompaction) {
 			return 0
 		}
-		current, inherited = p.inheritValues(location.row, &staged.operand, v)
+		if p.memtable != nil {
+			current, inherited = p.inheritValues(location.row, &staged.operand, v)
+		} else {
+			current, inherited = s.replacedRows[staged.replacedIndex].inheritValues(&staged.operand, v)
+		}
 		p.removeRow(location.row, staged.offset, config.HistoryDuration > 0)
 	case record.EffectInsert:
 	}
@@ -292,12 +241,12 @@ func (v *version) applyOperation(config *Config, s *scratch, operationIndex int)
 	if merged.Metadata != nil {
 		s.metadata = merged.Metadata
 	}
-	v.appendRow(config.Space, &merged, inherited, insertionOffset, staged.offset)
+	v.appendRow(config.Space, &merged, &inherited, insertionOffset, staged.offset)
 	return inheritedBytes
 }
 
-func (v *version) deleteRow(config *Config, location rowLocation, offset collection.Offset) {
+func (v *version) deleteRow(config *Config, location rowLocation, id []byte, offset collection.Offset) {
 	p := &v.parts[location.partIndex]
 	p.removeRow(location.row, offset, config.HistoryDuration > 0)
-	v.logDeletion(offset, p.getValue(location.row, segment.ColumnID))
+	v.logDeletion(offset, id)
 }

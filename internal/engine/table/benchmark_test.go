@@ -2,6 +2,7 @@ package table_test
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -20,6 +22,8 @@ const (
 	benchmarkDimension = 384
 	resultInclude      = table.IncludeDocument | table.IncludeMetadata
 )
+
+var clusterVersion = flag.Uint("table.cluster-version", uint(version.Binary), "selects the format of large segments")
 
 // workload generates agent memories: a 36-byte ID, a 300-byte document and four metadata keys.
 type workload struct {
@@ -225,7 +229,10 @@ func newCachedCollection(t testing.TB) *cachedCollection {
 
 func (c *cachedCollection) planFlush(batches []byte) *table.Compaction {
 	offset := c.manifest.CompactedOffset
-	return &table.Compaction{Config: c.config, Segments: c.manifest.Segments, Batches: batches, BatchOffset: offset, StartOffset: offset}
+	return &table.Compaction{
+		Config: c.config, ClusterVersion: version.Version(*clusterVersion), Segments: c.manifest.Segments,
+		Batches: batches, BatchOffset: offset, StartOffset: offset,
+	}
 }
 
 func (c *cachedCollection) flushIndexed(t testing.TB, batches []byte) {

@@ -14,12 +14,15 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/pagefault"
+	clusterversion "github.com/nerola/logvec/internal/platform/version"
 )
 
 // Compaction describes one indexed segment to write: an indexing flush, a merge, or one half of a split.
 type Compaction struct {
 	// Config gives the space, the dimension, the fetcher and the hash range of the output.
 	Config Config
+	// ClusterVersion is that of the collection's shard, and selects the format of the output.
+	ClusterVersion clusterversion.Version
 	// Segments are the manifest's entries from the oldest through the last input. Those that end at or
 	// before StartOffset only resolve later operations, and the others are the inputs.
 	Segments []collection.Segment
@@ -63,7 +66,6 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (_ c
 	}
 	load.parts = make([]part, len(load.indexed))
 	defer releaseSegments(load.parts)
-	defer verifyUsedBlocks(load.parts, segment.StartEpoch())
 	load.lookupOnlyCount = firstInput
 	for partIndex := range load.parts {
 		cache := compaction.Cache
@@ -79,9 +81,6 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (_ c
 			compaction.Cache.addSegment(s)
 			return nil
 		}
-		if _, isStreamed := s.file.(segment.StreamSource); isStreamed {
-			return nil
-		}
 		return s.FetchColumns(ctx, segment.AllColumns)
 	}); err != nil {
 		return collection.Segment{}, err
@@ -92,14 +91,11 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (_ c
 	}
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	rows, err := openRowReader(ctx, abort, v.collectRows(firstInput, startOffset))
-	if err != nil {
-		return collection.Segment{}, err
-	}
+	rows := &compactedRows{ctx: ctx, abort: abort, parts: v.parts[firstInput:], locations: v.collectRows(firstInput, startOffset)}
 	entry, err := segment.WriteIndexed(ctx, output, &segment.Contents{
 		Space: config.Space, Dimension: v.dimension, Offsets: collection.OffsetRange{Start: startOffset, End: v.offset},
 		IsPartition: config.Hashes.Bits > 0, Trials: compaction.Trials,
-		Rows: rows, GetMetadata: rows.getMetadata, ReverifyValue: rows.reverifyValue,
+		Rows: rows, GetMetadata: rows.getMetadata, ClusterVersion: compaction.ClusterVersion,
 		Tombstones: v.collectTombstones(firstInput, startOffset, config.Hashes),
 	})
 	entry.Hashes = config.Hashes
@@ -108,7 +104,7 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (_ c
 
 // resolveCompaction returns the unpublished version that results from the loaded segments and the batches.
 func resolveCompaction(ctx context.Context, config *Config, compaction *Compaction, load *segmentLoad, indexedOffset collection.Offset) (*version, error) {
-	v := &version{offset: indexedOffset, dimension: config.Dimension, parts: slices.Clone(load.parts), segmentCount: len(load.parts), borrowsVectors: true}
+	v := &version{offset: indexedOffset, dimension: config.Dimension, parts: slices.Clone(load.parts), segmentCount: len(load.parts), isCompaction: true}
 	if err := v.adoptSegments(config.Space, v.parts); err != nil {
 		return nil, err
 	}
@@ -117,16 +113,9 @@ func resolveCompaction(ctx context.Context, config *Config, compaction *Compacti
 	batchLists := slices.Concat(load.deltaBatches, compaction.EarlierBatches, [][]byte{compaction.Batches})
 	if slices.ContainsFunc(batchLists, record.ContainsFilter) {
 		firstScanned = 0
-	} else {
-		v.omitsStreamedText = true
 	}
 	for partIndex := firstScanned; partIndex < len(v.parts); partIndex++ {
 		v.parts[partIndex].removeShadowedRows(v.parts[partIndex+1:], config.Hashes, 0)
-	}
-	if v.omitsStreamedText {
-		if err := v.preloadSmallValues(ctx, config.Hashes, batchLists); err != nil {
-			return nil, err
-		}
 	}
 	for _, batches := range load.deltaBatches {
 		if err := v.applyAllGroups(ctx, config, batches); err != nil {
@@ -167,42 +156,8 @@ func (v *version) applyAllGroups(ctx context.Context, config *Config, batches []
 	return err
 }
 
-// compactedRows is the segment.RowReader of a compaction.
-type compactedRows struct {
-	omitsStreamedText bool
-	parts             []part
-	locations         []rowLocation
-	// segmentParts and streamedSegments include the segments that only resolve operations.
-	segmentParts     []part
-	streamedSegments []*openSegment
-}
-
-func (r *compactedRows) GetRowCount() int { return len(r.locations) }
-
-func (r *compactedRows) GetInsertionOffset(row uint32) collection.Offset {
-	location := r.locations[row]
-	return r.parts[location.partIndex].getInsertionOffset(location.row)
-}
-
-func (r *compactedRows) GetValue(row uint32, column segment.Column) []byte {
-	location := r.locations[row]
-	p := &r.parts[location.partIndex]
-	value := p.getValue(location.row, column)
-	if p.memtable != nil && column == segment.ColumnVector {
-		r.reverifyValue(value) // A borrowed vector does not name its segment.
-	}
-	return value
-}
-
-// reverifyValue verifies value again if it aliases a mapped segment.
-func (r *compactedRows) reverifyValue(value []byte) {
-	for index := range r.segmentParts {
-		r.segmentParts[index].segment.ReverifyValue(value)
-	}
-}
-
 // collectRows returns the live rows of the parts from firstInput on that were written at or after startOffset.
-func (v *version) collectRows(firstInput int, startOffset collection.Offset) *compactedRows {
+func (v *version) collectRows(firstInput int, startOffset collection.Offset) []rowLocation {
 	s := acquireScratch()
 	defer s.releaseScratch()
 	inputs := version{parts: v.parts[firstInput:]}
@@ -218,10 +173,7 @@ func (v *version) collectRows(firstInput int, startOffset collection.Offset) *co
 		rowCount += selection.countRows()
 	}
 	cursors := inputs.openCursors(s, s.selections, collection.OffsetRange{})
-	return &compactedRows{
-		parts: inputs.parts, locations: appendMergedRows(make([]rowLocation, 0, rowCount), cursors, math.MaxInt), omitsStreamedText: v.omitsStreamedText,
-		segmentParts: v.getSegmentParts(), streamedSegments: v.listStreamedSegments(),
-	}
+	return appendMergedRows(make([]rowLocation, 0, rowCount), cursors, math.MaxInt)
 }
 
 // collectTombstones returns the IDs in hashes that were deleted at or after startOffset and have no live row.
@@ -231,9 +183,7 @@ func (v *version) collectTombstones(firstInput int, startOffset collection.Offse
 	}
 	var ids [][]byte
 	for _, input := range v.getSegmentParts()[firstInput:] {
-		for id := range input.segment.IterateTombstones() {
-			ids = append(ids, bytes.Clone(id)) // They are written last, long after their verification.
-		}
+		ids = slices.AppendSeq(ids, input.segment.IterateTombstones())
 	}
 	for _, id := range v.iterateDeletions(startOffset) {
 		ids = append(ids, id)

@@ -2,6 +2,7 @@ package table_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,8 +32,20 @@ type mappedCollection struct {
 	directory string
 	cache     *blobcache.Cache
 	records   []record.Record
-	// isClockFrozen makes invertBlock take no virtual time, so that no verification before an access expires.
-	isClockFrozen bool
+	objects   *countingStore
+	// segmentBytes are those of the undamaged cache file.
+	segmentBytes []byte
+}
+
+// countingStore counts range reads. Once a segment is cached whole, each of them replaces a damaged block.
+type countingStore struct {
+	objectstore.Store
+	readCount atomic.Int64
+}
+
+func (s *countingStore) ReadRange(ctx context.Context, key string, position int64, destination []byte) error {
+	s.readCount.Add(1)
+	return s.Store.ReadRange(ctx, key, position, destination)
 }
 
 func newMappedCollection(t *testing.T, rowCount, dimension, documentBytes int) *mappedCollection {
@@ -48,7 +62,7 @@ func newMappedCollection(t *testing.T, rowCount, dimension, documentBytes int) *
 }
 
 func (c *mappedCollection) mapFirstSegment(t *testing.T) {
-	entry, store := c.manifest.Segments[0], objectstore.NewMemory()
+	entry, store := c.manifest.Segments[0], &countingStore{Store: objectstore.NewMemory()}
 	blob, err := c.store.ReadRange(t.Context(), entry.Object, 0, int64(entry.Position+entry.Length), func([]byte) error { return nil })
 	writer := objectstore.NewBlobWriter(t.Context(), store, entry.Object.FormatKey())
 	_, writeErr := writer.Write(blob)
@@ -56,26 +70,29 @@ func (c *mappedCollection) mapFirstSegment(t *testing.T) {
 	requireNoError(t, errors.Join(err, writeErr, writer.Close(), openErr))
 	t.Cleanup(func() { requireNoError(t, cache.Close()) })
 	c.cache, c.config.Fetcher = cache, table.CacheFetcher{Cache: cache}
+	c.objects, c.segmentBytes = store, blob[entry.Position:]
 	c.config.SetMaxWholeReadBytes(1)
 }
 
-// invertBlock changes every byte of one block of the cache file, if that exists.
+// invertBlock changes every byte of one block of the cache file, and restarts the count of reads.
 func (c *mappedCollection) invertBlock(t *testing.T, position int64) {
+	c.writeBlock(t, position, 1)
+	c.objects.readCount.Store(0)
+}
+
+// writeBlock writes the XOR of mask and each undamaged byte of one block to the cache file, if that exists.
+func (c *mappedCollection) writeBlock(t *testing.T, position int64, mask byte) {
 	paths, err := filepath.Glob(filepath.Join(c.directory, "*", "*.segment"))
 	requireNoError(t, err)
+	block := bytes.Clone(c.segmentBytes[position:min(int(position)+damagedBlockBytes, len(c.segmentBytes))])
+	for index := range block {
+		block[index] ^= mask
+	}
 	for _, path := range paths {
 		file, err := os.OpenFile(path, os.O_RDWR, 0)
 		requireNoError(t, err)
-		block := make([]byte, min(damagedBlockBytes, int64(c.manifest.Segments[0].Length)-position))
-		_, readErr := file.ReadAt(block, position)
-		for index := range block {
-			block[index] ^= 1
-		}
 		_, err = file.WriteAt(block, position)
-		requireNoError(t, errors.Join(readErr, err, file.Close()))
-	}
-	if !c.isClockFrozen {
-		time.Sleep(time.Millisecond)
+		requireNoError(t, errors.Join(err, file.Close()))
 	}
 }
 
@@ -108,7 +125,8 @@ func (c *mappedCollection) checkEveryBlock(t *testing.T, name string, prepare, r
 		case err != nil || !bytes.Equal(result, expected):
 			t.Fatalf("%s: damage at position=%d changed the result; error = %v", name, position, err)
 		default:
-			c.invertBlock(t, position)
+			detectedCount += int(c.objects.readCount.Load())
+			c.writeBlock(t, position, 0)
 		}
 		loaded.Close()
 		synctest.Wait()
@@ -120,7 +138,8 @@ func (c *mappedCollection) checkEveryBlock(t *testing.T, name string, prepare, r
 
 func TestDamageAfterVerificationChangesNoResult(t *testing.T) {
 	for name, shape := range map[string]struct{ rowCount, dimension, documentBytes int }{
-		"postings and codes": {4200, 4, 4}, "values that updates alias": {20, 1536, 2000},
+		"postings and codes": {4200, 4, 4}, "values that updates defer": {20, 1536, 2000},
+		"chunk checksums": {150, 1536, 2000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -176,7 +195,7 @@ func TestDamageAfterVerificationChangesNoResult(t *testing.T) {
 	}
 }
 
-func TestUnreadablePageInASkipIsAnError(t *testing.T) {
+func TestSkipReadsNoDeferredValue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newMappedCollection(t, 20, 1536, 4)
 		c.config.HistoryDuration = time.Second
@@ -186,13 +205,15 @@ func TestUnreadablePageInASkipIsAnError(t *testing.T) {
 		}
 		paths, err := filepath.Glob(filepath.Join(c.directory, "*", "*.segment"))
 		requireNoError(t, errors.Join(err, os.Truncate(paths[0], 0)))
-		// Once the history has expired, a skip rewrites the memtable, whose vectors alias the file.
+		// Once the history has expired, a skip rewrites the memtable, whose vectors are in the file.
 		for skipCount := 0; skipCount < 4 && err == nil; skipCount++ {
 			time.Sleep(time.Minute)
 			err = loaded.SkipOffsets(t.Context(), collection.OffsetRange{Start: loaded.GetOffset(), End: loaded.GetOffset() + 1})
 		}
-		if !errors.Is(err, pagefault.ErrUnreadable) || !loaded.IsClosed() {
-			t.Errorf("error = %v, is_closed=%v, expected ErrUnreadable and a closed table", err, loaded.IsClosed())
+		requireNoError(t, err)
+		_, err = loaded.Get(t.Context(), &table.GetRequest{Limit: 1, Include: table.IncludeVector})
+		if !errors.Is(err, pagefault.ErrUnreadable) {
+			t.Errorf("error = %v, expected ErrUnreadable", err)
 		}
 	})
 }
@@ -238,11 +259,8 @@ func TestSearchDetectsDamageInMappedCodes(t *testing.T) {
 		loaded, request := c.loadTable(t), &table.SearchRequest{Vectors: [][]float32{c.records[0].Vector}, ResultCount: 1}
 		requireNoError(t, loaded.Prefetch(t.Context()))
 		_, err := loaded.Search(t.Context(), request)
-		paths, globErr := filepath.Glob(filepath.Join(c.directory, "*", "*.segment"))
-		requireNoError(t, errors.Join(err, globErr))
-		data, err := os.ReadFile(paths[0])
 		requireNoError(t, err)
-		c.invertBlock(t, int64(bytes.Index(data, []byte("LVIX")))+1<<19)
+		c.invertBlock(t, int64(bytes.Index(c.segmentBytes, []byte("LVIX")))+1<<17) // These are 1-bit codes.
 		if _, err := loaded.Search(t.Context(), request); !errors.Is(err, pagefault.ErrUnreadable) {
 			t.Errorf("error = %v, expected ErrUnreadable", err)
 		}
@@ -277,7 +295,7 @@ func (c *mappedCollection) checkDamageDuringUpload(t *testing.T, compaction *tab
 		case err != nil || !bytes.Equal(output.Bytes(), expected.Bytes()):
 			t.Fatalf("damage at position=%d changed the output; error = %v", position, err)
 		default:
-			c.invertBlock(t, position)
+			c.writeBlock(t, position, 0)
 		}
 		synctest.Wait()
 	}
@@ -316,7 +334,6 @@ func TestDamageBetweenVerificationAndUseIsNotPublished(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c, ctx := newMappedCollection(t, 100, 64, 300), t.Context()
-				c.isClockFrozen = true
 				var cache table.SegmentCache
 				offset := c.manifest.CompactedOffset
 				getAll := func(source *table.Table) ([]byte, error) {

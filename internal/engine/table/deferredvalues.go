@@ -1,7 +1,6 @@
 package table
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -9,69 +8,25 @@ import (
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
-// The values that updates inherit from segments may exceed the disk cache. A deferred value (largeValue.needsFetch) is therefore
-// fetched only by a read that needs its bytes. Its memtable has neither key column cells nor vector codes for it, so filters and
-// searches use the postings and the vector index of its segment. A value stays deferred for as long as a row inherits it.
+// The values that updates inherit from segments may exceed memory and the disk cache. A deferred value is therefore only
+// a reference to a segment's row. Its memtable has neither key column cells nor vector codes for it, so filters and
+// searches use the postings and the vector index of that segment. It stays deferred for as long as a row inherits it.
 
-// findDeferredValue returns the zero value unless a merge into row inherits column without a fetch.
-func (p *part) findDeferredValue(row uint32, column segment.Column) largeValue {
-	if p.memtable != nil {
-		return p.memtable.findDeferredValue(row, column)
-	}
-	if !p.defersLargeValues {
-		return largeValue{}
-	}
-	data := p.segment.GetUnfetchedValue(row, column)
-	if len(data) < minLargeValueBytes && column != segment.ColumnVector {
-		return largeValue{}
-	}
-	return largeValue{data: data, source: p.segment, needsFetch: true, sourceRow: row}
+func (m *memtable) isDeferred(row uint32, column segment.Column) bool {
+	return m.deferredColumns.HasColumn(column) && m.findLargeValue(row, column).source != nil
 }
 
-func (m *memtable) findDeferredValue(row uint32, column segment.Column) largeValue {
-	if m.deferredColumns.HasColumn(column) {
-		if value := m.findLargeValue(row, column); value.needsFetch {
-			return value
-		}
-	}
-	return largeValue{}
-}
-
-// removeDeferredColumns returns columns without those in which row has a deferred value.
-func (p *part) removeDeferredColumns(row uint32, columns segment.Columns) segment.Columns {
-	for _, column := range inheritableColumns {
-		if columns.HasColumn(column) && p.findDeferredValue(row, column).needsFetch {
-			columns &^= column.GetMask()
-		}
-	}
-	return columns
-}
-
-// appendDeferredRequests appends the requests that make the deferred values of row in columns readable.
-func (m *memtable) appendDeferredRequests(requests []segment.RowRequest, row uint32, columns segment.Columns) []segment.RowRequest {
-	if columns&m.deferredColumns == 0 {
-		return requests
-	}
-	for _, column := range inheritableColumns {
-		if value := m.findDeferredValue(row, column); value.needsFetch && columns.HasColumn(column) {
-			requests = append(requests, segment.RowRequest{Segment: value.source.Indexed, Row: value.sourceRow, Columns: column.GetMask()})
-		}
-	}
-	return requests
-}
-
-// deferredRows lists rows of one memtable that have a deferred value in source, in ascending sourceRow.
+// deferredRows lists the deferred values of one memtable and one column that have the same source.
 type deferredRows struct {
-	source *openSegment
-	rows   []deferredRow
-}
-
-type deferredRow struct{ sourceRow, row uint32 }
-
-func compareSourceRows(left, right deferredRow) int {
-	return cmp.Compare(left.sourceRow, right.sourceRow)
+	source part
+	// sourceRows is a bitmap.
+	sourceRows rowSet
+	// valueIndexes are indexes of memtable.largeValues.
+	valueIndexes []uint32
 }
 
 // extractDeferredRows removes the rows with a deferred value in column from selection, and returns them by segment.
@@ -79,37 +34,57 @@ func (m *memtable) extractDeferredRows(s *scratch, selection *rowSet, column seg
 	if !m.deferredColumns.HasColumn(column) {
 		return nil
 	}
-	selection.removeRows(s, func(row uint32) bool {
-		value := m.findDeferredValue(row, column)
-		if value.needsFetch {
-			groupIndex := slices.IndexFunc(groups, func(group deferredRows) bool { return group.source == value.source })
-			if groupIndex < 0 {
-				groupIndex, groups = len(groups), append(groups, deferredRows{source: value.source})
-			}
-			groups[groupIndex].rows = append(groups[groupIndex].rows, deferredRow{value.sourceRow, row})
+	selection.convertToBitmap(s)
+	for valueIndex := range m.largeValues {
+		value := &m.largeValues[valueIndex]
+		if value.column != column || value.source == nil || int(value.row) >= selection.rowCount ||
+			!hasBit(selection.bitmap, value.row) {
+			continue
 		}
-		return value.needsFetch
-	})
-	for _, group := range groups {
-		slices.SortFunc(group.rows, compareSourceRows)
+		groupIndex := 0
+		for groupIndex < len(groups) && groups[groupIndex].source.segment != value.source {
+			groupIndex++
+		}
+		if groupIndex == len(groups) {
+			rowCount := value.source.GetRowCount()
+			groups = append(groups, deferredRows{
+				source:     part{segment: value.source, rowCount: rowCount},
+				sourceRows: rowSet{rowCount: rowCount, bitmap: makeBitmap(s, rowCount)},
+			})
+		}
+		group := &groups[groupIndex]
+		group.valueIndexes = append(group.valueIndexes, uint32(valueIndex))
+		group.sourceRows.bitmap[value.sourceRow/64] |= 1 << (value.sourceRow % 64)
+		selection.bitmap[value.row/64] &^= 1 << (value.row % 64)
 	}
 	return groups
 }
 
-// selectSourceRows returns the source as a part, and the source rows in it.
-func (d *deferredRows) selectSourceRows(s *scratch) (*part, *rowSet) {
-	rowCount := d.source.GetRowCount()
-	bitmap := makeBitmap(s, rowCount)
-	for _, deferred := range d.rows {
-		bitmap[deferred.sourceRow/64] |= 1 << (deferred.sourceRow % 64)
+// maxDeferredLeafCount is the number of leaves up to which a filter asks the sources of deferred metadata for each one.
+// A source without postings reads all that metadata each time.
+const maxDeferredLeafCount = 8
+
+func countLeaves(node *filter.Filter) (leafCount int) {
+	for _, child := range node.Children {
+		leafCount += countLeaves(child)
 	}
-	return &part{segment: d.source, rowCount: rowCount}, &rowSet{rowCount: rowCount, bitmap: bitmap}
+	return max(leafCount, 1)
 }
 
-// findMemtableRow returns the row that inherits from sourceRow. The rows must have distinct IDs.
-func (d *deferredRows) findMemtableRow(sourceRow uint32) uint32 {
-	rowIndex, _ := slices.BinarySearchFunc(d.rows, deferredRow{sourceRow: sourceRow}, compareSourceRows)
-	return d.rows[rowIndex].row
+// applyFilterWithDeferredRows is applyFilter that reads each deferred metadata value once.
+func (p *part) applyFilterWithDeferredRows(ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter) error {
+	deferred := selection.cloneRows(s)
+	p.memtable.extractDeferredRows(s, selection, segment.ColumnMetadata)
+	deferred.intersectBitmap(s, selection.bitmap, true)
+	if err := p.matchRows(ctx, s, &deferred, node); err != nil {
+		return err
+	}
+	if err := p.planAndApplyFilter(ctx, s, selection, node); err != nil {
+		return err
+	}
+	selection.convertToBitmap(s)
+	deferred.markRows(s, selection.bitmap)
+	return nil
 }
 
 // applyLeafWithDeferredRows is applyLeaf for a metadata leaf and a memtable with deferred metadata.
@@ -137,25 +112,28 @@ func (m *memtable) markDeferredMatches(ctx context.Context, outer *scratch, grou
 	s := acquireScratch() // applyFilter would release the plan in outer.
 	defer s.releaseScratch()
 	s.meter = outer.meter
-	source, sourceMatches := group.selectSourceRows(s)
-	if err := source.applyFilter(ctx, s, sourceMatches, leaf); err != nil {
+	sourceMatches := &group.sourceRows
+	if err := group.source.applyFilter(ctx, s, sourceMatches, leaf); err != nil {
 		return err
 	}
 	sourceMatches.convertToBitmap(s)
-	keys := map[string]bool{string(leaf.Key): true}
-	for _, deferred := range group.rows {
-		isMatch, patches := hasBit(sourceMatches.bitmap, deferred.sourceRow), m.findLargeValue(deferred.row, segment.ColumnMetadata).patches
-		if err := s.meter.Charge(operandCost + time.Duration(sumPatchBytes(patches))*stepCost); err != nil {
+	for _, valueIndex := range group.valueIndexes {
+		value := &m.largeValues[valueIndex]
+		if err := s.meter.Charge(time.Duration(1+sumPatchBytes(value.patches)) * stepCost); err != nil {
 			return err
 		}
-		if slices.ContainsFunc(patches, func(patch record.Metadata) bool { return patch.FindValue(leaf.Key) != nil }) {
-			isMatch = leaf.MatchMetered(s.meter, record.PatchedMetadata{Patches: patches}.EncodeFields(keys), nil)
+		isMatch := hasBit(sourceMatches.bitmap, value.sourceRow)
+		for _, patch := range slices.Backward(value.patches) {
+			if patched := patch.FindValue(leaf.Key); patched != nil {
+				isMatch = leaf.MatchValue(patched) // A null, which removes the key, matches like a missing key.
+				break
+			}
 		}
 		if isMatch {
-			matches[deferred.row/64] |= 1 << (deferred.row % 64)
+			matches[value.row/64] |= 1 << (value.row % 64)
 		}
 	}
-	return s.meter.GetError()
+	return nil
 }
 
 func sumPatchBytes(patches []record.Metadata) (byteCount int) {
@@ -165,11 +143,44 @@ func sumPatchBytes(patches []record.Metadata) (byteCount int) {
 	return byteCount
 }
 
-// measureFetchedMetadata is getMetadataSize that is exact for deferred metadata too, which must have been fetched.
-func (p *part) measureFetchedMetadata(row uint32) int {
-	if value := p.findDeferredValue(row, segment.ColumnMetadata); value.needsFetch {
-		_, sizeBytes := value.getMetadata().AddPatch(nil)
-		return sizeBytes
+// rebindDeferredValues moves the deferred values of replaced segments to the present segments. Those have the same
+// value: it was inherited up to a write that they do not cover, so no operation that they cover has changed it, except
+// in the keys that its patches replace.
+func (v *version) rebindDeferredValues() error {
+	isStale := func(value largeValue) bool {
+		isSource := func(p part) bool { return p.segment == value.source }
+		return value.source != nil && !slices.ContainsFunc(v.getSegmentParts(), isSource)
 	}
-	return p.getMetadataSize(row)
+	for partIndex := v.segmentCount; partIndex < len(v.parts); partIndex++ {
+		p := &v.parts[partIndex]
+		if !slices.ContainsFunc(p.memtable.largeValues, isStale) {
+			continue
+		}
+		copied, isReadable := *p.memtable, p.getReadablePredicate()
+		p.memtable, copied.largeValues = &copied, slices.Clone(copied.largeValues)
+		for index := range copied.largeValues {
+			var err error
+			switch value := &copied.largeValues[index]; {
+			case !isStale(*value):
+			case isReadable(value.row):
+				value.source, value.sourceRow, err = v.findSegmentRow(copied.getValue(value.row, segment.ColumnID))
+			default:
+				value.source = nil
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// findSegmentRow returns the newest row of id in the segments, live or dead.
+func (v *version) findSegmentRow(id []byte) (*openSegment, uint32, error) {
+	for _, p := range slices.Backward(v.getSegmentParts()) {
+		if row, isFound := p.segment.FindRow(collection.HashRecordID(id), id); isFound {
+			return p.segment, row, nil
+		}
+	}
+	return nil, 0, errcode.Errorf(errcode.Corruption, "no segment has id=%q, from which a later write inherits a value", id)
 }

@@ -48,16 +48,17 @@ func (v *version) applyDeleteWhere(ctx context.Context, config *Config, s *scrat
 	if err != nil {
 		return err
 	}
+	var idBuffer [segment.IDBufferSize]byte
 	logBytes := 0
 	for partIndex := range selections {
 		for row := range selections[partIndex].iterateRows() {
-			logBytes += deletionHeaderBytes + len(v.parts[partIndex].getValue(row, segment.ColumnID))
+			logBytes += deletionHeaderBytes + len(v.parts[partIndex].readID(idBuffer[:], row))
 		}
 	}
 	v.deletionLog = wire.GrowBytes(v.deletionLog, logBytes)
 	for partIndex := range selections {
 		for row := range selections[partIndex].iterateRows() {
-			v.deleteRow(config, rowLocation{uint32(partIndex), row}, v.offset)
+			v.deleteRow(config, rowLocation{uint32(partIndex), row}, v.parts[partIndex].readID(idBuffer[:], row), v.offset)
 		}
 	}
 	v.offset++

@@ -34,6 +34,9 @@ type filterTerm struct {
 	// fewer than those of node, if isMerged is set: the term then stands for other terms of its conjunction too.
 	hasPostings, isMerged bool
 	postings              []segment.PostingRange
+	// readsValues is set if every leaf of node reads the stored values of the selected rows. Without children, the term
+	// is evaluated in one pass over them.
+	readsValues bool
 	// children belong to a conjunction, by ascending order, or to a disjunction.
 	children []filterTerm
 	// order estimates the number of matching rows. It is 0 only if there are none.
@@ -49,17 +52,44 @@ func (p *part) planFilter(ctx context.Context, s *scratch, node *filter.Filter) 
 		if err = p.appendConjuncts(ctx, s, &term, node); err != nil || term.order == 0 {
 			return term, err
 		}
+		term.combineValueTerms(filter.NewAnd)
 		slices.SortFunc(term.children, func(left, right filterTerm) int { return cmp.Compare(left.order, right.order) })
 		term.order = term.children[0].order
 	case node.Kind == filter.KindOr:
 		err = p.planDisjunction(ctx, s, &term)
+		term.combineValueTerms(filter.NewOr)
 	case !node.NeedsDocument():
 		err = p.planLeaf(ctx, s, &term)
+		term.readsValues = p.segment != nil && !term.hasPostings && !p.segment.canHaveKeyColumns()
+	default:
+		term.readsValues = true
 	}
 	if node.NeedsDocument() && term.order > 0 {
 		term.order = documentOrder
 	}
 	return term, err
+}
+
+// combineValueTerms replaces the children that read stored metadata with one term, and those that read documents with
+// another, because each pass over a file copies and verifies its values.
+func (t *filterTerm) combineValueTerms(combine func(...*filter.Filter) *filter.Filter) {
+	for _, needsDocument := range [...]bool{false, true} {
+		isCombined := func(child filterTerm) bool { return child.readsValues && child.node.NeedsDocument() == needsDocument }
+		first := slices.IndexFunc(t.children, isCombined)
+		if first < 0 || !slices.ContainsFunc(t.children[first+1:], isCombined) {
+			continue
+		}
+		var nodes []*filter.Filter
+		for _, child := range t.children[first:] {
+			if isCombined(child) {
+				nodes = append(nodes, child.node)
+			}
+		}
+		t.children[first] = filterTerm{node: combine(nodes...), readsValues: true, order: t.children[first].order}
+		t.children = t.children[:first+1+len(slices.DeleteFunc(t.children[first+1:], isCombined))]
+	}
+	usesIndex := func(child filterTerm) bool { return !child.readsValues }
+	t.readsValues = len(t.children) > 0 && !slices.ContainsFunc(t.children, usesIndex)
 }
 
 func (p *part) planLeaf(ctx context.Context, s *scratch, term *filterTerm) error {

@@ -41,7 +41,7 @@ func TestContextOfAFetchOutlivesItsFold(t *testing.T) {
 	rows, err := table.Load(t.Context(), config, &stored.manifest)
 	requireNoError(t, err)
 	defer rows.Close()
-	update := appendBatch(nil, record.OperationUpdate, nil, record.Record{ID: []byte("2500"), Vector: makeVector(random, 16)})
+	update := appendBatch(nil, record.OperationUpdate, nil, record.Record{ID: []byte("2500"), Document: []byte("text")})
 	requireNoError(t, rows.ApplyBatches(withFetchDelay(t.Context()), rows.GetOffset(), update))
 	if (*fetcher.retained.Load()).Value(fetchDelayKey{}) == nil {
 		t.Error("the fetch's context has lost the values of the fold's")

@@ -15,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/engine/table/tabletest"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/version"
 )
 
 const includeAll = table.IncludeVector | table.IncludeDocument | table.IncludeURI | table.IncludeMetadata
@@ -119,6 +120,9 @@ func (c *storedCollection) compactSegments(t testing.TB, startIndex, endIndex in
 	compaction := table.Compaction{
 		Config: c.config, Segments: c.manifest.Segments[:endIndex], Cache: c.segmentCache,
 		Batches: batches, BatchOffset: c.manifest.CompactedOffset, StartOffset: c.manifest.CompactedOffset,
+	}
+	if c.manifest.Version%3 != 1 { // Tables and merges then have segments of both formats.
+		compaction.ClusterVersion = version.Binary
 	}
 	if startIndex < endIndex {
 		compaction.StartOffset = c.manifest.Segments[startIndex].Offsets.Start

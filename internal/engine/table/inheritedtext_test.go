@@ -46,7 +46,9 @@ func (f streamingFile) FetchRange(ctx context.Context, position, length int64) e
 	return f.File.FetchRange(ctx, position, length)
 }
 
-func (f streamingFile) ReadRange(ctx context.Context, position int64, destination []byte) error {
+func (f streamingFile) IsStreamed() bool { return true }
+
+func (f streamingFile) DownloadRange(ctx context.Context, position int64, destination []byte) error {
 	data, err := f.fetcher.ReadRange(ctx, f.object, f.position+position, int64(len(destination)), func([]byte) error { return nil })
 	f.fetcher.streamedBytes.Add(int64(len(data)))
 	copy(destination, data)

@@ -8,20 +8,12 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
-	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/vector"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // maxKeyColumnCount bounds the columns to 192 bytes per row. Filters on further keys read the metadata.
 const maxKeyColumnCount = 24
-
-// A segment with a row count in this range, and without postings, gets key columns at its third filter.
-// Building them costs about as much as three scans of the metadata.
-const (
-	minKeyColumnRowCount, maxKeyColumnRowCount = 16, 1024
-	keyColumnFilterCount                       = 3
-)
 
 const (
 	// maxScannedValueCount is the number of operands up to which one scan each is cheaper than one lookup per row.
@@ -57,27 +49,7 @@ type keyColumns struct {
 	seed        maphash.Seed
 }
 
-// getKeyColumns counts a filter that postings did not answer. It returns nil if the segment has no key columns.
-func (s *openSegment) getKeyColumns() *keyColumns {
-	rowCount := s.GetRowCount()
-	if k := s.keyColumns.Load(); k != nil || rowCount < minKeyColumnRowCount || rowCount > maxKeyColumnRowCount ||
-		s.GetMissingColumns(segment.ColumnMetadata.GetMask()) != 0 || s.filterCount.Add(1) != keyColumnFilterCount {
-		return k
-	}
-	k := &keyColumns{seed: maphash.MakeSeed(), rowCapacity: rowCount}
-	startEpoch := segment.StartEpoch()
-	for row := range uint32(rowCount) {
-		k.setRow(row, s.GetValue(row, segment.ColumnMetadata))
-	}
-	s.VerifyUsedBlocks(startEpoch)
-	s.keyColumns.Store(k)
-	return k
-}
-
 func (k *keyColumns) getMemoryBytes() int {
-	if k == nil {
-		return 0
-	}
 	return 8*len(k.cells) + cap(k.keys)
 }
 
@@ -193,13 +165,7 @@ func (k *keyColumns) computeElementBits(element record.Value) uint64 {
 }
 
 // applyKeyColumn removes from selection the rows that do not match a metadata leaf, or returns false if its key has no column.
-func (p *part) applyKeyColumn(s *scratch, selection *rowSet, leaf *filter.Filter) (isApplied bool) {
-	var k *keyColumns
-	if p.memtable != nil {
-		k = &p.memtable.keyColumns
-	} else if k = p.segment.getKeyColumns(); k == nil {
-		return false
-	}
+func (p *part) applyKeyColumn(s *scratch, k *keyColumns, selection *rowSet, leaf *filter.Filter) (isApplied bool) {
 	switch column := k.findColumn(leaf.Key); {
 	case column < 0 && k.hasOverflow:
 		return false
@@ -220,7 +186,7 @@ func (p *part) applyKeyColumn(s *scratch, selection *rowSet, leaf *filter.Filter
 
 // matchStoredValue evaluates a metadata leaf on row, disregarding its IsNegated.
 func (p *part) matchStoredValue(s *scratch, leaf *filter.Filter, row uint32) bool {
-	return s.meter.GetError() == nil && leaf.MatchMetered(s.meter, p.getFilteredMetadata(s.meter, row, leaf), nil) != leaf.IsNegated
+	return s.meter.GetError() == nil && matchRecord(s.meter, leaf, p.getKeyedMetadata(row), nil) != leaf.IsNegated
 }
 
 // computeOperands returns the sorted cells of the values of leaf.

@@ -79,3 +79,22 @@ func (v *version) reclaimLargeRows(space collection.Space) {
 		}
 	}
 }
+
+// sumLargeValueBytes returns the heap size of the distinct large values of the rows for which isIncluded is true.
+func (m *memtable) sumLargeValueBytes(isIncluded func(row uint32) bool) (byteCount int) {
+	isCounted := map[*byte]bool{}
+	countBytes := func(data []byte) {
+		if data != nil && !isCounted[&data[0]] {
+			isCounted[&data[0]], byteCount = true, byteCount+len(data)
+		}
+	}
+	for index := range m.largeValues {
+		if value := &m.largeValues[index]; isIncluded(value.row) {
+			countBytes(value.data)
+			for _, patch := range value.patches {
+				countBytes(patch)
+			}
+		}
+	}
+	return byteCount
+}

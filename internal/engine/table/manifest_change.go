@@ -3,14 +3,12 @@ package table
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
 // manifestChange is prepared from the version base without blocking the writer, and then installed in
@@ -53,7 +51,6 @@ func (c *manifestChange) prepareChange(ctx context.Context, shouldPrefetch bool)
 	if err != nil {
 		return err
 	}
-	defer verifyUsedBlocks(c.parts, segment.StartEpoch())
 	for partIndex := range c.parts {
 		c.parts[partIndex].removeShadowedRows(c.parts[partIndex+1:], c.config.Hashes, shadowedUntil[partIndex])
 	}
@@ -66,7 +63,6 @@ func (c *manifestChange) catchUp(v *version) {
 	if v.offset <= c.offset {
 		return
 	}
-	defer verifyUsedBlocks(c.parts, segment.StartEpoch())
 	for partIndex := range c.parts {
 		p := &c.parts[partIndex]
 		if reused := v.findSegmentPart(&p.segment.entry); reused != nil && reused.segment == p.segment {
@@ -160,14 +156,13 @@ func (t *Table) installSegments(ctx context.Context, change *manifestChange) err
 	} else {
 		change.catchUp(current)
 		next.replaceSegments(change.parts, indexedOffset)
-		if err := next.rebindLargeValues(ctx, t.hasFilledDiskCache); err != nil {
-			t.hasFilledDiskCache = t.hasFilledDiskCache || errors.Is(err, blobcache.ErrFull)
+		if err := next.rebindDeferredValues(); err != nil {
 			return err
 		}
 	}
 	retainSegments(next.getSegmentParts())
 	unpublished := next
-	defer func() { releaseSegments(unpublished.getSegmentParts()) }() // publishVersion can raise a fault.
+	defer func() { releaseSegments(unpublished.getSegmentParts()) }()
 	if err := t.publishVersion(current, next); err != nil {
 		return err
 	}
@@ -206,8 +201,8 @@ func (v *version) copySegmentsToMemtable(space collection.Space, segmentParts []
 		p := &segmentParts[partIndex]
 		for row := range uint32(p.rowCount) {
 			if !p.dead.containsRow(row) {
-				stored := p.getRecord(row, segment.AllColumns)
-				v.appendRow(space, &stored, inheritance{}, p.getInsertionOffset(row), v.offset-1)
+				stored := p.segment.GetRecord(row)
+				v.appendRow(space, &stored, &inheritance{}, p.getInsertionOffset(row), v.offset-1)
 			}
 		}
 	}

@@ -36,9 +36,8 @@ type memtable struct {
 	// largeValues is in ascending row order. largeValueBytes is its size on the heap.
 	largeValues     []largeValue
 	largeValueBytes int
-	// deferredColumns includes the column of each large value with needsFetch.
+	// deferredColumns includes the column of each deferred value.
 	deferredColumns segment.Columns
-	zeroVector      []float32
 	// rows, ids and keyColumns have the same capacity.
 	ids        idTable
 	keyColumns keyColumns
@@ -48,7 +47,8 @@ type memtableRow struct {
 	insertionOffset, writeOffset collection.Offset
 	block, position              uint32
 	idSize                       uint32
-	// valueSizes is parallel to valueColumns, and has -1 for an absent value.
+	// valueSizes is parallel to valueColumns, and has -1 for an absent value. That of a deferred value is an
+	// estimate of at least minLargeValueBytes.
 	valueSizes [len(valueColumns)]int32
 }
 
@@ -92,16 +92,16 @@ func getOptionalSize(value []byte) int32 {
 }
 
 // appendRow copies stored, except for the large values that it inherits.
-func (m *memtable) appendRow(stored *record.Record, inherited inheritance, insertionOffset, writeOffset collection.Offset) {
+func (m *memtable) appendRow(stored *record.Record, inherited *inheritance, insertionOffset, writeOffset collection.Offset) {
 	values := [...][]byte{stored.Metadata, stored.Document, stored.URI}
 	added := memtableRow{insertionOffset: insertionOffset, writeOffset: writeOffset, idSize: uint32(len(stored.ID))}
 	for index, value := range values {
 		added.valueSizes[index] = getOptionalSize(value)
+		if column := valueColumns[index]; inherited.columns.HasColumn(column) {
+			added.valueSizes[index] = inherited.sizes[column]
+		}
 	}
-	sharesMetadata := inherited.columns.HasColumn(segment.ColumnMetadata)
-	if sharesMetadata {
-		added.valueSizes[0] = int32(inherited.metadataSize)
-	} else if len(stored.Metadata) == 0 {
+	if added.valueSizes[0] == 0 {
 		added.valueSizes[0] = -1
 	}
 	size := added.getArenaBytes()
@@ -128,27 +128,28 @@ func (m *memtable) appendRow(stored *record.Record, inherited inheritance, inser
 	row := uint32(len(m.rows) - 1)
 	m.ids.insertRow(maphash.Bytes(idSeed, stored.ID), row)
 	switch {
-	case inherited.isMetadataUnfetched: // Such a compaction has no filter.
-	case sharesMetadata:
+	case m.isDeferred(row, segment.ColumnMetadata):
+	case inherited.columns.HasColumn(segment.ColumnMetadata):
 		m.keyColumns.setPatchedRow(row, inherited.metadata)
 	default:
 		m.keyColumns.setRow(row, stored.Metadata)
 	}
 }
 
-// getValue has the contract of segment.Indexed.GetValue.
+// getValue implements part.getValue.
 func (m *memtable) getValue(row uint32, column segment.Column) []byte {
-	if column == segment.ColumnVector {
-		if m.vectors == nil {
-			return wire.CastToBytes(m.borrowedVectors[row])
-		}
-		if value := m.findDeferredValue(row, column); value.needsFetch {
-			return value.getBytes()
-		}
-		m.reverifyVector(row)
+	stored := &m.rows[row]
+	switch {
+	case column == segment.ColumnInsertionOffset:
+		return wire.CastToBytes(unsafe.Slice(&stored.insertionOffset, 1))
+	case column != segment.ColumnVector:
+	case m.isDeferred(row, column):
+		return m.findLargeValue(row, column).getBytes()
+	case m.vectors == nil:
+		return wire.CastToBytes(m.borrowedVectors[row])
+	default:
 		return wire.CastToBytes(m.vectors.GetVector(row))
 	}
-	stored := &m.rows[row]
 	start, size := int(stored.position), int(stored.idSize)
 	if column != segment.ColumnID {
 		index := 0

@@ -9,14 +9,12 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/overload"
-	"github.com/nerola/logvec/internal/platform/pagefault"
 )
 
 // The damaged block is near the end of 8 MiB, so only a verification that continues without its Meter detects it.
 func TestVerificationOfAReadEndsWithItsMeter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newMappedCollection(t, 16, 4, 512<<10)
-		c.isClockFrozen = true
 		loaded := c.loadTable(t)
 		getAll := func(admitResult func(*overload.Meter, context.CancelFunc) error) error {
 			ctx, cancel := context.WithCancel(t.Context())
@@ -38,12 +36,12 @@ func TestVerificationOfAReadEndsWithItsMeter(t *testing.T) {
 				cancel()
 				return meter.Charge(charge)
 			})
-			if !errors.Is(err, context.Canceled) {
-				t.Fatalf("charge=%v: error = %v, expected context.Canceled", charge, err)
+			if readCount := c.objects.readCount.Load(); !errors.Is(err, context.Canceled) || readCount > 0 {
+				t.Fatalf("charge=%v: error = %v, read_count=%d, expected context.Canceled and 0", charge, err, readCount)
 			}
 		}
-		if err := getAll(acceptResult); !errors.Is(err, pagefault.ErrUnreadable) {
-			t.Errorf("error = %v with a running Meter, expected ErrUnreadable", err)
+		if err := getAll(acceptResult); err != nil || c.objects.readCount.Load() == 0 {
+			t.Errorf("error = %v with a running Meter, expected none, and a fetch of the damaged block", err)
 		}
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // part is a segment or a memtable, and the liveness of its rows in one version.
@@ -22,10 +21,6 @@ type part struct {
 	history []rowRemoval
 	// uncheckedDeadBytes is the size of the memtable rows that died since reclaimLargeRows measured the part.
 	uncheckedDeadBytes int
-	// defersLargeValues is set for a segment from which merges inherit large values without a fetch. Its value locations are fetched.
-	defersLargeValues bool
-	// smallValues holds values of a streamed segment that are readable without a fetch.
-	smallValues map[valueKey][]byte
 }
 
 // rowRemoval records that the operation at offset replaced or deleted row.
@@ -44,34 +39,44 @@ func (p *part) forkPart() part {
 	return forked
 }
 
+// selectFileColumns returns those of columns in which the value of row is in a file, so that only a rowReader reads it.
+func (p *part) selectFileColumns(row uint32, columns segment.Columns) (fileColumns segment.Columns) {
+	if p.memtable == nil {
+		if p.segment.file == nil {
+			return 0
+		}
+		return columns
+	}
+	for columns &= p.memtable.deferredColumns; columns != 0; columns &= columns - 1 {
+		column := getFirstColumn(columns)
+		if source := p.memtable.findLargeValue(row, column).source; source != nil && source.file != nil {
+			fileColumns |= column.GetMask()
+		}
+	}
+	return fileColumns
+}
+
+// getValue returns a segment.ValueRequest.Value that is not in a file. Metadata lacks the result of getPatches.
 func (p *part) getValue(row uint32, column segment.Column) []byte {
 	if p.memtable != nil {
 		return p.memtable.getValue(row, column)
 	}
-	if p.smallValues != nil {
-		if value, isPreloaded := p.smallValues[valueKey{row, column}]; isPreloaded {
-			return value
-		}
-	}
 	return p.segment.GetValue(row, column)
 }
 
-// getRecord returns the ID and the given columns of a row. The columns must have been fetched.
-func (p *part) getRecord(row uint32, columns segment.Columns) record.Record {
-	stored := record.Record{ID: p.getValue(row, segment.ColumnID)}
-	if columns.HasColumn(segment.ColumnVector) {
-		stored.Vector = wire.CastFromBytes[float32](p.getValue(row, segment.ColumnVector))
+func (p *part) getPatches(row uint32) []record.Metadata {
+	if p.memtable == nil {
+		return nil
 	}
-	if columns.HasColumn(segment.ColumnDocument) {
-		stored.Document = p.getValue(row, segment.ColumnDocument)
+	return p.memtable.getPatches(row)
+}
+
+// readID returns the ID of row, which aliases buffer or the part.
+func (p *part) readID(buffer []byte, row uint32) []byte {
+	if p.memtable != nil {
+		return p.memtable.getValue(row, segment.ColumnID)
 	}
-	if columns.HasColumn(segment.ColumnURI) {
-		stored.URI = p.getValue(row, segment.ColumnURI)
-	}
-	if columns.HasColumn(segment.ColumnMetadata) {
-		stored.Metadata = p.getValue(row, segment.ColumnMetadata)
-	}
-	return stored
+	return p.segment.ReadID(buffer, row)
 }
 
 func (p *part) getInsertionOffset(row uint32) collection.Offset {
@@ -87,17 +92,6 @@ func (p *part) findRow(hash uint64, id []byte, rowCount int) (uint32, bool) {
 		return p.memtable.findRow(id, rowCount)
 	}
 	return p.segment.FindRow(hash, id)
-}
-
-// appendRowRequest appends the request that makes columns of row readable, if one is needed.
-func (p *part) appendRowRequest(requests []segment.RowRequest, row uint32, columns segment.Columns) []segment.RowRequest {
-	if p.memtable != nil {
-		return p.memtable.appendDeferredRequests(requests, row, columns)
-	}
-	if columns = p.segment.GetMissingColumns(columns); columns != 0 {
-		return append(requests, segment.RowRequest{Segment: p.segment.Indexed, Row: row, Columns: columns})
-	}
-	return requests
 }
 
 // removeRow marks row dead from offset on.

@@ -155,11 +155,17 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+func getDiskReadBytes(b *testing.B) int64 {
+	var usage unix.Rusage
+	requireNoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	return 512 * usage.Inblock
+}
+
 // runOpenLoop sends requests at random times with a mean rate per second. Latency runs from the scheduled time.
 func runOpenLoop(b *testing.B, group table.Group, requests []table.SearchRequest, rate int) {
 	var clients errgroup.Group
 	latencies, random := make([]time.Duration, len(requests)), rand.New(rand.NewPCG(3, 3))
-	sendTime, startCPUTime := time.Now(), getProcessCPUTime(b)
+	sendTime, startCPUTime, startReadBytes := time.Now(), getProcessCPUTime(b), getDiskReadBytes(b)
 	for index := range requests {
 		sendTime = sendTime.Add(time.Duration(random.ExpFloat64() * float64(time.Second) / float64(rate)))
 		scheduledTime := sendTime
@@ -172,6 +178,7 @@ func runOpenLoop(b *testing.B, group table.Group, requests []table.SearchRequest
 	}
 	requireNoError(b, clients.Wait())
 	b.ReportMetric((getProcessCPUTime(b)-startCPUTime).Seconds()*1000/float64(len(latencies)), "cpu-ms")
+	b.ReportMetric(float64(getDiskReadBytes(b)-startReadBytes)/4096/float64(len(latencies)), "disk-pages")
 	slices.Sort(latencies)
 	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
 	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")

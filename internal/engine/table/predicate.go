@@ -1,11 +1,14 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 const (
@@ -25,6 +28,17 @@ func (p *part) applyFilter(ctx context.Context, s *scratch, selection *rowSet, n
 	if selection.list != nil && len(selection.list) <= maxDirectMatchRowCount {
 		return p.matchRows(ctx, s, selection, node)
 	}
+	if p.hasDeferredMetadata() && node.NeedsMetadata() && countLeaves(node) > maxDeferredLeafCount {
+		return p.applyFilterWithDeferredRows(ctx, s, selection, node)
+	}
+	return p.planAndApplyFilter(ctx, s, selection, node)
+}
+
+func (p *part) hasDeferredMetadata() bool {
+	return p.memtable != nil && p.memtable.deferredColumns.HasColumn(segment.ColumnMetadata)
+}
+
+func (p *part) planAndApplyFilter(ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter) error {
 	defer s.releasePlan()
 	term, err := p.planFilter(ctx, s, node)
 	if err != nil {
@@ -40,20 +54,26 @@ func (p *part) applyTerm(ctx context.Context, s *scratch, selection *rowSet, ter
 		return nil
 	case term.hasPostings:
 		return p.applyPostings(ctx, s, selection, term)
+	case term.readsValues && term.children == nil:
+		return p.matchRows(ctx, s, selection, term.node)
 	case term.node.Kind == filter.KindAnd:
 		return p.applyConjunction(ctx, s, selection, term.children)
 	case term.node.Kind == filter.KindOr:
 		return p.applyDisjunction(ctx, s, selection, term.children)
-	case p.memtable != nil && p.memtable.deferredColumns.HasColumn(segment.ColumnMetadata) && term.node.NeedsMetadata():
+	case p.hasDeferredMetadata() && term.node.NeedsMetadata():
 		return p.applyLeafWithDeferredRows(ctx, s, selection, term.node)
 	default:
 		return p.applyLeaf(ctx, s, selection, term.node)
 	}
 }
 
-// applyLeaf is applyTerm without postings. If leaf reads metadata, no row of selection may have deferred metadata.
+// applyLeaf is applyTerm for a metadata leaf without postings. No row of selection may have deferred metadata.
 func (p *part) applyLeaf(ctx context.Context, s *scratch, selection *rowSet, leaf *filter.Filter) error {
-	if !leaf.NeedsDocument() && p.applyKeyColumn(s, selection, leaf) {
+	columns, err := p.getKeyColumns(ctx, &s.reader)
+	if err != nil {
+		return err
+	}
+	if columns != nil && p.applyKeyColumn(s, columns, selection, leaf) {
 		return s.meter.Charge(time.Duration(selection.rowCount/cellsPerStep) * stepCost)
 	}
 	return p.matchRows(ctx, s, selection, leaf)
@@ -135,44 +155,59 @@ func getFilterColumns(node *filter.Filter) (columns segment.Columns) {
 
 // matchRows evaluates node on the stored values of each selected row.
 func (p *part) matchRows(ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter) error {
-	columns := getFilterColumns(node)
-	isBypassing, err := segment.FetchOrBypass(ctx, func() error { return p.fetchSelection(ctx, s, selection, columns) })
-	if err != nil {
-		return err
-	}
-	if isBypassing && p.hasUnfetchedValues(columns) {
-		return p.matchUnfetchedRows(ctx, s, selection, node)
-	}
-	meter := s.meter
-	selection.removeRows(s, func(row uint32) bool {
-		if meter.GetError() != nil {
-			return true
+	columns, reader := getFilterColumns(node), &s.reader
+	if p.segment != nil && p.segment.file != nil && selection.countRows()*columnFetchRatio > selection.rowCount {
+		if err := p.segment.FetchColumns(ctx, columns); err != nil {
+			return err
 		}
-		var document []byte
-		if columns.HasColumn(segment.ColumnDocument) {
-			document = p.getValue(row, segment.ColumnDocument)
+	}
+	if selection.isFull() {
+		selection.convertToBitmap(s)
+	}
+	matchingRows := selection.list[:0]
+	matchBatch := func() error {
+		if err := reader.locateRows(ctx, columns); err != nil {
+			return err
 		}
-		return !node.MatchMetered(meter, p.getFilteredMetadata(meter, row, node), document)
-	})
-	return meter.GetError()
-}
-
-func (p *part) hasUnfetchedValues(columns segment.Columns) bool {
-	if p.memtable != nil {
-		return p.memtable.deferredColumns&columns != 0
+		for _, candidate := range reader.rows {
+			stored, err := reader.readNextRow(ctx)
+			if err != nil || s.meter.GetError() != nil {
+				return cmp.Or(err, s.meter.GetError())
+			}
+			isMatch := matchRecord(s.meter, node, stored.getMetadata(), stored.values[segment.ColumnDocument])
+			if isMatch && selection.list != nil {
+				matchingRows = append(matchingRows, candidate.row)
+			} else if !isMatch && selection.list == nil {
+				selection.bitmap[candidate.row/64] &^= 1 << (candidate.row % 64)
+			}
+		}
+		reader.rows = resetSlice(reader.rows)
+		return s.meter.GetError()
 	}
-	return p.segment.GetMissingColumns(columns) != 0
-}
-
-func (p *part) fetchSelection(ctx context.Context, s *scratch, selection *rowSet, columns segment.Columns) error {
-	switch {
-	case !p.hasUnfetchedValues(columns):
-		return nil
-	case p.memtable == nil && selection.countRows()*columnFetchRatio > selection.rowCount:
-		return p.segment.FetchColumns(ctx, columns)
-	}
+	reader.rows = resetSlice(reader.rows)
 	for row := range selection.iterateRows() {
-		s.requests = p.appendRowRequest(s.requests, row, columns)
+		reader.rows = append(reader.rows, partRow{p, row})
+		if len(reader.rows) == readBatchRowCount {
+			if err := matchBatch(); err != nil {
+				return err
+			}
+		}
 	}
-	return s.fetchRequests(ctx)
+	err := matchBatch()
+	selection.list = matchingRows
+	return err
+}
+
+// matchRecord is filter.Filter.MatchMetered. Of large patched metadata it copies only the fields that node reads.
+func matchRecord(meter *overload.Meter, node *filter.Filter, metadata record.PatchedMetadata, document []byte) bool {
+	if metadata.Patches == nil {
+		return node.MatchMetered(meter, metadata.Base, document)
+	}
+	var keys map[string]bool
+	if sizeBytes := len(metadata.Base) + sumPatchBytes(metadata.Patches); sizeBytes > overload.SmallAllocationBytes {
+		_ = meter.Charge(time.Duration(sizeBytes)) // The caller checks the Meter's error.
+		keys = map[string]bool{}
+		node.CollectKeys(keys)
+	}
+	return node.MatchMetered(meter, metadata.EncodeFields(keys), document)
 }

@@ -72,7 +72,6 @@ func (g Group) Count(ctx context.Context, selector *Selector) (_ int, err error)
 		return 0, err
 	}
 	defer g.releaseVersion(v)
-	defer v.verifyRead(ctx, segment.StartEpoch(), &err)
 	s := acquireScratch()
 	defer s.releaseScratch()
 	selections, err := v.selectRows(ctx, s, selector)
@@ -105,7 +104,6 @@ func (g Group) Get(ctx context.Context, request *GetRequest) (_ Rows, err error)
 		return nil, err
 	}
 	defer g.releaseVersion(v)
-	defer v.verifyRead(ctx, segment.StartEpoch(), &err)
 	s := acquireScratch()
 	defer s.releaseScratch()
 	isFound, err := v.probeEarliestRows(ctx, s, request)

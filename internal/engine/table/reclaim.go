@@ -84,7 +84,7 @@ func (v *version) rewriteMemtable(space collection.Space, p *part) part {
 	for _, row := range keptRows {
 		stored, inherited := p.inheritValues(row, &record.Record{}, v)
 		offsets := &p.memtable.rows[row]
-		rewritten.memtable.appendRow(&stored, inherited, offsets.insertionOffset, offsets.writeOffset)
+		rewritten.memtable.appendRow(&stored, &inherited, offsets.insertionOffset, offsets.writeOffset)
 	}
 	rewritten.memtable.largeValueBytes = rewritten.memtable.sumLargeValueBytes(func(uint32) bool { return true })
 	return rewritten

@@ -6,21 +6,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/pagefault"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
-const (
-	// groupShrinkFactor divides the size of a group whose blocks did not fit the disk cache.
-	groupShrinkFactor = 16
-	userPollInterval  = time.Millisecond
-)
+const userPollInterval = time.Millisecond
 
 // ReopenSegments closes the files of the segments and opens them again, which frees the retired ones. The folded rows
-// stay, so a log whose updates read more blocks than the disk cache holds is folded in several steps. Other calls
-// return ErrClosed meanwhile, and after an error. It must not overlap ApplyManifest.
+// stay. Other calls return ErrClosed meanwhile, and after an error. It must not overlap ApplyManifest.
 //
 // Running reads finish on the replaced files. It waits for them only if the new files do not fit beside those, and for the reads
 // that precede the previous call, so that a table has at most two sets of files.
@@ -48,10 +42,6 @@ func (t *Table) ReopenSegments(ctx context.Context) (err error) {
 		return ErrClosed
 	}
 	releaseSegments(locked.getSegmentParts())
-	if t.config.groupDivisor == 0 || t.reopenOffset == locked.offset {
-		t.config.groupDivisor = min(groupShrinkFactor*max(1, t.config.groupDivisor), maxGroupOperationCount)
-	}
-	t.reopenOffset, t.hasFilledDiskCache = locked.offset, true
 
 	hasRunningReads := t.userCount.Load() > 0
 	if err := t.publishReopenedVersion(ctx, locked.cloneVersion()); !hasRunningReads || !errors.Is(err, blobcache.ErrFull) {
@@ -90,11 +80,9 @@ func (t *Table) publishReopenedVersion(ctx context.Context, next *version) error
 	for partIndex, opened := range load.parts {
 		opened.segment.isShared, next.parts[partIndex].segment = next.parts[partIndex].segment.isShared, opened.segment
 	}
-	startEpoch := segment.StartEpoch()
-	if err := next.rebindLargeValues(ctx, t.hasFilledDiskCache); err != nil {
+	if err := next.rebindDeferredValues(); err != nil {
 		return err
 	}
-	verifyUsedBlocks(load.parts, startEpoch)
 	retainSegments(load.parts)
 	if t.current.Store(next); t.IsClosed() {
 		return ErrClosed

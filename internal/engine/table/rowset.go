@@ -156,7 +156,7 @@ func (r *rowSet) removeRows(s *scratch, isRemoved func(row uint32) bool) {
 func (r *rowSet) listPostings(s *scratch, ranges []segment.PostingRange) {
 	list := s.rows.allocateSlice(countPostings(ranges))[:0]
 	for _, postings := range ranges {
-		list = append(list, postings.GetRows()...)
+		list = postings.AppendRows(list)
 	}
 	if r.bitmap != nil {
 		list = slices.DeleteFunc(list, func(row uint32) bool { return !hasBit(r.bitmap, row) })

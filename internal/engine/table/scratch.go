@@ -1,7 +1,6 @@
 package table
 
 import (
-	"context"
 	"sync"
 
 	"github.com/nerola/logvec/internal/engine/index"
@@ -11,22 +10,24 @@ import (
 
 // scratch holds the temporary memory of one call. Its slices are empty when it is acquired.
 type scratch struct {
-	words       bumpAllocator[uint64]
-	rows        bumpAllocator[uint32]
-	selections  []rowSet
-	hashes      []uint64
-	terms       bumpAllocator[filterTerm]
-	postings    []segment.PostingRange
-	requests    []segment.RowRequest
-	operations  []stagedOperation
-	successors  []int
-	metadata    []byte
-	cursors     []cursor
-	locations   []rowLocation
-	searchParts []index.Part
-	results     []index.Result
-	// deferredSearchRows maps the index of a search part that stands for deferred vectors to their rows.
-	deferredSearchRows map[int]*deferredRows
+	words        bumpAllocator[uint64]
+	rows         bumpAllocator[uint32]
+	selections   []rowSet
+	hashes       []uint64
+	terms        bumpAllocator[filterTerm]
+	postings     []segment.PostingRange
+	bytes        bumpAllocator[byte]
+	reader       rowReader
+	replacedRows []replacedRow
+	operations   []stagedOperation
+	successors   []int
+	metadata     []byte
+	cursors      []cursor
+	locations    []rowLocation
+	searchParts  []index.Part
+	results      []index.Result
+	// deferredSearchParts has the search parts that stand for deferred vectors, by their index.
+	deferredSearchParts map[int]deferredSearchPart
 	// meter is set by selectRows, and may be nil.
 	meter *overload.Meter
 	// allowsSuperset lets a filter select rows whose value only has the same sort key in a segment's postings.
@@ -38,6 +39,9 @@ type scratch struct {
 	searchResults   []index.Result
 	resultListEnds  []int
 }
+
+// maxRetainedValueBytes covers the metadata that a group of overwrites typically inherits.
+const maxRetainedValueBytes = 4 << 20
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 
@@ -51,14 +55,19 @@ func resetSlice[T any](values []T) []T {
 
 func (s *scratch) releaseScratch() {
 	s.words.usedCount, s.rows.usedCount, s.successors = 0, 0, s.successors[:0]
-	s.selections, s.meter, s.requests = resetSlice(s.selections), nil, resetSlice(s.requests)
+	s.selections, s.meter, s.replacedRows = resetSlice(s.selections), nil, resetSlice(s.replacedRows)
+	s.reader.reset()
+	s.bytes.usedCount = 0
+	if len(s.bytes.buffer) > maxRetainedValueBytes {
+		s.bytes.buffer = nil
+	}
 	s.operations, s.cursors, s.searchParts = resetSlice(s.operations), resetSlice(s.cursors), resetSlice(s.searchParts)
 	s.hashes, s.locations, s.results = s.hashes[:0], s.locations[:0], s.results[:0]
 	s.resultLocations, s.searchResults, s.resultListEnds = s.resultLocations[:0], s.searchResults[:0], s.resultListEnds[:0]
 	if cap(s.metadata) > maxArenaBlockSize {
 		s.metadata = nil
 	}
-	s.allowsSuperset, s.defersDeadRows, s.deferredSearchRows = false, false, nil
+	s.allowsSuperset, s.defersDeadRows, s.deferredSearchParts = false, false, nil
 	scratchPool.Put(s)
 }
 
@@ -77,16 +86,6 @@ func (s *scratch) markAllocations() allocationMark {
 // freeAllocations frees the words and rows that were allocated after mark.
 func (s *scratch) freeAllocations(mark allocationMark) {
 	s.words.usedCount, s.rows.usedCount = mark.wordCount, mark.rowCount
-}
-
-// fetchRequests runs and empties requests.
-func (s *scratch) fetchRequests(ctx context.Context) error {
-	if len(s.requests) == 0 {
-		return nil
-	}
-	err := segment.FetchRows(ctx, s.requests)
-	s.requests = resetSlice(s.requests)
-	return err
 }
 
 // bumpAllocator returns slices that stay valid until the scratch is released.

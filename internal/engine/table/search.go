@@ -23,7 +23,6 @@ func (g Group) Search(ctx context.Context, request *SearchRequest) (_ []Rows, er
 		return nil, err
 	}
 	defer g.releaseVersion(v)
-	defer v.verifyRead(ctx, segment.StartEpoch(), &err)
 	if err := v.validateDimensions(request.Vectors); err != nil {
 		return nil, err
 	}
@@ -87,13 +86,14 @@ func (v *version) makeVectorPrefetch(s *scratch, partIndexes []uint32) func(cont
 		return nil
 	}
 	return func(ctx context.Context, rows []index.Result) error {
+		s.reader.rows = resetSlice(s.reader.rows)
 		for _, row := range rows {
 			if s.searchParts[row.PartIndex].Index != nil { // The vectors of a Set are in memory.
-				s.requests = v.parts[partIndexes[row.PartIndex]].appendResidentRequest(s.requests, s.getResultRow(row), segment.ColumnVector.GetMask())
+				source := cmp.Or(s.deferredSearchParts[row.PartIndex].source, &v.parts[partIndexes[row.PartIndex]])
+				s.reader.rows = append(s.reader.rows, partRow{source, row.Row})
 			}
 		}
-		_, err := s.fetchRequestsOrBypass(ctx) // With a bypass, each index.FetchFunc downloads its own rows.
-		return err
+		return s.reader.prefetchRows(ctx, segment.ColumnVector.GetMask())
 	}
 }
 
@@ -107,12 +107,22 @@ func (s *scratch) setLocations(partIndexes []uint32, lists ...[]index.Result) {
 	}
 }
 
+// deferredSearchPart searches source for the deferred vectors of the first rowCount rows of memtable.
+type deferredSearchPart struct {
+	source   *part
+	memtable *memtable
+	rowCount int
+}
+
 // getResultRow returns the row of result in its part of the version.
 func (s *scratch) getResultRow(result index.Result) uint32 {
-	if group := s.deferredSearchRows[result.PartIndex]; group != nil {
-		return group.findMemtableRow(result.Row)
+	deferred, isDeferred := s.deferredSearchParts[result.PartIndex]
+	if !isDeferred {
+		return result.Row
 	}
-	return result.Row
+	var buffer [segment.IDBufferSize]byte
+	row, _ := deferred.memtable.findRow(deferred.source.readID(buffer[:], result.Row), deferred.rowCount)
+	return row
 }
 
 // prepareSearchParts fills s.searchParts with the parts that have selected rows, and returns their indexes in v.
@@ -121,12 +131,11 @@ func (v *version) prepareSearchParts(s *scratch, selections []rowSet) []uint32 {
 	for partIndex := range selections {
 		if m := v.parts[partIndex].memtable; m != nil {
 			for _, group := range m.extractDeferredRows(s, &selections[partIndex], segment.ColumnVector) {
-				if s.deferredSearchRows == nil {
-					s.deferredSearchRows = map[int]*deferredRows{}
+				if s.deferredSearchParts == nil {
+					s.deferredSearchParts = map[int]deferredSearchPart{}
 				}
-				s.deferredSearchRows[len(s.searchParts)] = &group
-				source, sourceRows := group.selectSourceRows(s)
-				s.searchParts = append(s.searchParts, source.makeSearchPart(s, sourceRows, len(group.rows)))
+				s.deferredSearchParts[len(s.searchParts)] = deferredSearchPart{&group.source, m, selections[partIndex].rowCount}
+				s.searchParts = append(s.searchParts, group.source.makeSearchPart(s, &group.sourceRows, len(group.valueIndexes)))
 				partIndexes = append(partIndexes, uint32(partIndex))
 			}
 		}
@@ -142,11 +151,8 @@ func (p *part) makeSearchPart(s *scratch, selection *rowSet, selectedCount int) 
 	var searchPart index.Part
 	if p.memtable != nil {
 		searchPart = index.Part{Set: p.memtable.vectors, RowCount: selection.rowCount, Insertions: p.memtable}
-		if len(p.memtable.largeValues) > 0 && p.memtable.vectors.CanAliasRows() {
-			searchPart.VerifyVector = p.memtable.reverifyVector
-		}
-	} else if searchPart = p.segment.vectors; searchPart.Index != nil {
-		p.segment.ReverifyValue(searchPart.Index.GetBytes()) // Codes beyond the memory budget stay in the mapped file.
+	} else {
+		searchPart = p.segment.vectors
 	}
 	if selectedCount*sparseRatio <= selection.rowCount {
 		selection.convertToList(s)

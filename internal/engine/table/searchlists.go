@@ -72,7 +72,7 @@ func findListsConcurrently(ctx context.Context, shared *scratch, request *Search
 		ctx = segment.ForkBypassContext(ctx)
 		s := acquireScratch()
 		defer s.releaseScratch()
-		s.searchParts, s.deferredSearchRows = append(s.searchParts, shared.searchParts...), shared.deferredSearchRows
+		s.searchParts, s.deferredSearchParts = append(s.searchParts, shared.searchParts...), shared.deferredSearchParts
 		needsSlot := workerCount.Add(1) > 1 && request.WorkerSlots != nil
 		searchNextVector := func() (isSearched bool) {
 			if needsSlot {

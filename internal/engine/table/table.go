@@ -8,11 +8,10 @@
 //  3. Every fallible read that a batch needs precedes the first change that the batch makes.
 //  4. Results never alias table memory.
 //  5. The vector of a dead row is overwritten only when no read can see that row: see releaseDeadVectors.
-//  6. A result, a version or a segment is published only after verifyUsedBlocks for the mapped files that it was derived from.
+//  6. Nothing aliases a mapped file. Its values are verified copies from a rowReader.
 package table
 
 import (
-	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -49,8 +48,6 @@ type Config struct {
 	Tenant    string
 	// maxWholeReadBytes, if not 0, lets tests read smaller indexed segments on demand.
 	maxWholeReadBytes uint64
-	// groupDivisor, if not 0, divides maxGroupOperationCount. Only the writer uses it.
-	groupDivisor int
 	// indexedBatches holds Compaction.IndexedBatches by start offset.
 	indexedBatches map[collection.Offset]*record.IndexedBatch
 }
@@ -66,14 +63,8 @@ type Table struct {
 	// current is nil after Close, and during ReopenSegments. It holds one reference to each of its segments.
 	current  atomic.Pointer[version]
 	isClosed atomic.Bool
-	// reopenOffset is the offset at the last ReopenSegments. Only the writer uses it.
-	reopenOffset collection.Offset
 	// replacedSegmentCount counts the segments that ReopenSegments has replaced, and that running calls still use.
 	replacedSegmentCount atomic.Int32
-	// hasFilledDiskCache makes all large inherited values deferred. It is never cleared. Only the writer uses it.
-	hasFilledDiskCache bool
-	// writerEpoch is the epoch at the last lockWriter. Only the writer uses it.
-	writerEpoch segment.Epoch
 	// offset outlives current.
 	offset atomic.Uint64
 	// userCount is the number of acquired versions.
@@ -175,7 +166,6 @@ func (t *Table) lockWriter(ctx context.Context) (*version, error) {
 			return nil, ctx.Err()
 		}
 	}
-	t.writerEpoch = segment.StartEpoch()
 	v, err := t.acquireVersion()
 	if err != nil {
 		<-t.writerSlot
@@ -188,36 +178,12 @@ func (t *Table) unlockWriter(locked *version) {
 	<-t.writerSlot
 }
 
-// verifyUsedBlocks is segment.Indexed.VerifyUsedBlocks for the opened segments of parts. If it is deferred, its fault also
-// replaces any error or panic that the damage has caused.
-func verifyUsedBlocks(parts []part, startEpoch segment.Epoch) {
-	_ = verifyUsedBlocksWithMeter(parts, startEpoch, nil) // A nil Meter never fails.
-}
-
-func verifyUsedBlocksWithMeter(parts []part, startEpoch segment.Epoch, meter *overload.Meter) error {
-	for partIndex := range parts {
-		if s := parts[partIndex].segment; s != nil {
-			if err := s.VerifyUsedBlocksWithMeter(startEpoch, meter); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// verifyRead is the deferred verifyUsedBlocks of a read, charged to the Meter of ctx. If that Meter has failed or fails, the
-// verification stops, and the Meter's error replaces the unverified result or error.
-func (v *version) verifyRead(ctx context.Context, startEpoch segment.Epoch, readErr *error) {
-	*readErr = cmp.Or(verifyUsedBlocksWithMeter(v.getSegmentParts(), startEpoch, overload.GetMeter(ctx)), *readErr)
-}
-
 // publishVersion replaces previous with next, which must not be modified afterwards. The caller is the writer.
 func (t *Table) publishVersion(previous, next *version) error {
 	next.expireHistory(t.config.HistoryDuration)
 	next.reclaimLargeRows(t.config.Space)
 	next.reclaimRows(t.config.Space)
 	next.limitDeletionLog()
-	verifyUsedBlocks(next.getSegmentParts(), t.writerEpoch)
 	if !t.current.CompareAndSwap(previous, next) {
 		return ErrClosed
 	}

@@ -43,33 +43,15 @@ func countSelectedRows(selections []rowSet) (rowCount int) {
 	return rowCount
 }
 
-// matchLocations fetches the rows at locations, and calls onMatch with the index of each that matches node.
+// matchLocations reads the rows at locations, and calls onMatch with the index of each that matches node.
 func (v *version) matchLocations(ctx context.Context, s *scratch, node *filter.Filter, locations []rowLocation, onMatch func(int)) error {
-	columns := getFilterColumns(node)
-	for _, location := range locations {
-		s.requests = v.parts[location.partIndex].appendRowRequest(s.requests, location.row, columns)
-	}
-	isBypassing, err := s.fetchRequestsOrBypass(ctx)
-	if err != nil {
-		return err
-	}
-	if isBypassing {
-		var matchIndexes []int // Passing on onMatch would move it to the heap in every read.
-		err := matchUnfetchedRecords(ctx, v.iterateLocations(locations), node, func(index int, _ uint32) { matchIndexes = append(matchIndexes, index) })
-		for _, index := range matchIndexes {
+	meter := overload.GetMeter(ctx)
+	return s.reader.visitRows(ctx, v.parts, locations, getFilterColumns(node), func(index int, stored *storedRow) error {
+		if matchRecord(meter, node, stored.getMetadata(), stored.values[segment.ColumnDocument]) {
 			onMatch(index)
 		}
-		return err
-	}
-	meter := overload.GetMeter(ctx)
-	for locationIndex, location := range locations {
-		p := &v.parts[location.partIndex]
-		stored := p.getRecord(location.row, columns&^segment.ColumnMetadata.GetMask())
-		if node.MatchMetered(meter, p.getFilteredMetadata(meter, location.row, node), stored.Document) {
-			onMatch(locationIndex)
-		}
-	}
-	return meter.GetError()
+		return meter.GetError()
+	})
 }
 
 // probeEarliestRows sets s.locations to the page of request, or returns false if that needs a full selection.

@@ -35,10 +35,8 @@ type version struct {
 	partHashes []collection.HashRange
 	// sharers maps the index of a part of such a union to the parts of all tables that have its segment, if there are several.
 	sharers map[int][]*part
-	// borrowsVectors is set in a compaction, whose inputs outlive the version and which never searches.
-	borrowsVectors bool
-	// omitsStreamedText is set in a compaction without a filter, whose fold needs no large document, URI or metadata.
-	omitsStreamedText bool
+	// isCompaction is set in a compaction, whose inputs outlive the version and which never searches.
+	isCompaction bool
 	// expectedRowCount sizes a memtable that the current group of operations starts.
 	expectedRowCount int
 }
@@ -105,13 +103,13 @@ func (v *version) adoptDimension(dimension int) error {
 
 // createVectorSet returns the vectors of a new memtable, or nil if it borrows them.
 func (v *version) createVectorSet(space collection.Space) *index.Set {
-	if v.borrowsVectors {
+	if v.isCompaction {
 		return nil
 	}
 	return index.NewSet(space, v.dimension)
 }
 
-func (v *version) appendRow(space collection.Space, stored *record.Record, inherited inheritance, insertionOffset, writeOffset collection.Offset) {
+func (v *version) appendRow(space collection.Space, stored *record.Record, inherited *inheritance, insertionOffset, writeOffset collection.Offset) {
 	if len(v.parts) == v.segmentCount || v.parts[len(v.parts)-1].rowCount >= maxMemtableRowCount {
 		v.parts = append(v.parts, part{memtable: newMemtable(v.createVectorSet(space), v.expectedRowCount)})
 	}

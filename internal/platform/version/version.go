@@ -19,6 +19,8 @@ const (
 	IdempotencyKeys
 	// RecycleBin adds forks, and keeps deleted collections, databases and tenants for a restore.
 	RecycleBin
+	// SegmentSections makes compactors write indexed segments in format 2, which has typed sections.
+	SegmentSections
 
 	endOfList
 )

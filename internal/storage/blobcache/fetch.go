@@ -69,7 +69,7 @@ func (m *mapping) FetchRange(ctx context.Context, position, length int64) error 
 }
 
 func (m *mapping) fetchRange(ctx context.Context, position, length int64, priority priority) error {
-	for !m.hasRange(position, length) {
+	for !m.HasRange(position, length) {
 		if err := m.fetchBlocks(ctx, blockRange{position / blockBytes, countBlocks(position + length)}, priority); err != nil {
 			return err
 		}
@@ -90,7 +90,7 @@ func (m *mapping) fetchAll(ctx context.Context, concurrency int) error {
 	requests.SetLimit(concurrency)
 	for position, size := int64(0), int64(len(m.data)); position < size && requestContext.Err() == nil; position += maxRunBytes {
 		length := min(maxRunBytes, size-position)
-		if m.hasRange(position, length) {
+		if m.HasRange(position, length) {
 			continue
 		}
 		requests.Go(func() error {

@@ -19,6 +19,7 @@ type mapping struct {
 	presentBlocks, anonymousBlocks blockSet
 	pinned                         pinnedRanges
 	unregister                     func()
+	damageLogOnce                  sync.Once
 
 	mutex sync.Mutex // guards fetches
 	// fetches holds the request of each block that is being fetched.
@@ -32,7 +33,8 @@ func newMapping(cache *Cache, shared *sharedFile) *mapping {
 	}
 }
 
-func (m *mapping) hasRange(position, length int64) bool {
+// HasRange reports whether a range has been fetched.
+func (m *mapping) HasRange(position, length int64) bool {
 	for block := position / blockBytes; block*blockBytes < position+length; block++ {
 		if !m.presentBlocks.hasBlock(block) {
 			return false
@@ -73,7 +75,7 @@ func (m *mapping) GetBytes() []byte { return m.data }
 func (m *mapping) RequestPages(position, length int64) (isPresent bool) {
 	// The kernel limits the readahead of one call, by default to this size.
 	const readaheadBytes = 128 << 10
-	if !m.hasRange(position, length) {
+	if !m.HasRange(position, length) {
 		return false
 	}
 	for chunk := range slices.Chunk(m.getPages(position, length), readaheadBytes) {
@@ -100,6 +102,10 @@ func (m *mapping) getPages(position, length int64) []byte {
 
 // DiscardRange makes the next FetchRange fetch the range again, after it failed its checksum.
 func (m *mapping) DiscardRange(position, length int64) {
+	m.damageLogOnce.Do(func() {
+		m.cache.config.Logger.Warn("a block of a cache file failed its checksum; it is fetched again",
+			"file", formatFileName(m.shared.key), "position", position)
+	})
 	for block := position / blockBytes; block*blockBytes < min(position+length, int64(len(m.data))); block++ {
 		if m.presentBlocks.removeBlock(block) && !m.anonymousBlocks.hasBlock(block) {
 			m.releaseBytes(m.getSpan(blockRange{block, block + 1}).length)

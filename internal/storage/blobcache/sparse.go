@@ -29,7 +29,7 @@ func (f *File) MarkSparse() {
 
 // FetchRange makes a range of GetBytes valid.
 func (f *File) FetchRange(ctx context.Context, position, length int64) error {
-	if f.isSparse && !f.hasRange(position, length) {
+	if f.isSparse && !f.HasRange(position, length) {
 		if err := f.cache.sparseFetches.Acquire(ctx, 1); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package tabletest
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -92,6 +93,18 @@ type file struct {
 }
 
 func (f *file) GetBytes() []byte { return f.data }
+
+func (f *file) HasRange(position, length int64) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return !slices.Contains(f.isFetched[position/pageSize:(position+length+pageSize-1)/pageSize], false)
+}
+
+func (f *file) DownloadRange(_ context.Context, position int64, destination []byte) error {
+	data, err := f.store.getRange(f.object, f.position+position, int64(len(destination)))
+	copy(destination, data)
+	return err
+}
 
 func (f *file) FetchRange(_ context.Context, position, length int64) error {
 	f.mutex.Lock()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/manifest"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -36,6 +37,8 @@ type Job struct {
 	Deletions []shardproto.Deletion
 	// IsUrgent is set by ReadJob for a flush while the log is short of WAL space.
 	IsUrgent bool
+	// ClusterVersion is set by ReadJob to that of the shard. It selects the formats that the job may write.
+	ClusterVersion version.Version
 	// LogBuffer, if large enough, is the memory that ReadJobLog uses for the Batches of one input.
 	LogBuffer []byte
 	logRanges shardproto.LogRangeList
@@ -99,7 +102,7 @@ func (c *Client) ReadJob(ctx context.Context, job *Job) error {
 		return err
 	}
 	job.Inputs, job.Deletions, job.logRanges = make([]Input, len(reply.Tasks)), reply.Deletions, reply.LogRanges
-	job.IsUrgent = reply.IsUrgent
+	job.IsUrgent, job.ClusterVersion = reply.IsUrgent, reply.ClusterVersion
 	reader := wire.NewReader(reply.Collections)
 	for index, task := range reply.Tasks {
 		if reader.ReadBool() {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -34,10 +35,11 @@ type CommitRequest struct {
 type JobReply struct {
 	Tasks TaskList
 	// Collections holds, per task, a boolean and then, if that is true, uint8 space, uvarint dimension and the manifest.
-	Collections []byte
-	LogRanges   LogRangeList
-	Deletions   []Deletion
-	IsUrgent    bool `cbor:",omitempty"`
+	Collections    []byte
+	LogRanges      LogRangeList
+	Deletions      []Deletion
+	IsUrgent       bool            `cbor:",omitempty"`
+	ClusterVersion version.Version `cbor:",omitempty"`
 }
 
 // MaxParallelFlushes bounds the flushes of one collection. They run on one compactor.

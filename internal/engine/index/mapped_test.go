@@ -1,0 +1,49 @@
+package index
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/nerola/logvec/internal/model/collection"
+)
+
+// Every byte of the codes that a search did not pass to its VerifyFunc is then damaged, which must not change its work.
+func TestSearchOfMappedCodesDependsOnlyOnVerifiedBytes(t *testing.T) {
+	for distribution, rowCount := range map[string]int{"sparse": MinIndexedRowCount, "uniform": 20_000, "clustered": 20_000} {
+		data := newDataset(distribution, rowCount, 128, 1)
+		serialized := data.serializeIndex(t, collection.SpaceL2)
+		for _, allowedRows := range [][]uint32{nil, data.chooseRows(0.01)} {
+			mapped, isVerified, verifiedBytes := bytes.Clone(serialized), make([]bool, len(serialized)), 0
+			x, err := OpenMapped(mapped, func(position int, used []byte) {
+				if !bytes.Equal(used, serialized[position:][:len(used)]) {
+					t.Fatalf("distribution=%s: damage has made the search read position=%d", distribution, position)
+				}
+				verifiedBytes += copy(isVerified[position:], slices.Repeat([]bool{true}, len(used)))
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if x.HasLists() != (distribution == "clustered") || (x.planes != nil) != (distribution == "uniform") {
+				t.Fatalf("distribution=%s: has_lists=%t has_planes=%t", distribution, x.HasLists(), x.planes != nil)
+			}
+			clear(isVerified)
+			verifiedBytes = 0
+			query := Query{Space: collection.SpaceL2, Vector: data.queries[0], Count: 10}
+			part := Part{Index: x, Fetch: data.fetchVectors, AllowedRows: allowedRows}
+			expected := searchParts(t, nil, query, part)
+			expectedBytes := verifiedBytes
+			if allowedRows != nil && verifiedBytes > len(serialized)/50 {
+				t.Errorf("distribution=%s: verified_bytes=%d of %d for 1%% of the rows", distribution, verifiedBytes, len(serialized))
+			}
+			for position := range mapped {
+				if !isVerified[position] {
+					mapped[position] ^= 0xff
+				}
+			}
+			if results := searchParts(t, nil, query, part); !slices.Equal(results, expected) || verifiedBytes != 2*expectedBytes {
+				t.Errorf("distribution=%s allowed_count=%d: unverified bytes changed the search", distribution, len(allowedRows))
+			}
+		}
+	}
+}
