@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/engine/index"
@@ -18,7 +19,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/panics"
-	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
@@ -38,7 +39,7 @@ type segmentPlan struct {
 	earlierBatches [][]byte
 	// indexedBatches is nil, or the index of input.Batches.
 	indexedBatches []record.IndexedBatch
-	clusterVersion version.Version
+	job            *shardclient.Job
 }
 
 // segmentCaches are the caches of a table.Compaction. Each may be nil.
@@ -79,7 +80,7 @@ func (r *jobRun) planSegments() []segmentPlan {
 			extraBits := input.Manifest.PartitionBits - input.Hashes.Bits
 			for index := range uint32(1) << extraBits {
 				hashes := collection.HashRange{Prefix: input.Hashes.Prefix<<extraBits + index, Bits: input.Manifest.PartitionBits}
-				plans = append(plans, segmentPlan{input, inputIndex, hashes, r.earlierBatches, indexedBatches, r.job.ClusterVersion})
+				plans = append(plans, segmentPlan{input, inputIndex, hashes, r.earlierBatches, indexedBatches, r.job})
 			}
 		}
 	}
@@ -113,6 +114,12 @@ func (r *jobRun) sumInputBytes() (sizeBytes int64) {
 	return sizeBytes
 }
 
+// computeChecksumSalt returns a hash of what identifies the output among all segments of the cluster.
+func (p *segmentPlan) computeChecksumSalt() uint32 {
+	identity := [...]uint64{uint64(p.job.Shard), uint64(p.job.Epoch), uint64(p.inputIndex), uint64(p.hashes.Prefix)}
+	return uint32(xxhash.Sum64(wire.CastToBytes(identity[:])))
+}
+
 // writeSegment returns an entry without Object and Position.
 func (p *segmentPlan) writeSegment(ctx context.Context, fetcher table.Fetcher, caches segmentCaches, output io.Writer) (entry collection.Segment, err error) {
 	defer panics.Recover(&err)
@@ -133,7 +140,7 @@ func (p *segmentPlan) writeSegment(ctx context.Context, fetcher table.Fetcher, c
 			Config:   table.Config{Space: input.Space, Dimension: input.Dimension, Hashes: p.hashes, Fetcher: fetcher},
 			Segments: segments, EarlierBatches: p.earlierBatches, Batches: input.Batches, IndexedBatches: p.indexedBatches,
 			BatchOffset: input.Manifest.CompactedOffset, StartOffset: startOffset, Cache: caches.lookups, InputCache: caches.inputs, Trials: caches.trials,
-			ClusterVersion: p.clusterVersion,
+			ClusterVersion: p.job.ClusterVersion, ChecksumSalt: p.computeChecksumSalt(),
 		}, output)
 	case shardproto.TaskConcatenate:
 		entry, err = concatenateDeltas(ctx, fetcher, replaced, p.hashes, output)

@@ -14,7 +14,7 @@ import (
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
-// damagingStore flips a bit in the first three reads of more than 2 MiB.
+// damagingStore flips a bit in the first three reads of 512 KiB or more.
 type damagingStore struct {
 	objectstore.Store
 	largeReadCount atomic.Int64
@@ -22,7 +22,7 @@ type damagingStore struct {
 
 func (s *damagingStore) ReadRange(ctx context.Context, key string, position int64, destination []byte) error {
 	err := s.Store.ReadRange(ctx, key, position, destination)
-	if len(destination) > 2<<20 && s.largeReadCount.Add(1) <= 3 {
+	if len(destination) >= 512<<10 && s.largeReadCount.Add(1) <= 3 {
 		destination[len(destination)/2] ^= 1
 	}
 	return err
@@ -37,7 +37,8 @@ func TestJobsLargerThanTheDiskCachePurgeDeletedRows(t *testing.T) {
 			runWithFixture(t, config, func(f *fixture) {
 				cache, err := blobcache.Open(blobcache.Config{Store: f.store, Directory: f.TempDir(), CapacityBytes: 1 << 20})
 				f.expectSuccess(err)
-				f.startCompactor(Config{Cache: cache, Store: &damagingStore{Store: f.store}})
+				store := &damagingStore{Store: f.store}
+				f.startCompactor(Config{Cache: cache, Store: store})
 				reference := f.createCollection(0)
 				f.appendBatch(reference, makeBatch(record.OperationAdd, 0, 1, "deleted-marker"))
 				f.appendBatch(reference, makeBatch(record.OperationAdd, 1, rowCount, document))
@@ -53,6 +54,9 @@ func TestJobsLargerThanTheDiskCachePurgeDeletedRows(t *testing.T) {
 				time.Sleep(config.PurgeAge)
 				if f.isTextStored("deleted-marker") {
 					f.Fatalf("the deleted document is stored after purge_age=%v", config.PurgeAge)
+				}
+				if readCount := store.largeReadCount.Load(); readCount <= 3 {
+					f.Fatalf("large_read_count=%d, expected 3 damaged reads and their repetitions", readCount)
 				}
 				f.expectRowCount(reference, rowCount)
 				for index, row := range f.readRows(reference) {

@@ -142,8 +142,10 @@ func decodeHeader(prefix []byte, sizeBytes int) (header indexHeader, _ error) {
 	if header.Space > uint32(collection.SpaceInnerProduct) || header.Dimension == 0 || header.Dimension > maxDimension ||
 		header.Version == planeFormatVersion && (header.ListCount > 1 || !(header.PlaneBounds.MaxResidualNorm > 0)) ||
 		header.ListCount == 0 || header.ListCount > header.RowCount || slices.Contains(header.ProbeRowCounts[:], 0) ||
-		!(header.InputScale > 0 && header.InputScale <= math.MaxFloat64) || header.getSectionOffsets()[sectionCount] != sizeBytes {
-		return header, errcode.Errorf(errcode.Corruption, "open index: header=%+v is invalid for size_bytes=%d", header, sizeBytes)
+		!(header.InputScale > 0 && header.InputScale <= math.MaxFloat64) ||
+		header.getSectionOffsets()[sectionCount] != sizeBytes {
+		return header, errcode.Errorf(errcode.Corruption,
+			"open index: header=%+v is invalid for size_bytes=%d", header, sizeBytes)
 	}
 	return header, nil
 }
@@ -151,7 +153,8 @@ func decodeHeader(prefix []byte, sizeBytes int) (header indexHeader, _ error) {
 func (x *Index) openLists() error {
 	if !slices.IsSorted(x.listEnds) || x.listEnds[x.listCount-1] != uint32(x.rowCount) ||
 		x.listCount > 1 && max(slices.Max(x.rows), slices.Max(x.positions)) >= uint32(x.rowCount) {
-		return errcode.Errorf(errcode.Corruption, "open index: list_count=%d lists do not partition row_count=%d rows", x.listCount, x.rowCount)
+		return errcode.Errorf(errcode.Corruption,
+			"open index: list_count=%d lists do not partition row_count=%d rows", x.listCount, x.rowCount)
 	}
 	if x.HasLists() {
 		x.encodeCentroids(x.quantizer)
@@ -171,7 +174,8 @@ func (x *Index) GetDimension() int { return x.dimension }
 
 // GetMemorySize returns the heap bytes used beside the serialized data.
 func (x *Index) GetMemorySize() int64 {
-	return int64(int(unsafe.Sizeof(*x)) + x.getMemorySize() + len(x.centroidRecords) + 8*len(x.listRadii) + x.copiedBytes)
+	listBytes := len(x.centroidRecords) + 8*len(x.listRadii)
+	return int64(int(unsafe.Sizeof(*x)) + x.getMemorySize() + listBytes + x.copiedBytes)
 }
 
 func (x *Index) getCentroid(listIndex int) []float32 {

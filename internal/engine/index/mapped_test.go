@@ -10,7 +10,8 @@ import (
 
 // Every byte of the codes that a search did not pass to its VerifyFunc is then damaged, which must not change its work.
 func TestSearchOfMappedCodesDependsOnlyOnVerifiedBytes(t *testing.T) {
-	for distribution, rowCount := range map[string]int{"sparse": MinIndexedRowCount, "uniform": 20_000, "clustered": 20_000} {
+	rowCounts := map[string]int{"sparse": MinIndexedRowCount, "uniform": 20_000, "clustered": 20_000}
+	for distribution, rowCount := range rowCounts {
 		data := newDataset(distribution, rowCount, 128, 1)
 		serialized := data.serializeIndex(t, collection.SpaceL2)
 		for _, allowedRows := range [][]uint32{nil, data.chooseRows(0.01)} {
@@ -34,15 +35,18 @@ func TestSearchOfMappedCodesDependsOnlyOnVerifiedBytes(t *testing.T) {
 			expected := searchParts(t, nil, query, part)
 			expectedBytes := verifiedBytes
 			if allowedRows != nil && verifiedBytes > len(serialized)/50 {
-				t.Errorf("distribution=%s: verified_bytes=%d of %d for 1%% of the rows", distribution, verifiedBytes, len(serialized))
+				t.Errorf("distribution=%s: verified_bytes=%d of %d for 1%% of the rows",
+					distribution, verifiedBytes, len(serialized))
 			}
 			for position := range mapped {
 				if !isVerified[position] {
 					mapped[position] ^= 0xff
 				}
 			}
-			if results := searchParts(t, nil, query, part); !slices.Equal(results, expected) || verifiedBytes != 2*expectedBytes {
-				t.Errorf("distribution=%s allowed_count=%d: unverified bytes changed the search", distribution, len(allowedRows))
+			results := searchParts(t, nil, query, part)
+			if !slices.Equal(results, expected) || verifiedBytes != 2*expectedBytes {
+				t.Errorf("distribution=%s allowed_count=%d: unverified bytes changed the search",
+					distribution, len(allowedRows))
 			}
 		}
 	}

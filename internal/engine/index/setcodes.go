@@ -94,7 +94,8 @@ func (s *Set) sampleRows(startRow, endRow, count int) [][]float32 {
 	}
 	if s.hasAliases {
 		// Zero vectors are then placeholders, which would move the centroid away from the searched rows.
-		nonzero := slices.DeleteFunc(slices.Clone(sample), func(values []float32) bool { return vector.ComputeNorm(values) == 0 })
+		isZero := func(values []float32) bool { return vector.ComputeNorm(values) == 0 }
+		nonzero := slices.DeleteFunc(slices.Clone(sample), isZero)
 		if len(nonzero) > 0 {
 			return nonzero
 		}

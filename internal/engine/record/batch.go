@@ -6,6 +6,7 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -70,7 +71,10 @@ func ReadBatch(data []byte) (Batch, []byte, error) {
 	lengthReader := wire.NewReader(data)
 	length := int(lengthReader.ReadUint32())
 	reader := wire.NewReader(lengthReader.ReadFixed(length - 4))
-	version := reader.ReadUint8()
+	format := reader.ReadUint8()
+	if format > batchFormatVersion {
+		return Batch{}, nil, version.CheckFormat("a record batch", format, batchFormatVersion)
+	}
 	batch := Batch{
 		Operation:   Operation(reader.ReadUint8()),
 		RecordCount: int(reader.ReadUint32()),
@@ -78,11 +82,11 @@ func ReadBatch(data []byte) (Batch, []byte, error) {
 		Filter:      reader.ReadBytes(),
 		records:     reader.PeekRemaining(),
 	}
-	if reader.Err() != nil || version != batchFormatVersion || batch.RecordCount > len(batch.records) ||
+	if reader.Err() != nil || format != batchFormatVersion || batch.RecordCount > len(batch.records) ||
 		batch.Operation < OperationAdd || batch.Operation > OperationDeleteWhere {
 		return Batch{}, nil, errcode.Errorf(errcode.Corruption,
 			"malformed batch: length=%d of %d bytes, version=%d, operation=%d, record_count=%d",
-			length, len(data), version, batch.Operation, batch.RecordCount)
+			length, len(data), format, batch.Operation, batch.RecordCount)
 	}
 	return batch, lengthReader.PeekRemaining(), nil
 }

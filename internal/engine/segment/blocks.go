@@ -67,8 +67,6 @@ type blockFile struct {
 	// source is nil if the whole body is on the heap and verified.
 	source               Source
 	isMapped, isStreamed bool
-	// storedChecksums is the section of chunk checksums, which may be empty.
-	storedChecksums extent
 	// derivedChecksums has an element per block if isMapped is set. loadSections fills those of its blocks.
 	derivedChecksums  []atomic.Pointer[chunkChecksums]
 	derivedBlockCount atomic.Int64
@@ -198,4 +196,9 @@ func (f *blockFile) fetchExtents(ctx context.Context, extents ...extent) error {
 		plan.addExtent(f, e)
 	}
 	return plan.runPlan(ctx)
+}
+
+func (f *blockFile) discardBlocks(e extent) {
+	e = f.alignExtent(e, blockSize)
+	f.source.DiscardRange(int64(e.position), int64(e.length))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/nerola/logvec/internal/platform/overload"
@@ -58,7 +59,8 @@ func getBypassContext(ctx context.Context) *BypassContext {
 	return c
 }
 
-// fetchUnlessFull returns the error of fetch, or true if the disk cache is full. The caller then downloads what it needs.
+// fetchUnlessFull returns the error of fetch, or true if the disk cache is full. The caller then downloads what it
+// needs.
 func fetchUnlessFull(ctx context.Context, fetch func() error) (isFull bool, err error) {
 	c := getBypassContext(ctx)
 	if c != nil && c.IsBypassing() {
@@ -87,9 +89,13 @@ func reserveWindow(ctx context.Context, windowBytes int) error {
 const (
 	// maxSkippedBlockCount is the gap up to which reading on costs less than the first byte of another request.
 	maxSkippedBlockCount = 16
-	// maxDownloadBlockCount bounds the buffers of maxFetchConcurrency downloads to 32 MiB.
-	maxDownloadBlockCount = 64
+	// maxDownloadBlockCount bounds the buffers of maxFetchConcurrency downloads to 16 MiB.
+	maxDownloadBlockCount = 32
 )
+
+type downloadBuffer [maxDownloadBlockCount * blockSize]byte
+
+var downloadBufferPool = sync.Pool{New: func() any { return new(downloadBuffer) }}
 
 // download is one request to the object store, and the parts of runs that it fills.
 type download struct {
@@ -111,8 +117,11 @@ func planDownloads(runs []run) (downloads []download) {
 			last := &downloads[len(downloads)-1]
 			last.end = max(last.end, min(blocks.end, last.start+maxDownloadBlockCount))
 			length := min(remaining.length, last.end*blockSize-remaining.position)
-			last.targets = append(last.targets, run{blocks.file, extent{remaining.position, length}, remaining.data[:length]})
-			remaining = run{blocks.file, extent{remaining.position + length, remaining.length - length}, remaining.data[length:]}
+			target := remaining
+			target.length, target.data = length, remaining.data[:length]
+			last.targets = append(last.targets, target)
+			remaining.extent = extent{target.getEnd(), remaining.length - length}
+			remaining.data = remaining.data[length:]
 		}
 	}
 	return downloads
@@ -124,7 +133,15 @@ func (d download) canInclude(file *blockFile, block int) bool {
 
 func (d download) fillTargets(ctx context.Context) error {
 	e := d.getExtent()
-	data := make([]byte, e.length)
+	var data []byte
+	// Many short downloads are in flight at once, and would each hold a whole buffer.
+	if d.end-d.start > maxDownloadBlockCount/8 {
+		buffer := downloadBufferPool.Get().(*downloadBuffer)
+		defer downloadBufferPool.Put(buffer)
+		data = buffer[:e.length]
+	} else {
+		data = make([]byte, e.length)
+	}
 	if err := d.file.source.DownloadRange(ctx, int64(e.position), data); err != nil {
 		return err
 	}
@@ -154,5 +171,6 @@ func downloadRuns(ctx context.Context, runs []run, windowBytes int) error {
 // downloadSection returns the verified bytes of e on the heap, and adds nothing to the disk cache.
 func (f *blockFile) downloadSection(ctx context.Context, e extent) ([]byte, error) {
 	data := make([]byte, e.length)
-	return data, visitRanges(ctx, planDownloads([]run{{f, e, data}}), maxFetchConcurrency, download.fillTargets)
+	downloads := planDownloads([]run{{file: f, extent: e, data: data}})
+	return data, visitRanges(ctx, downloads, maxFetchConcurrency, download.fillTargets)
 }

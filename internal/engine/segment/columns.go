@@ -44,14 +44,15 @@ func (c Columns) HasColumn(column Column) bool { return c&column.GetMask() != 0 
 func (c Column) hasPresenceByte() bool { return c == ColumnDocument || c == ColumnURI }
 
 // decodeValue returns nil for an absent value.
-func (c Column) decodeValue(stored []byte) []byte {
+func (s *Indexed) decodeValue(column Column, stored []byte) []byte {
 	if len(stored) == 0 {
 		return nil
 	}
-	if c.hasPresenceByte() {
-		return stored[1:]
+	end := len(stored) - s.directory.getChecksumSize(column)
+	if column.hasPresenceByte() {
+		return stored[1:end:end]
 	}
-	return stored
+	return stored[:end:end]
 }
 
 // GetValue returns ValueRequest.Value for a segment from OpenBytes. The result aliases the segment.
@@ -60,14 +61,15 @@ func (s *Indexed) GetValue(row uint32, column Column) []byte {
 		panic("segment: GetValue of a segment that is not on the heap")
 	}
 	location, _ := s.decodeEnds(row, column, s.file.getUnverifiedBytes(s.locateEnds(row, column)))
-	return column.decodeValue(s.file.getUnverifiedBytes(location))
+	return s.decodeValue(column, s.file.getUnverifiedBytes(location))
 }
 
 // GetRecord is GetValue for all fields.
 func (s *Indexed) GetRecord(row uint32) record.Record {
 	return record.Record{
 		ID: s.GetValue(row, ColumnID), Vector: wire.CastFromBytes[float32](s.GetValue(row, ColumnVector)),
-		Document: s.GetValue(row, ColumnDocument), URI: s.GetValue(row, ColumnURI), Metadata: s.GetValue(row, ColumnMetadata),
+		Document: s.GetValue(row, ColumnDocument), URI: s.GetValue(row, ColumnURI),
+		Metadata: s.GetValue(row, ColumnMetadata),
 	}
 }
 
@@ -102,7 +104,7 @@ func (s *Indexed) decodeEnds(row uint32, column Column, ends []byte) (location e
 		return extent{s.directory.insertionOffsets.position + 8*int(row), 8}, true
 	}
 	values := s.directory.columns[column].values
-	if size := 4 * s.directory.dimension; column == ColumnVector {
+	if size := s.directory.getVectorStride(); column == ColumnVector {
 		return extent{values.position + int(row)*size, size}, true
 	}
 	var start, end uint64
@@ -115,7 +117,8 @@ func (s *Indexed) decodeEnds(row uint32, column Column, ends []byte) (location e
 	if row == 0 {
 		start = 0
 	}
-	if start > end || end > uint64(values.length) {
+	if start > end || end > uint64(values.length) ||
+		start < end && int(end-start) <= s.directory.getChecksumSize(column) {
 		return extent{}, false
 	}
 	return extent{values.position + int(start), int(end - start)}, true
@@ -127,11 +130,12 @@ func (s *Indexed) newValueError(row uint32, column Column) error {
 
 // validateEnds checks that every value of column, whose ends are loaded, lies inside its section.
 func (s *Indexed) validateEnds(column Column) error {
-	sections, isValid := &s.directory.columns[column], false
+	sections, minSize := &s.directory.columns[column], s.directory.getChecksumSize(column)+1
+	var isValid bool
 	if size := sections.values.length; getEndSize(size) == 8 {
-		isValid = isAscendingUpTo(openNumberArray[uint64](&s.file, sections.ends), uint64(size))
+		isValid = isAscendingUpTo(openNumberArray[uint64](&s.file, sections.ends), uint64(minSize), uint64(size))
 	} else {
-		isValid = isAscendingUpTo(openNumberArray[uint32](&s.file, sections.ends), uint32(size))
+		isValid = isAscendingUpTo(openNumberArray[uint32](&s.file, sections.ends), uint32(minSize), uint32(size))
 	}
 	if !isValid {
 		return newCorruptionError(&s.file.entry, "a value lies outside column=%d", column)
@@ -139,12 +143,12 @@ func (s *Indexed) validateEnds(column Column) error {
 	return nil
 }
 
-// isAscendingUpTo reports whether no element exceeds its successor or maximum.
-func isAscendingUpTo[T ~uint32 | ~uint64](array numberArray[T], maximum T) bool {
+// isAscendingUpTo reports whether the elements rise from 0 to at most maximum, in steps of 0 or at least minStep.
+func isAscendingUpTo[T ~uint32 | ~uint64](array numberArray[T], minStep, maximum T) bool {
 	var previous T
 	for _, values := range array.iterateRanges(0, array.getLength()) {
 		for _, value := range values {
-			if value < previous {
+			if value < previous || value > previous && value-previous < minStep {
 				return false
 			}
 			previous = value

@@ -2,10 +2,12 @@ package segment
 
 import (
 	"encoding/binary"
+	"fmt"
 	"io"
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 // The body of a delta segment is:
@@ -45,6 +47,9 @@ func ReadDelta(entry *collection.Segment, data []byte) ([]byte, error) {
 	}
 	startOffset, batches := collection.Offset(binary.LittleEndian.Uint64(body)), body[deltaHeaderSize:]
 	offsetCount, err := countOffsets(batches)
+	if errcode.GetCode(err) == errcode.NewerFormat {
+		return nil, fmt.Errorf("object=%s position=%d: %w", entry.Object.FormatKey(), entry.Position, err)
+	}
 	if err != nil {
 		return nil, newCorruptionError(entry, "%v", err)
 	}

@@ -40,7 +40,8 @@ type directory struct {
 	idIndex, vectorIndex     extent
 	hasAllFields             bool
 	fields                   []fieldSection
-	chunkChecksums           extent
+	hasValueChecksums        bool
+	checksumSalt             uint32
 	// unsupportedSection is 0, or the type of a required section that this release does not know.
 	unsupportedSection sectionType
 }
@@ -50,32 +51,45 @@ type directory struct {
 // journal/decisions/segment-format-2.md reserves further values.
 type sectionType uint64
 
-// sectionChunkChecksums holds the chunkChecksums of every block before it, and starts at a multiple of blockSize.
-const sectionChunkChecksums sectionType = 2
+// sectionValueChecksums is empty, and its parameter is a uint32 salt. Each present vector, document, URI and metadata
+// value is then followed by its uint32 CRC-32C, which its end includes. See getInitialChecksum.
+const sectionValueChecksums sectionType = 1
 
 func appendTypedSections(destination []byte, d *directory) []byte {
-	if d.chunkChecksums.length == 0 {
+	if !d.hasValueChecksums {
 		return wire.AppendUvarint(destination, 0)
 	}
-	destination = wire.AppendUvarint(wire.AppendUvarint(destination, 1), uint64(sectionChunkChecksums))
-	return wire.AppendBytes(appendExtent(destination, d.chunkChecksums), nil)
+	destination = wire.AppendUvarint(wire.AppendUvarint(destination, 1), uint64(sectionValueChecksums))
+	return wire.AppendBytes(appendExtent(destination, extent{}), wire.AppendUint32(nil, d.checksumSalt))
 }
 
 func (d *directory) readTypedSections(reader *wire.Reader, bodySize int) {
 	for range reader.ReadCount() {
-		kind, section := sectionType(reader.ReadUvarint()), readExtent(reader, bodySize)
-		reader.ReadBytes()
+		kind := sectionType(reader.ReadUvarint())
+		readExtent(reader, bodySize)
+		parameters := wire.NewReader(reader.ReadBytes())
 		switch {
-		case kind == sectionChunkChecksums:
-			d.chunkChecksums = section
-			if section.position%blockSize != 0 || section.length != section.position/blockSize*chunkChecksumsSize {
-				reader.Fail()
-			}
+		case kind == sectionValueChecksums:
+			d.hasValueChecksums, d.checksumSalt = true, parameters.ReadUint32()
 		case kind%2 == 1:
 			d.unsupportedSection = kind
 		}
+		if parameters.Err() != nil {
+			reader.Fail()
+		}
 	}
 }
+
+// getChecksumSize returns the size of the checksum after each present value of column.
+func (d *directory) getChecksumSize(column Column) int {
+	if d.hasValueChecksums && column < ColumnID {
+		return checksumSize
+	}
+	return 0
+}
+
+// getVectorStride returns the stored size of one vector.
+func (d *directory) getVectorStride() int { return 4*d.dimension + d.getChecksumSize(ColumnVector) }
 
 type columnSections struct{ values, ends extent }
 
@@ -147,7 +161,8 @@ func (d *directory) decodeDirectory(data []byte, bodySize int, format byte) bool
 		}
 	}
 	return reader.Err() == nil && reader.Len() == 0 && (d.dimension > 0 || d.rowCount == 0) &&
-		d.columns[ColumnVector].values.length == 4*d.dimension*d.rowCount &&
+		d.columns[ColumnVector].values.length == d.getVectorStride()*d.rowCount &&
+		(!d.hasValueChecksums || d.vectorIndex.length > 0) &&
 		d.insertionOffsets.length == 8*d.rowCount && d.idIndex.length == 8*d.countValues(ColumnID)
 }
 

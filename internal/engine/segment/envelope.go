@@ -40,9 +40,6 @@ const (
 	maxSectionPadBytes = 64
 )
 
-// MaxWholeLookupBytes is the size above which a segment is mapped if only its IDs, about 2% of it, are needed.
-const MaxWholeLookupBytes = 1 << 20
-
 // IsSmall reports whether the segment is read whole rather than through a Source.
 func IsSmall(entry *collection.Segment) bool {
 	return entry.Kind == collection.SegmentDelta || entry.Length <= maxSmallSize
@@ -147,9 +144,6 @@ type envelopeWriter struct {
 	bodySize int
 	err      error
 	format   byte
-	// chunkChecksums receives those of each flushed block while addsChunkChecksums is set.
-	chunkChecksums     []byte
-	addsChunkChecksums bool
 }
 
 var envelopeWriterPool = sync.Pool{New: func() any { return &envelopeWriter{buffer: make([]byte, 0, writeBufferSize)} }}
@@ -189,35 +183,12 @@ func (w *envelopeWriter) alignBody(alignment int) {
 
 func (w *envelopeWriter) flushBuffer() {
 	for block := range slices.Chunk(w.buffer, blockSize) {
-		checksum := wire.ComputeChecksum(block)
-		w.trailer = wire.AppendUint32(w.trailer, checksum)
-		if w.addsChunkChecksums {
-			var checksums chunkChecksums
-			checksums.computeChecksums(block, checksum)
-			w.chunkChecksums = append(w.chunkChecksums, wire.CastToBytes(checksums[:])...)
-		}
+		w.trailer = wire.AppendUint32(w.trailer, wire.ComputeChecksum(block))
 	}
 	if w.err == nil {
 		_, w.err = w.output.Write(w.buffer)
 	}
 	w.buffer = w.buffer[:0]
-}
-
-// writeChunkChecksums pads the body to whole blocks, and writes the checksums of their chunks. It omits them from a
-// segment that is always read whole.
-func (w *envelopeWriter) writeChunkChecksums() extent {
-	isNeeded := w.addsChunkChecksums && w.bodySize > MaxWholeLookupBytes
-	if isNeeded {
-		w.writeBytes(make([]byte, countBlocks(w.bodySize)*blockSize-w.bodySize))
-		w.flushBuffer()
-	}
-	w.addsChunkChecksums = false
-	if !isNeeded {
-		return extent{}
-	}
-	section := extent{w.bodySize, len(w.chunkChecksums)}
-	w.writeBytes(w.chunkChecksums)
-	return section
 }
 
 // finishSegment writes the trailer, and returns entry with Length and Checksum set.

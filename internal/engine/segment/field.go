@@ -54,7 +54,8 @@ func (s *Indexed) fetchField(ctx context.Context, fieldNumber int) (*fieldIndex,
 	if err != nil {
 		return nil, err
 	}
-	if size := section.postings.length; size == 0 || size%postingSize != 0 || !field.hasValidRows() || !field.buildSpans() {
+	size := section.postings.length
+	if size == 0 || size%postingSize != 0 || !field.hasValidRows() || !field.buildSpans() {
 		return nil, newCorruptionError(&s.file.entry, "malformed postings: field=%q size=%d", section.name, size)
 	}
 	if s.fields[fieldNumber].CompareAndSwap(nil, field) {

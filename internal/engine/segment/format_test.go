@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
@@ -73,7 +74,7 @@ func FuzzOpenBytes(f *testing.F) {
 			f.Add(data)
 		}
 	}
-	for _, kind := range []sectionType{sectionChunkChecksums, 100} {
+	for _, kind := range []sectionType{sectionValueChecksums, 100} {
 		_, data := writeSegmentWithSection(f, kind)
 		f.Add(data)
 	}
@@ -97,8 +98,9 @@ func FuzzReadDelta(f *testing.F) {
 		mutatedEntry := entry
 		mutatedEntry.Length = uint64(len(data))
 		for _, err := range []error{Verify(&mutatedEntry, data), getError(ReadDelta(&mutatedEntry, data))} {
-			if code := errcode.GetCode(err); code != errcode.OK && code != errcode.Corruption {
-				t.Fatalf("error=%v, expected none or a corruption error", err)
+			code := errcode.GetCode(err)
+			if code != errcode.OK && code != errcode.Corruption && code != errcode.NewerFormat {
+				t.Fatalf("error=%v, expected none, Corruption or NewerFormat", err)
 			}
 		}
 	})
@@ -150,7 +152,11 @@ func TestUnknownOptionalSectionIsSkipped(t *testing.T) {
 func TestUnknownFormatOrRequiredSectionIsANewerFormat(t *testing.T) {
 	sectionEntry, sectionData := writeSegmentWithSection(t, 101)
 	formatEntry, formatData := wrapBody(t, []byte("unknown"), newestFormat+1)
+	batches := makeTestBatches()
+	batches[4]++
+	deltaEntry, deltaData := wrapBody(t, append(make([]byte, deltaHeaderSize), batches...), baseFormat)
 	for index, err := range []error{
+		getError(ReadDelta(&deltaEntry, deltaData)),
 		getError(OpenBytes(&sectionEntry, sectionData)),
 		getError(OpenSource(t.Context(), &sectionEntry, newTestSource(sectionData, -1))),
 		Verify(&formatEntry, formatData),
@@ -164,7 +170,7 @@ func TestUnknownFormatOrRequiredSectionIsANewerFormat(t *testing.T) {
 
 // FuzzOpenMappedSource gives each mutated body valid checksums, and reads it like a file of the disk cache.
 func FuzzOpenMappedSource(f *testing.F) {
-	for _, rowCount := range []int{0, 6, minPostingsRowCount} {
+	for _, rowCount := range []int{0, 6, minPostingsRowCount, index.MinIndexedRowCount} {
 		entry, data := writeTestSegment(f, makeRecords(rowCount))
 		body, _, _ := splitEnvelope(&entry, data)
 		f.Add(body)

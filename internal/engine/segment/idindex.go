@@ -211,7 +211,8 @@ func (s *Indexed) prefetchBuckets(hashes []uint64) {
 		starts[index] = x.bucketStarts[min(x.findBucket(hash), uint64(len(x.bucketStarts)-2))]
 	}
 	for _, start := range starts[:len(hashes)] {
-		vector.Prefetch(s.file.getUnverifiedBytes(s.file.alignExtent(extent{x.entries.position + 8*int(start), 8}, chunkSize)))
+		chunk := s.file.alignExtent(extent{x.entries.position + 8*int(start), 8}, chunkSize)
+		vector.Prefetch(s.file.getUnverifiedBytes(chunk))
 	}
 }
 
@@ -261,7 +262,8 @@ func (s *Indexed) joinIDs(probed *Indexed, hashes collection.HashRange, yield fu
 
 // HasRowsOutside reports whether the ID hash of a row or a tombstone is not in hashes.
 func (s *Indexed) HasRowsOutside(hashes collection.HashRange) bool {
-	return s.ids.entries.getLength() > 0 && (!hashes.ContainsHash(s.ids.firstEntry) || !hashes.ContainsHash(s.ids.lastEntry))
+	return s.ids.entries.getLength() > 0 &&
+		(!hashes.ContainsHash(s.ids.firstEntry) || !hashes.ContainsHash(s.ids.lastEntry))
 }
 
 // IterateRowsOutside yields the rows whose ID hash is not in hashes.

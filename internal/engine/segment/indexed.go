@@ -70,7 +70,6 @@ func (s *Indexed) openBody(ctx context.Context, columns Columns) error {
 	}
 	d := &s.directory
 	s.fields = make([]atomic.Pointer[fieldIndex], len(d.fields))
-	s.file.storedChecksums = d.chunkChecksums
 	ids := &d.columns[ColumnID]
 	if err := s.file.loadSections(ctx, ids.values, ids.ends, d.insertionOffsets, d.idIndex); err != nil {
 		return err
@@ -83,7 +82,7 @@ func (s *Indexed) openBody(ctx context.Context, columns Columns) error {
 		}
 	}
 	s.insertionOffsets = openNumberArray[collection.Offset](&s.file, d.insertionOffsets)
-	if d.rowCount > 0 && (d.offsets.End == 0 || !isAscendingUpTo(s.insertionOffsets, d.offsets.End-1)) {
+	if d.rowCount > 0 && (d.offsets.End == 0 || !isAscendingUpTo(s.insertionOffsets, 1, d.offsets.End-1)) {
 		return newCorruptionError(&s.file.entry, "insertion offsets are not ascending and below end_offset=%d", d.offsets.End)
 	}
 	if !s.ids.openIndex(openNumberArray[uint64](&s.file, d.idIndex)) {

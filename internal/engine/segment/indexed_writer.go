@@ -27,10 +27,13 @@ type RowReader interface {
 type Contents struct {
 	// ClusterVersion selects the newest format that every node reads.
 	ClusterVersion version.Version
-	Space          collection.Space
-	Dimension      int
-	Offsets        collection.OffsetRange
-	Rows           RowReader
+	// ChecksumSalt should differ between segments, so that the values of one fail their checksums in the file of
+	// another.
+	ChecksumSalt uint32
+	Space        collection.Space
+	Dimension    int
+	Offsets      collection.OffsetRange
+	Rows         RowReader
 	// GetMetadata, if not nil, replaces Rows.GetValue for ColumnMetadata, which would have to copy patched metadata.
 	GetMetadata func(row uint32) record.PatchedMetadata
 	// Tombstones are distinct IDs that have no row.
@@ -48,6 +51,8 @@ type indexedWriter struct {
 	// integers holds one value per row and tombstone for the section being written.
 	integers         []uint64
 	maxMetadataBytes int
+	// valueChecksum covers the written part of the current value.
+	valueChecksum uint32
 }
 
 // WriteIndexed streams an indexed segment to output, one column at a time. It holds the vector index
@@ -59,10 +64,12 @@ func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (co
 		rowCount: contents.Rows.GetRowCount(), tombstoneCount: len(contents.Tombstones),
 	}}
 	defer w.output.releaseWriter()
-	if contents.ClusterVersion >= version.SegmentSections {
-		w.output.format, w.output.addsChunkChecksums = sectionFormat, true
-	}
 	d := &w.directory
+	if contents.ClusterVersion >= version.SegmentSections {
+		// Without a vector index, a search uses the vector column as one array.
+		d.hasValueChecksums, d.checksumSalt = d.rowCount >= index.MinIndexedRowCount, contents.ChecksumSalt
+		w.output.format = sectionFormat
+	}
 	w.integers = make([]uint64, d.countValues(ColumnID))
 	// The sections that opening reads are last, beside the directory and the trailer.
 	for _, column := range [...]Column{ColumnVector, ColumnDocument, ColumnURI, ColumnMetadata} {
@@ -84,7 +91,6 @@ func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (co
 	w.writeColumn(ColumnID)
 	w.writeInsertionOffsets()
 	w.writeIDIndex()
-	d.chunkChecksums = w.output.writeChunkChecksums()
 	var directoryBuffer [128]byte
 	w.output.writeBytes(appendDirectory(directoryBuffer[:0], d, w.output.format))
 	return w.output.finishSegment(collection.Segment{
@@ -108,18 +114,34 @@ func (w *indexedWriter) getMetadata(row uint32) record.PatchedMetadata {
 	return record.PatchedMetadata{Base: w.contents.Rows.GetValue(row, ColumnMetadata)}
 }
 
+var presenceByte = []byte{0}
+
 func (w *indexedWriter) writeValue(row int, column Column) {
+	position := w.output.bodySize
+	w.valueChecksum = getInitialChecksum(w.directory.checksumSalt, position)
 	if column == ColumnMetadata {
-		position := w.output.bodySize
-		w.getMetadata(uint32(row)).WriteFields(w.output.writeBytes)
+		w.getMetadata(uint32(row)).WriteFields(w.writeValueBytes)
 		w.maxMetadataBytes = max(w.maxMetadataBytes, w.output.bodySize-position)
-		return
+	} else {
+		value := w.getValue(row, column)
+		if value != nil && column.hasPresenceByte() {
+			w.writeValueBytes(presenceByte)
+		}
+		w.writeValueBytes(value)
 	}
-	value := w.getValue(row, column)
-	if value != nil && column.hasPresenceByte() {
-		w.output.writeBytes([]byte{0})
+	if w.output.bodySize > position && w.directory.getChecksumSize(column) > 0 {
+		var encoded [checksumSize]byte
+		w.output.writeBytes(wire.AppendUint32(encoded[:0], w.valueChecksum))
 	}
-	w.output.writeBytes(value)
+}
+
+func (w *indexedWriter) writeValueBytes(data []byte) {
+	if w.directory.hasValueChecksums {
+		for step := range slices.Chunk(data, writeBufferSize) { // A checksum cannot be preempted.
+			w.valueChecksum = wire.UpdateChecksum(w.valueChecksum, step)
+		}
+	}
+	w.output.writeBytes(data)
 }
 
 func (w *indexedWriter) writeColumn(column Column) {

@@ -57,13 +57,12 @@ func (f *blockFile) verifySections(ctx context.Context, visit func(block int, da
 	return nil
 }
 
-// loadSections makes sections readable with readLoaded. It derives their chunk checksums in every format, so that
-// a lookup reads no second page.
+// loadSections makes sections readable with readLoaded.
 func (f *blockFile) loadSections(ctx context.Context, sections ...extent) error {
 	return f.verifySections(ctx, func(block int, data []byte) {
 		if f.isMapped && f.derivedChecksums[block].Load() == nil {
 			checksums := new(chunkChecksums)
-			checksums.computeChecksums(data, getBlockChecksum(f.trailer, block))
+			checksums.computeChecksums(data)
 			if f.derivedChecksums[block].CompareAndSwap(nil, checksums) {
 				f.derivedBlockCount.Add(1)
 			}

@@ -30,23 +30,6 @@ type fileExtent struct {
 	extent
 }
 
-// addRun adds the bytes that the copy and the verification of e read.
-func (r *pageReader) addRun(file *blockFile, e extent) {
-	checksums, stored := file.findChunkChecksums(e.position / blockSize)
-	unitSize := chunkSize
-	if checksums == nil {
-		unitSize = blockSize
-	}
-	e = file.alignExtent(e, unitSize)
-	r.addExtent(file, stored)
-	requestCount := len(r.requested)
-	r.addExtent(file, e)
-	// A timed access reads only two pages. One system call costs less than the page faults of the others.
-	if loader, isLoader := file.source.(PageLoader); isLoader && len(r.requested) == requestCount && e.length > 4*blockSize {
-		r.requestExtent(file, fileExtent{loader, e})
-	}
-}
-
 func (r *pageReader) addExtent(file *blockFile, e extent) {
 	loader, isLoader := file.source.(PageLoader)
 	if !isLoader || e.length == 0 {

@@ -2,7 +2,6 @@ package segment
 
 import (
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -76,9 +75,8 @@ func TestDiskReadFreesTheProcessorSlot(t *testing.T) {
 			}
 		}()
 		loader.Source = newMappedSource(t, make([]byte, 1))
-		file := &blockFile{source: loader, body: loader.GetBytes(), isMapped: true}
-		file.derivedChecksums = make([]atomic.Pointer[chunkChecksums], 1)
+		file := &blockFile{source: loader, body: loader.GetBytes()}
 		reader := Reader{pages: pageReader{isPagedOut: true}}
-		requireNoError(t, reader.fetchRuns(&reading, []run{{file: file, extent: extent{0, 1}}}))
+		requireNoError(t, reader.fetchRuns(&reading, []run{{file: file, extent: extent{0, 1}, unitSize: 1}}))
 	})
 }

@@ -2,22 +2,22 @@ package segment
 
 import (
 	"context"
-	"slices"
 	"sync"
-	"time"
 
-	"github.com/nerola/logvec/internal/engine/vector"
 	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 const (
 	// A window of fetched values ends at localWindowBytes, which stay in the CPU cache and need no memory reservation.
 	// One that waits for the object store ends at remoteWindowBytes. The last row may exceed either.
-	localWindowBytes, remoteWindowBytes = overload.SmallAllocationBytes * 3 / 4, 16 << 20
+	localWindowBytes, remoteWindowBytes = overload.SmallAllocationBytes * 3 / 4, 8 << 20
 	// maxRetainedWindowBytes bounds the buffer of an idle Reader.
 	maxRetainedWindowBytes = 1 << 20
 	// maxPrefetchedRunBytes of each run are requested from memory before the first one is copied.
 	maxPrefetchedRunBytes = 2 * chunkSize
+	// From minLongRunBytes, the pages of a run are requested even if its ends are resident, and its blocks are
+	// verified.
+	minLongRunBytes = 4 * blockSize
 	// copiedBytesPerNanosecond estimates the rate of a copy with its verification.
 	copiedBytesPerNanosecond = 8
 )
@@ -34,15 +34,21 @@ type ValueRequest struct {
 
 	location extent
 	// runIndex is -1 if location needs no copy.
-	runIndex int
+	runIndex int32
+	// previousIndex is that of the previous request of the same run, or -1.
+	previousIndex int32
 }
 
 // GetSize returns the length that Value will have, or -1 for an absent value. It must follow LocateValues.
 func (q *ValueRequest) GetSize() int {
-	if q.location.length == 0 || q.Column.hasPresenceByte() {
-		return q.location.length - 1
+	if q.location.length == 0 {
+		return -1
 	}
-	return q.location.length
+	size := q.location.length - q.Segment.directory.getChecksumSize(q.Column)
+	if q.Column.hasPresenceByte() {
+		return size - 1
+	}
+	return size
 }
 
 // Reader reads values of any segments, one window at a time. It takes each value from the heap, from the disk cache,
@@ -59,18 +65,8 @@ type Reader struct {
 	// isCacheFull makes the Reader download absent blocks until Reset.
 	isCacheFull   bool
 	hasDownloaded bool
-}
-
-// run is adjacent values of one file, and their destination in a window.
-type run struct {
-	file *blockFile
-	extent
-	data []byte
-}
-
-type fileColumn struct {
-	file   *blockFile
-	column Column
+	// isPrefetched is set if PrefetchValues has made the short runs resident.
+	isPrefetched bool
 }
 
 // Reset drops the references to segments, and a large buffer.
@@ -100,7 +96,7 @@ func (r *Reader) LocateValues(ctx context.Context, requests []ValueRequest) erro
 		request.location = request.Segment.locateEnds(request.Row, request.Column)
 	}
 	for len(requests) > 0 {
-		readCount, err := r.readWindow(ctx, requests)
+		readCount, err := r.readWindow(ctx, requests, false)
 		if err != nil {
 			return err
 		}
@@ -120,10 +116,10 @@ func (r *Reader) LocateValues(ctx context.Context, requests []ValueRequest) erro
 // ReadValues sets the Value of the first readCount requests, at least one, after LocateValues. It is valid until the
 // next call of the Reader, or as long as its segment if that is on the heap.
 func (r *Reader) ReadValues(ctx context.Context, requests []ValueRequest) (readCount int, err error) {
-	readCount, err = r.readWindow(ctx, requests)
+	readCount, err = r.readWindow(ctx, requests, true)
 	for index := range readCount {
 		request := &requests[index]
-		request.Value = request.Column.decodeValue(r.getBytes(request))
+		request.Value = r.getValue(request)
 	}
 	return readCount, err
 }
@@ -131,12 +127,12 @@ func (r *Reader) ReadValues(ctx context.Context, requests []ValueRequest) (readC
 // VisitValues passes the index and the Value of each request to visit, after LocateValues.
 func (r *Reader) VisitValues(ctx context.Context, requests []ValueRequest, visit func(index int, value []byte)) error {
 	for startIndex := 0; startIndex < len(requests); {
-		readCount, err := r.readWindow(ctx, requests[startIndex:])
+		readCount, err := r.readWindow(ctx, requests[startIndex:], true)
 		if err != nil {
 			return err
 		}
 		for index := startIndex; index < startIndex+readCount; index++ {
-			visit(index, requests[index].Column.decodeValue(r.getBytes(&requests[index])))
+			visit(index, r.getValue(&requests[index]))
 		}
 		startIndex += readCount
 	}
@@ -148,10 +144,14 @@ func (r *Reader) VisitValues(ctx context.Context, requests []ValueRequest, visit
 func (r *Reader) PrefetchValues(ctx context.Context, requests []ValueRequest) error {
 	err := r.LocateValues(ctx, requests)
 	for len(requests) > 0 && err == nil {
-		plannedCount, _ := r.planWindow(requests)
+		plannedCount, _ := r.planWindow(requests, true)
 		requests, err = requests[plannedCount:], r.fetchRuns(ctx, r.runs)
 	}
 	return err
+}
+
+func (r *Reader) getValue(request *ValueRequest) []byte {
+	return request.Segment.decodeValue(request.Column, r.getBytes(request))
 }
 
 func (r *Reader) getBytes(request *ValueRequest) []byte {
@@ -161,150 +161,6 @@ func (r *Reader) getBytes(request *ValueRequest) []byte {
 	}
 	source := &r.runs[request.runIndex]
 	return source.data[e.position-source.position:][:e.length:e.length]
-}
-
-// planWindow sets runs, without their data, to cover the locations of the first plannedCount requests.
-func (r *Reader) planWindow(requests []ValueRequest) (plannedCount, windowBytes int) {
-	r.clearRuns()
-	var recentRuns [ReadableColumnCount]int // 1 + the index of each column's last run
-	maxBytes := localWindowBytes
-	for index := range requests {
-		request := &requests[index]
-		if windowBytes >= maxBytes && !request.IsContinuation {
-			return index, windowBytes
-		}
-		file, e, recent := &request.Segment.file, request.location, &recentRuns[request.Column]
-		if file.source == nil || e.length == 0 {
-			request.runIndex = -1
-			continue
-		}
-		if maxBytes == localWindowBytes && !file.hasExtent(e) {
-			maxBytes = remoteWindowBytes
-		}
-		if *recent > 0 && r.runs[*recent-1].file != file {
-			*recent = r.switchFile(*recent, fileColumn{file, request.Column})
-		}
-		if *recent == 0 || e.position < r.runs[*recent-1].position || e.position > r.runs[*recent-1].getEnd()+file.getRunGap() {
-			r.runs = append(r.runs, run{file: file, extent: extent{e.position, 0}})
-			*recent = len(r.runs)
-		}
-		request.runIndex = *recent - 1
-		last := &r.runs[request.runIndex]
-		addedBytes := max(0, e.getEnd()-last.getEnd())
-		last.length, windowBytes = last.length+addedBytes, windowBytes+addedBytes
-	}
-	return len(requests), windowBytes
-}
-
-// getRunGap returns the distance up to which copying the bytes between two values costs less than verifying both.
-func (f *blockFile) getRunGap() int {
-	if f.storedChecksums.length == 0 && f.isMapped {
-		return blockSize / 4
-	}
-	return chunkSize
-}
-
-// switchFile records recent, an element of recentRuns, and returns the one to continue with for key.
-func (r *Reader) switchFile(recent int, key fileColumn) int {
-	if r.lastRuns == nil {
-		r.lastRuns = map[fileColumn]int{}
-	}
-	r.lastRuns[fileColumn{r.runs[recent-1].file, key.column}] = recent
-	return r.lastRuns[key]
-}
-
-// readWindow makes getBytes valid for the first readCount requests.
-func (r *Reader) readWindow(ctx context.Context, requests []ValueRequest) (readCount int, err error) {
-	readCount, windowBytes := r.planWindow(requests)
-	if windowBytes == 0 {
-		return readCount, nil
-	}
-	if windowBytes > overload.SmallAllocationBytes {
-		if err := reserveWindow(ctx, windowBytes); err != nil {
-			return 0, err
-		}
-	}
-	r.window = slices.Grow(r.window[:0], windowBytes)[:windowBytes]
-	for index, position := 0, 0; index < len(r.runs); index++ {
-		r.runs[index].data = r.window[position:][:r.runs[index].length]
-		position += r.runs[index].length
-	}
-	// The second attempt replaces the blocks that the first has found damaged.
-	unread := r.runs
-	for attempt := 0; attempt < 2 && len(unread) > 0 && err == nil; attempt++ {
-		unread, err = r.copyRuns(ctx, unread)
-	}
-	if len(unread) > 0 && err == nil {
-		r.hasDownloaded = true
-		err = downloadRuns(ctx, unread, windowBytes)
-	}
-	if err != nil {
-		return 0, err
-	}
-	return readCount, nil
-}
-
-// copyRuns fills runs from their Source, and returns those that are absent there or damaged.
-func (r *Reader) copyRuns(ctx context.Context, runs []run) (unread []run, err error) {
-	if err := r.fetchRuns(ctx, runs); err != nil {
-		return nil, err
-	}
-	meter := overload.GetMeter(ctx)
-	for _, copied := range runs {
-		file := copied.file
-		if !file.hasExtent(copied.extent) {
-			unread = append(unread, copied)
-			continue
-		}
-		// A copy cannot be preempted, and the checksum is fastest while its bytes are in the CPU cache.
-		for position, data := copied.position, copied.data; len(data) > 0; {
-			step := data[:min(len(data), blockSize-position%blockSize)]
-			if err := meter.Charge(time.Duration(len(step)+chunkSize) / copiedBytesPerNanosecond); err != nil {
-				return nil, err
-			}
-			copy(step, file.body[position:])
-			if !file.verifyCopy(position, step) {
-				suspect := file.alignExtent(extent{position, len(data)}, blockSize)
-				file.source.DiscardRange(int64(suspect.position), int64(suspect.length))
-				unread = append(unread, copied)
-				break
-			}
-			position, data = position+len(step), data[len(step):]
-		}
-	}
-	return unread, nil
-}
-
-// fetchRuns makes runs present and resident, unless their file is streamed or the disk cache is full.
-func (r *Reader) fetchRuns(ctx context.Context, runs []run) error {
-	var plan fetchPlan
-	for _, fetched := range runs {
-		if file := fetched.file; file.hasExtent(fetched.extent) {
-			chunks := file.getUnverifiedBytes(file.alignExtent(fetched.extent, chunkSize))
-			vector.Prefetch(chunks[:min(len(chunks), maxPrefetchedRunBytes)])
-			vector.Prefetch(chunks[len(chunks)-1:])
-			if checksums, _ := file.findChunkChecksums(fetched.position / blockSize); checksums != nil {
-				vector.Prefetch(checksums[fetched.position%blockSize/chunkSize*checksumSize:][:checksumSize])
-			}
-		} else if !file.isStreamed && !r.isCacheFull {
-			plan.addExtent(file, fetched.extent)
-		}
-	}
-	for _, fetched := range runs {
-		if fetched.file.isMapped && fetched.file.hasExtent(fetched.extent) {
-			r.pages.addRun(fetched.file, fetched.extent)
-		}
-	}
-	if r.pages.isPagedOut || len(plan.ranges) > 0 {
-		_ = ctx.Done() // This frees the processor slot of an overload.Meter while the disk or the store is read.
-	}
-	defer r.pages.waitForPages()
-	if len(plan.ranges) == 0 {
-		return nil
-	}
-	var err error
-	r.isCacheFull, err = fetchUnlessFull(ctx, func() error { return plan.runPlan(ctx) })
-	return err
 }
 
 // columnReader is the state of visitColumn.
@@ -323,7 +179,7 @@ func (s *Indexed) visitColumn(ctx context.Context, rows []uint32, column Column,
 		clear(r.requests)
 		columnReaderPool.Put(r)
 	}()
-	r.requests = r.requests[:0]
+	r.requests, r.isPrefetched = r.requests[:0], column == ColumnVector // See index.Query.Prefetch.
 	for _, row := range rows {
 		r.requests = append(r.requests, ValueRequest{Segment: s, Row: row, Column: column})
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/pagefault"
 	"github.com/nerola/logvec/internal/platform/version"
@@ -33,17 +34,17 @@ func (s *mappedSource) DiscardRange(position, length int64) {
 	s.testSource.DiscardRange(position, length)
 }
 
-// makeDocumentRecords returns records that exceed MaxWholeLookupBytes. It defines a fixture: do not change its output.
+// makeDocumentRecords returns enough records for value checksums. It defines a fixture: do not change its output.
 func makeDocumentRecords() recordList {
-	records := makeRecords(1100)
-	for row := range records {
+	records := makeRecords(index.MinIndexedRowCount)
+	for row := range 1000 {
 		records[row].Document = bytes.Repeat(fmt.Appendf(nil, "<%08d>", row), 100)
 	}
 	return records
 }
 
-func TestChunkChecksumFixture(t *testing.T) {
-	const path = "testdata/v2-chunks.segment.gz"
+func TestValueChecksumFixture(t *testing.T) {
+	const path = "testdata/v2-checksums.segment.gz"
 	records := makeDocumentRecords()
 	if _, err := os.Stat(path); err != nil && *shouldWriteFixtures {
 		entry, data := writeTestSegment(t, records)
@@ -61,29 +62,30 @@ func TestChunkChecksumFixture(t *testing.T) {
 	requireNoError(t, err)
 	reader := wire.NewReader(fixture)
 	entry := collection.ReadSegment(&reader)
-	s, err := OpenSource(t.Context(), &entry, newMappedSource(t, reader.PeekRemaining()))
+	source := newMappedSource(t, reader.PeekRemaining())
+	s, err := OpenSource(t.Context(), &entry, source)
 	requireNoError(t, err)
 	checkContents(t, s, records)
-	// A read would hide a mismatch behind the block's checksum.
-	for position := 0; position < MaxWholeLookupBytes; position += chunkSize {
-		if !s.file.verifyChunks(position, s.file.body[position:][:chunkSize]) {
-			t.Fatalf("the chunk at position=%d does not match its stored checksum", position)
-		}
+	if !s.directory.hasValueChecksums || source.discardCount > 0 {
+		t.Errorf("has_value_checksums=%t discard_count=%d, expected true and 0",
+			s.directory.hasValueChecksums, source.discardCount)
 	}
 }
 
-// Each damaged byte of a value must be detected. One outside its chunks, or its blocks in format 1, is not verified.
+// Each damaged byte of a value must be detected. One outside the value, or its blocks in format 1, is not verified.
 func TestReadVerifiesOnlyTheUnitsOfItsValue(t *testing.T) {
-	const row = 507 // Its document crosses a block boundary.
+	const row = 32 // Its document crosses a block boundary.
 	records := makeDocumentRecords()
-	for active, unitSize := range map[version.Version]int{version.Base: blockSize, version.SegmentSections: chunkSize} {
+	for active, unitSize := range map[version.Version]int{version.Base: blockSize, version.SegmentSections: 1} {
 		entry, data := writeSegmentAtVersion(t, records, active)
 		source := newMappedSource(t, data)
 		s, err := OpenSource(t.Context(), &entry, source)
 		requireNoError(t, err)
 		value := extent{bytes.Index(data, records[row].Document) - 1, len(records[row].Document) + 1}
+		value.length += s.directory.getChecksumSize(ColumnDocument)
 		verified := s.file.alignExtent(value, unitSize)
-		for position := verified.position - chunkSize; position < verified.getEnd()+chunkSize; position += 7 {
+		step := 1 + unitSize/128
+		for position := verified.position - chunkSize; position < verified.getEnd()+chunkSize; position += step {
 			source.data[position] ^= 1
 			source.discardCount = 0
 			document, err := readValue(t.Context(), s, row, ColumnDocument)
@@ -97,28 +99,25 @@ func TestReadVerifiesOnlyTheUnitsOfItsValue(t *testing.T) {
 	}
 }
 
-func TestDamagedChunkChecksumsChangeNoValue(t *testing.T) {
-	records := makeDocumentRecords()
-	entry, data := writeTestSegment(t, records)
-	source := newMappedSource(t, data)
-	s, err := OpenSource(t.Context(), &entry, source)
-	requireNoError(t, err)
-	clear(s.file.getUnverifiedBytes(s.file.storedChecksums))
-	checkContents(t, s, records)
-}
-
-func TestChunksOfAnotherSegmentWithTheSameLayoutAreRefused(t *testing.T) {
+func TestIntactValuesOfAnotherSegmentOrRowAreRefused(t *testing.T) {
 	const row = 500
 	records, otherRecords := makeDocumentRecords(), makeDocumentRecords()
-	otherRecords[row].Document[0] = '!'
+	otherRecords[row].Vector[0]++
 	entry, data := writeTestSegment(t, records)
-	_, otherData := writeTestSegment(t, otherRecords)
-	source := newMappedSource(t, data)
-	s, err := OpenSource(t.Context(), &entry, source)
+	var other bytes.Buffer
+	_, err := WriteIndexed(t.Context(), &other, &Contents{
+		ClusterVersion: version.Binary, ChecksumSalt: 1, Dimension: 2, Offsets: testOffsets, Rows: otherRecords,
+	})
 	requireNoError(t, err)
-	copy(source.data, otherData)
-	if document, err := readValue(t.Context(), s, row, ColumnDocument); !bytes.Equal(document, records[row].Document) {
-		t.Errorf("document=%.20q error=%v, expected %.20q", document, err, records[row].Document)
+	for name, replacement := range map[string][]byte{"segment": other.Bytes(), "row": data[8+checksumSize:]} {
+		source := newMappedSource(t, data)
+		s, err := OpenSource(t.Context(), &entry, source)
+		requireNoError(t, err)
+		copy(source.data, replacement)
+		vector, err := readValue(t.Context(), s, row, ColumnVector)
+		if expected := records.GetValue(row, ColumnVector); !bytes.Equal(vector, expected) {
+			t.Errorf("another %s: vector=%x error=%v, expected %x", name, vector, err, expected)
+		}
 	}
 }
 

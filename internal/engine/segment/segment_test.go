@@ -89,8 +89,8 @@ func writeSegmentAtVersion(t testing.TB, records recordList, active version.Vers
 	t.Helper()
 	var output bytes.Buffer
 	entry, err := WriteIndexed(t.Context(), &output, &Contents{
-		ClusterVersion: active,
-		Space:          collection.SpaceCosine, Dimension: 2, Offsets: testOffsets, Rows: records, Tombstones: testTombstones,
+		ClusterVersion: active, ChecksumSalt: 0x9e3779b9,
+		Space: collection.SpaceCosine, Dimension: 2, Offsets: testOffsets, Rows: records, Tombstones: testTombstones,
 	})
 	requireNoError(t, err)
 	return entry, output.Bytes()
@@ -121,7 +121,8 @@ func checkContents(t *testing.T, s *Indexed, records recordList) {
 		for column := range columnCount {
 			value, err := readValue(t.Context(), s, row, column)
 			requireNoError(t, err)
-			if expected := records.GetValue(row, column); !bytes.Equal(value, expected) || (value == nil) != (expected == nil) {
+			expected := records.GetValue(row, column)
+			if !bytes.Equal(value, expected) || (value == nil) != (expected == nil) {
 				t.Fatalf("row=%d column=%d: value=%#v, expected %#v", row, column, value, expected)
 			}
 		}
@@ -183,7 +184,13 @@ func (s *testSource) GetBytes() []byte { return s.data }
 func (s *testSource) HasRange(position, length int64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return !slices.Contains(s.isFetched[position:position+length], false)
+	// The body is fetched and discarded in whole blocks.
+	for index := position / blockSize * blockSize; index < position+length; index += blockSize {
+		if !s.isFetched[index] {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *testSource) DownloadRange(_ context.Context, position int64, destination []byte) error {

@@ -30,7 +30,8 @@ func (s *Indexed) OpenVectors(ctx context.Context) (part index.Part, memoryBytes
 		return index.Part{}, 0, err
 	}
 	if vectorIndex.GetRowCount() != d.rowCount || vectorIndex.GetDimension() != d.dimension {
-		return index.Part{}, 0, newCorruptionError(&s.file.entry, "vector index has row_count=%d dimension=%d, expected %d and %d",
+		return index.Part{}, 0, newCorruptionError(&s.file.entry,
+			"vector index has row_count=%d dimension=%d, expected %d and %d",
 			vectorIndex.GetRowCount(), vectorIndex.GetDimension(), d.rowCount, d.dimension)
 	}
 	return index.Part{Index: vectorIndex, Fetch: s.copyVectors, Insertions: s}, vectorIndex.GetMemorySize(), nil

@@ -226,7 +226,8 @@ func (v *version) applyOperation(config *Config, s *scratch, operationIndex int)
 			inheritedBytes = s.replacedRows[staged.replacedIndex].measureInheritedValues(&staged.operand)
 		}
 		isRepeated := p.memtable != nil && p.memtable.rows[location.row].writeOffset >= v.offset
-		if (isRepeated || inheritedBytes >= minCombinedRowBytes) && s.deferMerge(operationIndex, config.HistoryDuration > 0, v.isCompaction) {
+		if (isRepeated || inheritedBytes >= minCombinedRowBytes) &&
+			s.deferMerge(operationIndex, config.HistoryDuration > 0, v.isCompaction) {
 			return 0
 		}
 		if p.memtable != nil {

@@ -23,6 +23,8 @@ type Compaction struct {
 	Config Config
 	// ClusterVersion is that of the collection's shard, and selects the format of the output.
 	ClusterVersion clusterversion.Version
+	// ChecksumSalt is that of segment.Contents.
+	ChecksumSalt uint32
 	// Segments are the manifest's entries from the oldest through the last input. Those that end at or
 	// before StartOffset only resolve later operations, and the others are the inputs.
 	Segments []collection.Segment
@@ -91,11 +93,14 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (_ c
 	}
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	rows := &compactedRows{ctx: ctx, abort: abort, parts: v.parts[firstInput:], locations: v.collectRows(firstInput, startOffset)}
+	rows := &compactedRows{
+		ctx: ctx, abort: abort, parts: v.parts[firstInput:], locations: v.collectRows(firstInput, startOffset),
+	}
 	entry, err := segment.WriteIndexed(ctx, output, &segment.Contents{
 		Space: config.Space, Dimension: v.dimension, Offsets: collection.OffsetRange{Start: startOffset, End: v.offset},
 		IsPartition: config.Hashes.Bits > 0, Trials: compaction.Trials,
-		Rows: rows, GetMetadata: rows.getMetadata, ClusterVersion: compaction.ClusterVersion,
+		Rows: rows, GetMetadata: rows.getMetadata,
+		ClusterVersion: compaction.ClusterVersion, ChecksumSalt: compaction.ChecksumSalt,
 		Tombstones: v.collectTombstones(firstInput, startOffset, config.Hashes),
 	})
 	entry.Hashes = config.Hashes
@@ -104,7 +109,10 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (_ c
 
 // resolveCompaction returns the unpublished version that results from the loaded segments and the batches.
 func resolveCompaction(ctx context.Context, config *Config, compaction *Compaction, load *segmentLoad, indexedOffset collection.Offset) (*version, error) {
-	v := &version{offset: indexedOffset, dimension: config.Dimension, parts: slices.Clone(load.parts), segmentCount: len(load.parts), isCompaction: true}
+	v := &version{
+		offset: indexedOffset, dimension: config.Dimension,
+		parts: slices.Clone(load.parts), segmentCount: len(load.parts), isCompaction: true,
+	}
 	if err := v.adoptSegments(config.Space, v.parts); err != nil {
 		return nil, err
 	}

@@ -139,7 +139,6 @@ func (c *mappedCollection) checkEveryBlock(t *testing.T, name string, prepare, r
 func TestDamageAfterVerificationChangesNoResult(t *testing.T) {
 	for name, shape := range map[string]struct{ rowCount, dimension, documentBytes int }{
 		"postings and codes": {4200, 4, 4}, "values that updates defer": {20, 1536, 2000},
-		"chunk checksums": {150, 1536, 2000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -12,9 +12,10 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
-// The values that updates inherit from segments may exceed memory and the disk cache. A deferred value is therefore only
-// a reference to a segment's row. Its memtable has neither key column cells nor vector codes for it, so filters and
-// searches use the postings and the vector index of that segment. It stays deferred for as long as a row inherits it.
+// The values that updates inherit from segments may exceed memory and the disk cache. A deferred value is therefore
+// only a reference to a segment's row. Its memtable has neither key column cells nor vector codes for it, so filters
+// and searches use the postings and the vector index of that segment. It stays deferred for as long as a row inherits
+// it.
 
 func (m *memtable) isDeferred(row uint32, column segment.Column) bool {
 	return m.deferredColumns.HasColumn(column) && m.findLargeValue(row, column).source != nil
@@ -72,7 +73,9 @@ func countLeaves(node *filter.Filter) (leafCount int) {
 }
 
 // applyFilterWithDeferredRows is applyFilter that reads each deferred metadata value once.
-func (p *part) applyFilterWithDeferredRows(ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter) error {
+func (p *part) applyFilterWithDeferredRows(
+	ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter,
+) error {
 	deferred := selection.cloneRows(s)
 	p.memtable.extractDeferredRows(s, selection, segment.ColumnMetadata)
 	deferred.intersectBitmap(s, selection.bitmap, true)
@@ -182,5 +185,6 @@ func (v *version) findSegmentRow(id []byte) (*openSegment, uint32, error) {
 			return p.segment, row, nil
 		}
 	}
-	return nil, 0, errcode.Errorf(errcode.Corruption, "no segment has id=%q, from which a later write inherits a value", id)
+	return nil, 0, errcode.Errorf(errcode.Corruption,
+		"no segment has id=%q, from which a later write inherits a value", id)
 }

@@ -14,11 +14,9 @@ import (
 
 // loadWithDamagedVector returns a table whose memtable defers every vector, of which that of row is damaged.
 func (c *mappedCollection) loadWithDamagedVector(t *testing.T, row int) *table.Table {
-	loaded, entry := c.loadTable(t), c.manifest.Segments[0]
+	loaded := c.loadTable(t)
 	requireNoError(t, loaded.ApplyBatches(t.Context(), loaded.GetOffset(), c.makeUpdates()))
-	data, err := c.store.ReadRange(t.Context(), entry.Object, int64(entry.Position), int64(entry.Length), func([]byte) error { return nil })
-	requireNoError(t, err)
-	c.invertBlock(t, int64(bytes.Index(data, wire.CastToBytes(c.records[row].Vector))))
+	c.invertBlock(t, int64(bytes.Index(c.segmentBytes, wire.CastToBytes(c.records[row].Vector))))
 	return loaded
 }
 

@@ -73,6 +73,9 @@ func (f CacheFetcher) OpenFile(object collection.ObjectID, position, length int6
 // maxConcurrentLoads exceeds the segment count of a partition, so that a load takes one round.
 const maxConcurrentLoads = 128
 
+// maxWholeLookupBytes is the size above which a segment is mapped if only its IDs, about 2% of it, are needed.
+const maxWholeLookupBytes = 1 << 20
+
 // openSegment is an indexed segment shared by versions. Its file is closed with the last reference.
 type openSegment struct {
 	*segment.Indexed
@@ -192,7 +195,7 @@ func openIndexed(ctx context.Context, config *Config, entry *collection.Segment,
 	s := &openSegment{entry: *entry}
 	s.referenceCount.Store(1)
 	var err error
-	if config.isReadWhole(entry) && (!isLookupOnly || entry.Length <= segment.MaxWholeLookupBytes) {
+	if config.isReadWhole(entry) && (!isLookupOnly || entry.Length <= maxWholeLookupBytes) {
 		var data []byte
 		if data, err = readSmallSegment(ctx, config.Fetcher, entry); err == nil {
 			s.Indexed, err = segment.OpenBytes(entry, data)

@@ -58,7 +58,8 @@ func (v *version) applyDeleteWhere(ctx context.Context, config *Config, s *scrat
 	v.deletionLog = wire.GrowBytes(v.deletionLog, logBytes)
 	for partIndex := range selections {
 		for row := range selections[partIndex].iterateRows() {
-			v.deleteRow(config, rowLocation{uint32(partIndex), row}, v.parts[partIndex].readID(idBuffer[:], row), v.offset)
+			id := v.parts[partIndex].readID(idBuffer[:], row)
+			v.deleteRow(config, rowLocation{uint32(partIndex), row}, id, v.offset)
 		}
 	}
 	v.offset++

@@ -74,7 +74,9 @@ func (p *part) planFilter(ctx context.Context, s *scratch, node *filter.Filter) 
 // another, because each pass over a file copies and verifies its values.
 func (t *filterTerm) combineValueTerms(combine func(...*filter.Filter) *filter.Filter) {
 	for _, needsDocument := range [...]bool{false, true} {
-		isCombined := func(child filterTerm) bool { return child.readsValues && child.node.NeedsDocument() == needsDocument }
+		isCombined := func(child filterTerm) bool {
+			return child.readsValues && child.node.NeedsDocument() == needsDocument
+		}
 		first := slices.IndexFunc(t.children, isCombined)
 		if first < 0 || !slices.ContainsFunc(t.children[first+1:], isCombined) {
 			continue

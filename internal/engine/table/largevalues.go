@@ -3,7 +3,6 @@ package table
 import (
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
@@ -20,8 +19,8 @@ type largeValue struct {
 	column         segment.Column
 	// data is immutable. It is nil for a deferred value, and may be nil once no read can see the row.
 	data []byte
-	// source is set for a deferred value, which is that of its sourceRow. It is a segment of every version that has this
-	// element.
+	// source is set for a deferred value, which is that of its sourceRow. It is a segment of every version that has
+	// this element.
 	source *openSegment
 	// patches are the operands that every read merges into the metadata.
 	patches []record.Metadata
@@ -92,14 +91,17 @@ func (p *part) inheritValues(row uint32, operand *record.Record, v *version) (re
 		case column != segment.ColumnMetadata:
 			inherited.shareColumn(column, size)
 		default:
-			current.values[column] = inherited.inheritLargeMetadata(v, m.findLargeValue(row, column), size, operand.Metadata)
+			value := m.findLargeValue(row, column)
+			current.values[column] = inherited.inheritLargeMetadata(v, value, size, operand.Metadata)
 		}
 	}
 	return current.getRecord(), inherited
 }
 
 // inheritLargeMetadata shares value, or returns a copy with patch if that replaces most of it.
-func (i *inheritance) inheritLargeMetadata(v *version, value *largeValue, size int, patch record.Metadata) record.Metadata {
+func (i *inheritance) inheritLargeMetadata(
+	v *version, value *largeValue, size int, patch record.Metadata,
+) record.Metadata {
 	mergedSize := i.addPatch(v, record.PatchedMetadata{Base: value.data, Patches: value.patches}, patch)
 	if value.source != nil {
 		mergedSize = size - sumPatchBytes(value.patches) + sumPatchBytes(i.metadata.Patches)
@@ -151,8 +153,10 @@ func (m *memtable) getPatches(row uint32) []record.Metadata {
 
 // findLargeValue returns a read-only value, which is zero if the row has no large value in column.
 func (m *memtable) findLargeValue(row uint32, column segment.Column) *largeValue {
-	index := sort.Search(len(m.largeValues), func(index int) bool { return m.largeValues[index].row >= row })
-	for ; index < len(m.largeValues) && m.largeValues[index].row == row; index++ {
+	if int(row) >= len(m.largeValueStarts) {
+		return &missingValue
+	}
+	for index := int(m.largeValueStarts[row]); index < len(m.largeValues) && m.largeValues[index].row == row; index++ {
 		if m.largeValues[index].column == column {
 			return &m.largeValues[index]
 		}
@@ -196,6 +200,9 @@ func (m *memtable) appendLargeValue(column segment.Column, data []byte, inherite
 		m.deferredColumns |= column.GetMask()
 	}
 	value.row, value.column = uint32(len(m.rows)), column
+	for len(m.largeValueStarts) <= len(m.rows) {
+		m.largeValueStarts = append(m.largeValueStarts, uint32(len(m.largeValues)))
+	}
 	m.largeValues = append(m.largeValues, value)
 }
 

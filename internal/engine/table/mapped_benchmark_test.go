@@ -21,8 +21,8 @@ func reportCPUTime(b *testing.B, name string, operationCount, goroutineCount int
 		startTime := getProcessCPUTime(b)
 		for range goroutineCount {
 			workers.Go(func() (err error) {
-				for index := int(nextIndex.Add(1)); index <= operationCount && err == nil; index = int(nextIndex.Add(1)) {
-					err = operation(index - 1)
+				for index := nextIndex.Add(1); int(index) <= operationCount && err == nil; index = nextIndex.Add(1) {
+					err = operation(int(index) - 1)
 				}
 				return err
 			})
@@ -89,7 +89,8 @@ func BenchmarkMappedReads(b *testing.B) {
 		return err
 	})
 	reportCPUTime(b, "get_page", 300, 1, func(index int) error {
-		_, err := loaded.Get(ctx, &table.GetRequest{SkipCount: index * 7919 % rowCount, Limit: 100, Include: resultInclude})
+		request := table.GetRequest{SkipCount: index * 7919 % rowCount, Limit: 100, Include: resultInclude}
+		_, err := loaded.Get(ctx, &request)
 		return err
 	})
 	reportCPUTime(b, "count_text", 3, 1, countText)
@@ -109,7 +110,8 @@ func BenchmarkMappedReads(b *testing.B) {
 			return err
 		})
 	}
-	reportCompaction("flush_inserts", stored.planFlush(makeUpserts(overwriteCount, func(index int) int { return rowCount + index })))
+	inserts := makeUpserts(overwriteCount, func(index int) int { return rowCount + index })
+	reportCompaction("flush_inserts", stored.planFlush(inserts))
 	reportCompaction("flush_overwrites", stored.planFlush(makeUpserts(overwriteCount, pickNumber)))
 	merge := stored.planFlush(nil)
 	merge.StartOffset = 0

@@ -36,6 +36,8 @@ type memtable struct {
 	// largeValues is in ascending row order. largeValueBytes is its size on the heap.
 	largeValues     []largeValue
 	largeValueBytes int
+	// largeValueStarts holds the number of large values before each row, up to the last row that has one.
+	largeValueStarts []uint32
 	// deferredColumns includes the column of each deferred value.
 	deferredColumns segment.Columns
 	// rows, ids and keyColumns have the same capacity.
@@ -92,7 +94,9 @@ func getOptionalSize(value []byte) int32 {
 }
 
 // appendRow copies stored, except for the large values that it inherits.
-func (m *memtable) appendRow(stored *record.Record, inherited *inheritance, insertionOffset, writeOffset collection.Offset) {
+func (m *memtable) appendRow(
+	stored *record.Record, inherited *inheritance, insertionOffset, writeOffset collection.Offset,
+) {
 	values := [...][]byte{stored.Metadata, stored.Document, stored.URI}
 	added := memtableRow{insertionOffset: insertionOffset, writeOffset: writeOffset, idSize: uint32(len(stored.ID))}
 	for index, value := range values {
@@ -182,7 +186,8 @@ func (m *memtable) countRowsBefore(offset collection.Offset) int {
 
 func (m *memtable) getMemoryBytes() int64 {
 	return m.vectors.GetMemorySize() + int64(int(unsafe.Sizeof(*m))+cap(m.rows)*int(unsafe.Sizeof(memtableRow{}))+
-		24*cap(m.arena)+m.arenaSize+cap(m.largeValues)*int(unsafe.Sizeof(largeValue{}))+m.largeValueBytes+m.ids.getMemoryBytes()+m.keyColumns.getMemoryBytes())
+		24*cap(m.arena)+m.arenaSize+4*cap(m.largeValueStarts)+
+		cap(m.largeValues)*int(unsafe.Sizeof(largeValue{}))+m.largeValueBytes+m.ids.getMemoryBytes()+m.keyColumns.getMemoryBytes())
 }
 
 // GetInsertionOffset implements index.InsertionOrder.

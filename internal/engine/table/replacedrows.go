@@ -19,7 +19,8 @@ type replacedRow struct {
 	// columns and maxMetadataBytes cover the operands of all those merges.
 	columns, deferredColumns segment.Columns
 	maxMetadataBytes         int
-	// These are indexed by column. values has those that are not deferred, in scratch memory or in a segment on the heap.
+	// These are indexed by column. values has those that are not deferred, in scratch memory or in a segment on the
+	// heap.
 	values [len(inheritableColumns)][]byte
 	sizes  [len(inheritableColumns)]int
 }
@@ -69,7 +70,8 @@ func getInheritedColumns(operand *record.Record) segment.Columns {
 func (s *scratch) collectReplacedRows() {
 	indexes := s.rows.allocateSlice(len(s.operations))[:0]
 	for index := range s.operations {
-		if staged := &s.operations[index]; record.GetEffect(staged.operation, staged.isInSegment) == record.EffectReplace {
+		staged := &s.operations[index]
+		if record.GetEffect(staged.operation, staged.isInSegment) == record.EffectReplace {
 			indexes = append(indexes, uint32(index))
 		}
 	}

@@ -75,7 +75,8 @@ func (e *resultEncoder) addRows(ctx context.Context, v *version, s *scratch) err
 		}
 	}
 	s.resultLocations = append(s.resultLocations, s.locations...)
-	return s.reader.visitRows(ctx, v.parts, unmeasured, segment.ColumnMetadata.GetMask(), func(index int, stored *storedRow) error {
+	columns := segment.ColumnMetadata.GetMask()
+	return s.reader.visitRows(ctx, v.parts, unmeasured, columns, func(index int, stored *storedRow) error {
 		return e.addBytes(record.GetFieldSize(measurePatchedMetadata(stored.getMetadata())), index, len(s.locations))
 	})
 }

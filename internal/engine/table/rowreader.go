@@ -171,7 +171,8 @@ const maxPrefetchedValueBytes = 512
 
 // visitRows passes the index and the values of each of locations to visit, which must not retain them.
 func (r *rowReader) visitRows(
-	ctx context.Context, parts []part, locations []rowLocation, columns segment.Columns, visit func(int, *storedRow) error,
+	ctx context.Context, parts []part, locations []rowLocation, columns segment.Columns,
+	visit func(int, *storedRow) error,
 ) error {
 	for index := range locations {
 		if index%readBatchRowCount == 0 {

@@ -134,8 +134,10 @@ func (v *version) prepareSearchParts(s *scratch, selections []rowSet) []uint32 {
 				if s.deferredSearchParts == nil {
 					s.deferredSearchParts = map[int]deferredSearchPart{}
 				}
-				s.deferredSearchParts[len(s.searchParts)] = deferredSearchPart{&group.source, m, selections[partIndex].rowCount}
-				s.searchParts = append(s.searchParts, group.source.makeSearchPart(s, &group.sourceRows, len(group.valueIndexes)))
+				deferred := deferredSearchPart{&group.source, m, selections[partIndex].rowCount}
+				s.deferredSearchParts[len(s.searchParts)] = deferred
+				searchPart := group.source.makeSearchPart(s, &group.sourceRows, len(group.valueIndexes))
+				s.searchParts = append(s.searchParts, searchPart)
 				partIndexes = append(partIndexes, uint32(partIndex))
 			}
 		}

@@ -76,7 +76,7 @@ func (c *SegmentCache) PreloadSegments(ctx context.Context, fetcher Fetcher, ent
 	group.SetLimit(maxConcurrentLoads)
 	for index := range entries {
 		entry := &entries[index]
-		if entry.Kind != collection.SegmentIndexed || entry.Length <= segment.MaxWholeLookupBytes {
+		if entry.Kind != collection.SegmentIndexed || entry.Length <= maxWholeLookupBytes {
 			continue
 		}
 		if s := c.acquireSegment(entry); s != nil {

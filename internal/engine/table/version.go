@@ -109,7 +109,9 @@ func (v *version) createVectorSet(space collection.Space) *index.Set {
 	return index.NewSet(space, v.dimension)
 }
 
-func (v *version) appendRow(space collection.Space, stored *record.Record, inherited *inheritance, insertionOffset, writeOffset collection.Offset) {
+func (v *version) appendRow(
+	space collection.Space, stored *record.Record, inherited *inheritance, insertionOffset, writeOffset collection.Offset,
+) {
 	if len(v.parts) == v.segmentCount || v.parts[len(v.parts)-1].rowCount >= maxMemtableRowCount {
 		v.parts = append(v.parts, part{memtable: newMemtable(v.createVectorSet(space), v.expectedRowCount)})
 	}

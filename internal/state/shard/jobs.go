@@ -244,6 +244,7 @@ func (m *Machine) getJob(epoch collection.FencingEpoch, query *statemachine.Quer
 		return shardproto.JobReply{}, err
 	}
 	reply := shardproto.JobReply{Tasks: job.Plan.Tasks, Deletions: m.blobs.ListDeletions(job.Plan.DeleteBefore)}
+	reply.ClusterVersion = query.Version
 	for index, task := range reply.Tasks {
 		c := m.registry.FindVisible(task.ID)
 		canRun := c != nil && (!task.IsFlush() || task.Offsets.Start >= c.Stored.CompactedOffset)

@@ -177,7 +177,8 @@ func (m *mapping) releaseBlocks(run *blockRun) {
 func (m *mapping) fetchRun(ctx context.Context, run *blockRun, priority priority) error {
 	defer m.releaseBlocks(run)
 	key, bounds := m.shared.key, m.getSpan(run.getBounds())
-	return m.cache.downloadRange(ctx, rangeKey{key.object, key.position + bounds.position, bounds.length}, priority, func(data []byte) error {
+	fetched := rangeKey{key.object, key.position + bounds.position, bounds.length}
+	return m.cache.downloadRange(ctx, fetched, priority, nil, func(data []byte) error {
 		for _, blocks := range m.endPreemption(run) {
 			stored := m.getSpan(blocks)
 			blockData := data[stored.position-bounds.position:][:stored.length]
@@ -199,8 +200,11 @@ func (m *mapping) fetchRun(ctx context.Context, run *blockRun, priority priority
 	})
 }
 
-// downloadRange passes the bytes of key to store, which must not retain them.
-func (c *Cache) downloadRange(ctx context.Context, key rangeKey, priority priority, store func([]byte) error) error {
+// downloadRange passes the bytes of key to store, which must not retain them. A bulk request reads them into data,
+// unless that is nil.
+func (c *Cache) downloadRange(
+	ctx context.Context, key rangeKey, priority priority, data []byte, store func([]byte) error,
+) error {
 	if priority == priorityForeground {
 		if key.length <= shortRunBlocks*blockBytes {
 			c.scheduler.rowFetchCount.Add(1)
@@ -217,12 +221,11 @@ func (c *Cache) downloadRange(ctx context.Context, key rangeKey, priority priori
 		}
 		defer c.bulkRequests.Release(1)
 	}
-	var data []byte
 	// Many short runs are in flight at once, and would each hold a whole buffer.
-	if key.length > maxRunBytes/4 && key.length <= maxRunBytes {
+	if data == nil && key.length > maxRunBytes/4 && key.length <= maxRunBytes {
 		data = acquireRunBuffer()[:key.length]
 		defer releaseRunBuffer(data)
-	} else {
+	} else if data == nil {
 		data = make([]byte, key.length)
 	}
 	if err := objectstore.ReadBlobRange(ctx, c.config.Store, key.object.FormatKey(), key.position, data); err != nil {

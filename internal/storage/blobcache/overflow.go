@@ -28,7 +28,7 @@ func (m *mapping) DownloadRange(ctx context.Context, position int64, destination
 		chunk := destination[start:min(start+maxRunBytes, len(destination))]
 		key := rangeKey{m.shared.key.object, m.shared.key.position + position + int64(start), int64(len(chunk))}
 		requests.Go(func() error {
-			return m.cache.downloadRange(requestContext, key, priorityForeground, func(data []byte) error {
+			return m.cache.downloadRange(requestContext, key, priorityForeground, chunk, func(data []byte) error {
 				copy(chunk, data)
 				return nil
 			})

@@ -114,7 +114,7 @@ func (c *Cache) FetchRun(ctx context.Context, run collection.SegmentRun, verify 
 	defer end()
 	ctx, cancel := context.WithTimeout(ctx, sharedFetchTimeout)
 	defer cancel()
-	return c.downloadRange(ctx, key, priorityBackground, func(data []byte) error {
+	return c.downloadRange(ctx, key, priorityBackground, nil, func(data []byte) error {
 		spans := make([]span, 0, len(run))
 		for index := range run {
 			if verify(&run[index], run.GetSegmentBytes(data, index)) == nil {
