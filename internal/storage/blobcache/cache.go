@@ -93,7 +93,8 @@ type Cache struct {
 	capacityBytes int64
 	hasShrunk     bool
 	// diskFullTime is when a reader last got ErrFull because of the disk.
-	diskFullTime time.Time
+	diskFullTime    time.Time
+	readerErrorTime time.Time
 	// packs holds the small ranges of each blob. No inner map is empty.
 	packs         map[collection.ObjectID]map[span]rangeState
 	rangeCount    int

@@ -184,9 +184,9 @@ func (m *mapping) fetchRun(ctx context.Context, run *blockRun, priority priority
 			blockData := data[stored.position-bounds.position:][:stored.length]
 			err := m.storeRange(blockData, stored.position)
 			if err != nil && priority == priorityForeground {
-				if err = m.storeInMemory(ctx, blockData, stored.position, err); err != nil {
-					m.cache.recordStoreError(err)
-				}
+				diskErr := err
+				err = m.storeInMemory(ctx, blockData, stored.position, diskErr)
+				m.cache.recordStoreError(diskErr, err != nil)
 			}
 			if err != nil {
 				return err

@@ -30,21 +30,25 @@ func ReadDiskSpace(directory string) (DiskSpace, error) {
 	return DiskSpace{AvailableBytes: int64(status.Bavail * blockSize), TotalBytes: int64(status.Blocks * blockSize)}, err
 }
 
-// recordStoreError takes the error of a reader's block that fits neither the disk nor the overflow memory.
-func (c *Cache) recordStoreError(err error) {
+// recordStoreError takes the error of a reader's block that did not fit the disk, and whether the reader gets it.
+func (c *Cache) recordStoreError(err error, isReturned bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if _, isWriteError := errors.AsType[*fs.PathError](err); isWriteError || c.capacityBytes < c.config.CapacityBytes {
 		c.diskFullTime = time.Now()
 	}
+	if isReturned {
+		c.readerErrorTime = time.Now()
+	}
 }
 
-// IsDiskFull reports whether a reader got ErrFull within diskFullDuration because of the disk, and not of Config.CapacityBytes.
+// IsDiskFull reports whether, within diskFullDuration, a reader got ErrFull and the disk itself refused a block. Those
+// can be different fetches, because the reservation of a failing write counts against Config.CapacityBytes.
 func (c *Cache) IsDiskFull() bool {
 	const diskFullDuration = 2 * time.Second
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return time.Since(c.diskFullTime) < diskFullDuration
+	return max(time.Since(c.diskFullTime), time.Since(c.readerErrorTime)) < diskFullDuration
 }
 
 // fitToFreeSpace sets the capacity so that the reserve stays free, and evicts the excess.
