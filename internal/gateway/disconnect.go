@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/lazy"
 	"github.com/nerola/logvec/internal/platform/rawsocket"
 )
 
@@ -27,8 +28,8 @@ func (c *connection) checkConnected() error {
 // watchedRead is a connection's read request in progress. Nothing reads the socket meanwhile, so one timer for the
 // whole server polls the sockets of those that last.
 type watchedRead struct {
-	mutex  sync.Mutex // guards the fields below
-	cancel context.CancelFunc
+	mutex sync.Mutex // guards the fields below
+	ctx   *lazy.Context
 	// wasSeen says that the request was already in progress at the previous check.
 	wasSeen        bool
 	isDisconnected bool
@@ -38,16 +39,16 @@ type watchedRead struct {
 func (c *connection) watchDisconnect(ctx context.Context) context.Context {
 	c.watched.mutex.Lock()
 	defer c.watched.mutex.Unlock()
-	ctx, c.watched.cancel = context.WithCancel(ctx)
+	c.watched.ctx = &lazy.Context{Parent: ctx}
 	c.gateway.server.scheduleDisconnectCheck()
-	return ctx
+	return c.watched.ctx
 }
 
 func (c *connection) stopWatching() (isDisconnected bool) {
 	c.watched.mutex.Lock()
 	defer c.watched.mutex.Unlock()
-	c.watched.cancel()
-	c.watched.cancel, c.watched.wasSeen = nil, false
+	c.watched.ctx.Cancel()
+	c.watched.ctx, c.watched.wasSeen = nil, false
 	return c.watched.isDisconnected
 }
 
@@ -64,10 +65,10 @@ func (c *connection) cancelIfDisconnected() {
 	c.watched.mutex.Lock()
 	defer c.watched.mutex.Unlock()
 	switch {
-	case c.watched.cancel == nil:
+	case c.watched.ctx == nil:
 	case c.watched.wasSeen && rawsocket.IsClosedByPeer(c.socket):
 		c.watched.isDisconnected = true
-		c.watched.cancel()
+		c.watched.ctx.Cancel()
 	default:
 		c.watched.wasSeen = true
 		c.gateway.server.scheduleDisconnectCheck()

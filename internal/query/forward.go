@@ -2,11 +2,13 @@ package query
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/lazy"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -31,6 +33,7 @@ type forwarder struct {
 	// loadHedges is for local reads, whose view may be absent, stale or partly downloaded while another node's is current.
 	loadHedges *hedgePolicy
 	metrics    *metrics
+	sweeper    lazy.Sweeper
 }
 
 var bodyPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -58,29 +61,27 @@ func (f *forwarder) routeOperation(ctx context.Context, route routing.Route, op 
 
 // forwardOperation asks node, and the following nodes of route if it fails.
 func (f *forwarder) forwardOperation(ctx context.Context, hedges *hedgePolicy, route routing.Route, node *routing.Node, op *operation) (answer, error) {
-	body := encodePooledOperation(op)
-	defer releaseBody(body)
-	var askedNodes []*routing.Node
+	var failedNodes []*routing.Node
 	for {
-		slowNode := node
-		askedNodes = append(askedNodes, node)
+		// The closures capture variables that never change, so that these stay on the stack.
+		slowNode, askedNodes := node, append(slices.Clip(failedNodes), node)
 		answered, err := callAroundStall(ctx, f, op, route, askedNodes, func(ctx context.Context) (answer, error) {
 			return callWithHedge(ctx, hedges, nil, node,
-				func(ctx context.Context) (answer, error) { return f.callNode(ctx, node, methodExecute, op, *body) },
+				func(ctx context.Context) (answer, error) { return f.sendOperation(ctx, node, methodExecute, op) },
 				func(ctx context.Context) (answer, error) {
 					next := route.SelectNode(slowNode)
 					if next == nil {
 						return answer{}, errNoOtherNode
 					}
 					f.metrics.hedgeCount.Inc()
-					return f.callNode(ctx, next, methodHedge, op, *body)
+					return f.sendOperation(ctx, next, methodHedge, op)
 				})
 		}, func(ctx context.Context) (answer, error) {
 			next := route.SelectNode(askedNodes...)
 			if next == nil {
 				return answer{}, errNoOtherNode
 			}
-			return f.callNode(ctx, next, methodExecute, op, *body)
+			return f.sendOperation(ctx, next, methodExecute, op)
 		})
 		if !isNodeFailure(err) && !f.hasExhaustedRetries(ctx, node, op, err) || ctx.Err() != nil {
 			return answered, err
@@ -89,6 +90,7 @@ func (f *forwarder) forwardOperation(ctx context.Context, hedges *hedgePolicy, r
 			return answer{}, err
 		}
 		f.metrics.failoverCount.Inc()
+		failedNodes = askedNodes
 	}
 }
 
@@ -97,6 +99,18 @@ func (f *forwarder) forwardOperation(ctx context.Context, hedges *hedgePolicy, r
 func isNodeFailure(err error) bool {
 	code := errcode.GetCode(err)
 	return code == errcode.Internal || code == errcode.Unavailable || code == errcode.InvalidArgument && !isAnswer(err)
+}
+
+// sendOperation runs op on node, and leaves op unchanged.
+func (f *forwarder) sendOperation(ctx context.Context, node *routing.Node, method rpc.Method, op *operation) (answer, error) {
+	if node.IsLocal {
+		local := *op
+		local.isHedge, local.isLimitShared, local.expectedBytes = method == methodHedge, false, 0
+		return f.executeLocally(ctx, &local)
+	}
+	body := encodePooledOperation(op)
+	defer releaseBody(body)
+	return f.callNode(ctx, node, method, op, *body)
 }
 
 // callNode sends body, which encodes original or a part of it. It does not use body after it returns.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/lazy"
 	"github.com/nerola/logvec/internal/query/routing"
 )
 
@@ -33,6 +34,7 @@ type hedgePolicy struct {
 	budget *rate.Limiter
 	// stragglerDebt is the number of calls that must pass until the budget for stragglers is full again.
 	stragglerDebt atomic.Int64
+	sweeper       lazy.Sweeper
 }
 
 func newHedgePolicy(delay time.Duration) *hedgePolicy {
@@ -98,39 +100,49 @@ func (p *hedgePolicy) runHedge(ctx context.Context, round *callRound, askOther f
 	return isAnswered, isEarly
 }
 
+// hedgedCall is the context of a call and of its hedge, and the result of the hedge.
+type hedgedCall[T any] struct {
+	lazy.Context
+	timer     lazy.Timer
+	policy    *hedgePolicy
+	round     *callRound
+	callOther func(context.Context) (T, error)
+
+	running             sync.WaitGroup
+	answered            T
+	err                 error
+	isAnswered, isEarly bool
+}
+
+// HandleTimeout runs the hedge.
+func (h *hedgedCall[T]) HandleTimeout() {
+	defer h.running.Done()
+	h.isAnswered, h.isEarly = h.policy.runHedge(h, h.round, func() bool {
+		h.answered, h.err = h.callOther(h)
+		return isAnswer(h.err)
+	})
+	if h.isAnswered {
+		h.Cancel()
+	}
+}
+
 // callWithHedge runs call, which asks node, on the calling goroutine. If that is slow, a timer also runs
 // callOther, and cancels the first call if it gets an answer. round is nil for a call that has none to compare with.
 func callWithHedge[T any](
 	ctx context.Context, policy *hedgePolicy, round *callRound, node *routing.Node, call, callOther func(context.Context) (T, error),
 ) (T, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var hedge struct {
-		running             sync.WaitGroup
-		answered            T
-		err                 error
-		isAnswered, isEarly bool
-	}
+	hedge := &hedgedCall[T]{Context: lazy.Context{Parent: ctx}, policy: policy, round: round, callOther: callOther}
+	defer hedge.Cancel()
 	hedge.running.Add(1)
-	runHedge := func() {
-		defer hedge.running.Done()
-		hedge.isAnswered, hedge.isEarly = policy.runHedge(ctx, round, func() bool {
-			hedge.answered, hedge.err = callOther(ctx)
-			return isAnswer(hedge.err)
-		})
-		if hedge.isAnswered {
-			cancel()
-		}
-	}
-	var stopHedge func() bool
+	stopHedge := hedge.timer.Stop
 	if round == nil {
-		stopHedge = time.AfterFunc(policy.delay, runHedge).Stop
+		policy.sweeper.StartTimer(&hedge.timer, policy.delay, hedge)
 	} else {
-		stopHedge = context.AfterFunc(round.due, runHedge)
+		stopHedge = context.AfterFunc(round.due, hedge.HandleTimeout)
 	}
-	answered, err := call(ctx)
+	answered, err := call(&hedge.Context)
 	if !stopHedge() {
-		cancel()
+		hedge.Cancel()
 		hedge.running.Wait()
 		if err != nil && hedge.isAnswered {
 			// A straggler is not avoided, because its slices without a standby would then load on other nodes.

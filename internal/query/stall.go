@@ -2,11 +2,13 @@ package query
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/lazy"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -72,29 +74,50 @@ func (f *forwarder) waitForStall(ctx context.Context, reference collection.Refer
 func callAroundStall[T any](
 	ctx context.Context, f *forwarder, op *operation, route routing.Route, askedNodes []*routing.Node, call, callOther func(context.Context) (T, error),
 ) (T, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var otherAnswer T
-	otherErr := make(chan error, 1)
-	timer := time.AfterFunc(firstProbeDelay, func() {
-		err := error(errNoOtherNode)
-		if f.waitForStall(ctx, op.key.Collection, route, askedNodes) {
-			f.metrics.failoverCount.Inc()
-			if otherAnswer, err = callOther(ctx); isAnswer(err) {
-				cancel()
-			}
-		}
-		otherErr <- err
-	})
-	answered, err := call(ctx)
-	if !timer.Stop() {
-		cancel()
-		if otherErr := <-otherErr; err != nil && isAnswer(otherErr) {
+	probed := &probedCall[T]{
+		Context: lazy.Context{Parent: ctx}, forwarder: f, op: op, route: route, askedNodes: askedNodes, callOther: callOther,
+	}
+	defer probed.Cancel()
+	probed.running.Add(1)
+	f.sweeper.StartTimer(&probed.timer, firstProbeDelay, probed)
+	answered, err := call(&probed.Context)
+	if !probed.timer.Stop() {
+		probed.Cancel()
+		probed.running.Wait()
+		if err != nil && isAnswer(probed.otherErr) {
 			askedNodes[len(askedNodes)-1].ReportSlowCall()
-			return otherAnswer, otherErr
+			return probed.otherAnswer, probed.otherErr
 		}
 	}
 	return answered, err
+}
+
+// probedCall is the context of both calls of callAroundStall, and the result of the second.
+type probedCall[T any] struct {
+	lazy.Context
+	timer      lazy.Timer
+	forwarder  *forwarder
+	op         *operation
+	route      routing.Route
+	askedNodes []*routing.Node
+	callOther  func(context.Context) (T, error)
+
+	running     sync.WaitGroup
+	otherAnswer T
+	otherErr    error
+}
+
+// HandleTimeout runs the probes, and callOther after a stall.
+func (p *probedCall[T]) HandleTimeout() {
+	defer p.running.Done()
+	p.otherErr = errNoOtherNode
+	if p.forwarder.waitForStall(p, p.op.key.Collection, p.route, p.askedNodes) {
+		p.forwarder.metrics.failoverCount.Inc()
+		p.otherAnswer, p.otherErr = p.callOther(p)
+	}
+	if isAnswer(p.otherErr) {
+		p.Cancel()
+	}
 }
 
 // isAnswer reports whether every working node would return err for the same read.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/lazy"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -32,16 +33,29 @@ type attempt struct {
 // callLeader has the results of rpc.Client.Call. A node whose Raft loop is blocked still answers pings, so the call also
 // ends, with rpc.ErrNoReply, once another node leads a later term. A leader that is only slow gets no second attempt.
 func (c *Client) callLeader(ctx context.Context, sent attempt, method rpc.Method, header, body []byte) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer time.AfterFunc(successorProbeInterval, func() {
-		c.waitForSuccessor(ctx, sent, method)
-		cancel()
-	}).Stop()
+	call := &leaderCall{Context: lazy.Context{Parent: ctx}, client: c, sent: sent, method: method}
+	defer call.Cancel()
+	c.sweeper.StartTimer(&call.probeTimer, successorProbeInterval, call)
+	defer call.probeTimer.Stop()
 	if sent.onProgress != nil && sent.leader.relayAddress != "" {
-		defer time.AfterFunc(relayProgressInterval, func() { c.monitorRelayProgress(ctx, sent) }).Stop()
+		defer time.AfterFunc(relayProgressInterval, func() { c.monitorRelayProgress(call, call.sent) }).Stop()
 	}
-	return sent.leader.sendCall(ctx, sent.transport, method, header, body)
+	return sent.leader.sendCall(call, sent.transport, method, header, body)
+}
+
+// leaderCall is the context of an attempt in progress.
+type leaderCall struct {
+	lazy.Context
+	probeTimer lazy.Timer
+	client     *Client
+	sent       attempt
+	method     rpc.Method
+}
+
+// HandleTimeout implements lazy.TimeoutHandler.
+func (l *leaderCall) HandleTimeout() {
+	l.client.waitForSuccessor(l, l.sent, l.method)
+	l.Cancel()
 }
 
 // monitorRelayProgress calls sent.onProgress while large replies arrive at the attempt's relay, until ctx ends.

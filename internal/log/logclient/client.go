@@ -21,6 +21,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/lazy"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -49,6 +50,7 @@ type Client struct {
 	ctx                 context.Context
 	cancel              context.CancelFunc
 	goroutines          sync.WaitGroup
+	sweeper             lazy.Sweeper
 	// restoreID is nil until the first leader is found.
 	restoreID           atomic.Pointer[uint64]
 	hasSeenOtherCluster atomic.Bool

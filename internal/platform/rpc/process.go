@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"github.com/nerola/logvec/internal/platform/lazy"
 )
 
 type processNetwork struct {
@@ -30,19 +32,24 @@ func (n *processNetwork) Listen(address string) (net.Listener, error) {
 	return processListener{listener, n}, nil
 }
 
-// localCaller waits for the reply to a call within the process.
+// localCaller waits for the reply to a call within the process. Its server reuses it after a reply.
 type localCaller struct {
-	ctx     context.Context
+	// results has room for the timeout, and for either the task or the reply.
 	results chan localResult
+	timer   lazy.Timer
 	// refusesTasks is set by the first RunOnCaller, or when the caller stops waiting.
 	refusesTasks atomic.Bool
 }
 
-// localResult is a reply, or else a task that precedes it.
+// localResult is a reply, or else a task or a timeout that precedes it.
 type localResult struct {
 	callResult
-	task func()
+	task      func()
+	isTimeout bool
 }
+
+// HandleTimeout makes the caller wait for its cancellation too.
+func (c *localCaller) HandleTimeout() { c.results <- localResult{isTimeout: true} }
 
 // IsLocal reports whether address is that of a server in this process.
 func (c *Client) IsLocal(address string) bool { return c.findLocalServer(address) != nil }
@@ -72,31 +79,66 @@ func (c *Client) acquireLocalHandler(address string, method Method) (*Server, fu
 	return server, handler.handleCall
 }
 
+// callLocalHandler waits only for the reply during the first lazy.MinDelay, unless ctx has an earlier deadline. A
+// cancellation can take that long, but a call that ends with its Raft batch touches no shared channel.
 func (c *Client) callLocalHandler(ctx context.Context, server *Server, handleCall func(*ServerCall), call *ServerCall) ([]byte, error) {
 	defer server.goroutines.Done()
-	caller := &call.caller
-	caller.ctx, caller.results = ctx, make(chan localResult, 1)
+	caller, isPooled := server.localCallers.Get().(*localCaller)
+	if !isPooled {
+		caller = &localCaller{results: make(chan localResult, 2)}
+	}
+	call.caller, call.callerContext = caller, ctx
 	handleCall(call)
-	hasRunTask, cause := false, net.ErrClosed
+	server.sweeper.StartTimer(&caller.timer, lazy.MinDelay, caller)
+	isCancelable, hasRunTask := call.Timeout > 0 && call.Timeout < lazy.MinDelay, false
 	for {
-		select {
-		case result := <-caller.results:
-			if result.task == nil {
-				return result.body, result.err
+		result, cause := c.receiveLocalResult(ctx, server, caller, isCancelable)
+		switch {
+		case cause != nil:
+			caller.timer.Stop()
+			if caller.refusesTasks.Swap(true) && !hasRunTask {
+				caller.runPendingTask()
 			}
+			return nil, wrapTransportError(ErrNoReply, server.identity.address, cause)
+		case result.isTimeout:
+			isCancelable = true
+		case result.task != nil:
 			result.task()
 			hasRunTask = true
-			continue
-		case <-ctx.Done():
-			cause = ctx.Err()
-		case <-c.ctx.Done():
-		case <-server.ctx.Done():
+		default:
+			if caller.timer.Stop() {
+				caller.refusesTasks.Store(false)
+				server.localCallers.Put(caller)
+			}
+			return result.body, result.err
 		}
-		if caller.refusesTasks.Swap(true) && !hasRunTask {
-			(<-caller.results).task()
-		}
-		return nil, wrapTransportError(ErrNoReply, server.identity.address, cause)
 	}
+}
+
+func (c *Client) receiveLocalResult(
+	ctx context.Context, server *Server, caller *localCaller, isCancelable bool,
+) (localResult, error) {
+	if !isCancelable {
+		return <-caller.results, nil
+	}
+	select {
+	case result := <-caller.results:
+		return result, nil
+	case <-ctx.Done():
+		return localResult{}, ctx.Err()
+	case <-c.ctx.Done():
+	case <-server.ctx.Done():
+	}
+	return localResult{}, net.ErrClosed
+}
+
+// runPendingTask runs the task that RunOnCaller has accepted.
+func (c *localCaller) runPendingTask() {
+	result := <-c.results
+	if result.isTimeout {
+		result = <-c.results
+	}
+	result.task()
 }
 
 // RunOnCaller makes a caller that waits in this process run task, which saves waking another goroutine. It may be called

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/lazy"
 )
 
 const (
@@ -26,10 +27,11 @@ type ServerCall struct {
 	Timeout time.Duration
 
 	// connection is nil for a call within the process, which has a caller instead.
-	connection *serverConnection
-	caller     localCaller
-	callID     uint64
-	isOneWay   bool
+	connection    *serverConnection
+	caller        *localCaller
+	callerContext context.Context
+	callID        uint64
+	isOneWay      bool
 	// hasContext and reservedBytes are set by StartContext and ReserveReply.
 	hasContext    bool
 	reservedBytes int
@@ -39,7 +41,7 @@ type ServerCall struct {
 // call it once, before it returns, and Reply must follow. It is not for one-way messages.
 func (c *ServerCall) StartContext() context.Context {
 	if c.connection == nil {
-		return c.caller.ctx
+		return c.callerContext
 	}
 	if c.hasContext = true; c.Timeout > 0 {
 		c.Timeout += time.Millisecond // The frame rounds it down, and the caller's own deadline must come first.
@@ -111,6 +113,8 @@ type Server struct {
 	tasks           chan func()
 	idleWorkerCount atomic.Int32
 	identity        serverIdentity
+	sweeper         lazy.Sweeper
+	localCallers    sync.Pool // of *localCaller
 	// disconnectsOnUnknownMethod is set before Serve.
 	disconnectsOnUnknownMethod bool
 
