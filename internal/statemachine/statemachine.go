@@ -223,6 +223,8 @@ type Address struct {
 	Kind    Kind
 	// OrderKey is set for the commands that decide the position of a user's write.
 	OrderKey OrderKey
+	// ReplyBuffer, if not nil, is memory that a read may use for its result, or replace. One read at a time may use it.
+	ReplyBuffer *[]byte
 }
 
 // Client reaches the machines of a cluster. It finds leaders and retries until the deadline of ctx, or

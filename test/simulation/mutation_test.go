@@ -54,6 +54,9 @@ var mutations = []mutation{
 	{"idempotency_key", "state/shard/append.go", []string{"err == nil && key != nil", "false"}},
 	{"issue_time", "state/shard/idempotency/idempotency.go", []string{"!t.clocks[c.ID].isValid(key.IssueTime)", "false"}},
 	{"deletion_lock", "state/deletelock/table.go", []string{"if !exists {\n\t\t\tcontinue", "if true || !exists {\ncontinue"}},
+	{"body_release_after_apply", "log/lognode/proposals.go", []string{
+		"pending.call.ReleaseBody()", "", "l.proposals[attempt.envelope.ID] = attempt", "l.proposals[attempt.envelope.ID] = attempt; attempt.call.ReleaseBody()",
+	}},
 	{"orphan_sweep", "compactor/sweep.go", []string{"if len(objects) > 0 {", "if false {"}},
 }
 

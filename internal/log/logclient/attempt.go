@@ -27,7 +27,8 @@ type attempt struct {
 	leader    *leaderRoute
 	transport *rpc.Client
 	// onProgress, if not nil, is called while large replies arrive on the attempt's connection.
-	onProgress func()
+	onProgress  func()
+	replyBuffer *[]byte
 }
 
 // callLeader has the results of rpc.Client.Call. A node whose Raft loop is blocked still answers pings, so the call also
@@ -40,7 +41,7 @@ func (c *Client) callLeader(ctx context.Context, sent attempt, method rpc.Method
 	if sent.onProgress != nil && sent.leader.relayAddress != "" {
 		defer time.AfterFunc(relayProgressInterval, func() { c.monitorRelayProgress(call, call.sent) }).Stop()
 	}
-	return sent.leader.sendCall(call, sent.transport, method, header, body)
+	return sent.leader.sendCall(call, sent.transport, method, sent.replyBuffer, header, body)
 }
 
 // leaderCall is the context of an attempt in progress.

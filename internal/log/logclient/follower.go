@@ -49,7 +49,8 @@ func (c *Client) ReadFollower(ctx context.Context, address statemachine.Address,
 	defer cancel()
 	transport := c.followerTransports[options.Selector%followerConnectionCount]
 	startTime := time.Now()
-	reply, err := transport.Call(callContext, follower, logproto.MethodReadFollower, logproto.AppendRequestHeader(nil, address), body)
+	request := append(logproto.AppendRequestHeader(nil, address), body...)
+	reply, err := transport.CallWithBuffer(callContext, follower, logproto.MethodReadFollower, address.ReplyBuffer, request)
 	if !options.IsBackground && time.Since(startTime) > slowAnswerDuration+time.Duration(len(reply))*transferTimePerByte {
 		c.avoidFollower(routing, follower, slowFollowerDelay)
 	}

@@ -67,7 +67,8 @@ func (c *Client) sendRead(ctx context.Context, isBulk bool, method rpc.Method, a
 		if leader == nil {
 			return nil, createUnavailableError(ctx, address.Shard)
 		}
-		reply, err := c.callLeader(ctx, attempt{address.Shard, leader, c.selectReadTransport(leader, isBulk), onProgress}, method, header, body)
+		sent := attempt{address.Shard, leader, c.selectReadTransport(leader, isBulk), onProgress, address.ReplyBuffer}
+		reply, err := c.callLeader(ctx, sent, method, header, body)
 		if err != nil {
 			if !isTransportError(err) {
 				return nil, err

@@ -16,10 +16,12 @@ const relayDelay = 100 * time.Millisecond
 // path leads to the log node at address, directly or through the follower at relayAddress.
 type path struct{ address, relayAddress string }
 
-// sendCall has the results of rpc.Client.Call. The transport errors of a relay count as the client's own.
-func (p path) sendCall(ctx context.Context, transport *rpc.Client, method rpc.Method, header, body []byte) ([]byte, error) {
+// sendCall has the results of rpc.Client.CallWithBuffer. The transport errors of a relay count as the client's own.
+func (p path) sendCall(
+	ctx context.Context, transport *rpc.Client, method rpc.Method, replyBuffer *[]byte, header, body []byte,
+) ([]byte, error) {
 	if p.relayAddress == "" {
-		return transport.Call(ctx, p.address, method, header, body)
+		return transport.CallWithBuffer(ctx, p.address, method, replyBuffer, header, body)
 	}
 	reply, err := transport.Call(ctx, p.relayAddress, logproto.MethodRelay, logproto.AppendRelayHeader(nil, method), header, body)
 	if err != nil {

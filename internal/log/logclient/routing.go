@@ -189,7 +189,7 @@ func (c *Client) probeNode(ctx context.Context, target path, shard statemachine.
 	result := probeResult{path: target}
 	header := logproto.AppendRequestHeader(nil, statemachine.Address{Shard: shard})
 	body := wire.AppendUvarint(logproto.AppendReceipt(nil, routing.getReceipt()), uint64(version.Binary))
-	reply, err := target.sendCall(ctx, c.transport, logproto.MethodGetRoute, header, body)
+	reply, err := target.sendCall(ctx, c.transport, logproto.MethodGetRoute, nil, header, body)
 	if result.err = err; err == nil {
 		result.err = wire.Unmarshal(reply, &result.route)
 	}

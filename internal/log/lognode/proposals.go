@@ -308,6 +308,10 @@ func (l *leadership) completeProposals(commands []appliedCommand, receipt logpro
 			l.replica.node.metrics.proposalSeconds.Observe(time.Duration(stamp.Time - pending.arrivalTime).Seconds())
 			pending.receipt = receipt
 			l.finishProposalLocked(pending, logproto.ReplyHeader{Status: applied.result.status, Stamp: stamp}, applied.result.payload)
+			// An unappended proposal, whose command came from an earlier leader, may still be in its admission.
+			if pending.isAppended {
+				pending.call.ReleaseBody()
+			}
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -73,6 +72,14 @@ func (c *Client) Close() {
 // Call sends the concatenation of parts, which it copies, and waits for the reply, which the caller
 // owns. A handler's error keeps its errcode. Any other error matches ErrNotSent or ErrNoReply.
 func (c *Client) Call(ctx context.Context, address string, method Method, parts ...[]byte) ([]byte, error) {
+	return c.CallWithBuffer(ctx, address, method, nil, parts...)
+}
+
+// CallWithBuffer is Call for a caller that reuses the memory of its replies. A call within the process takes *replyBuffer,
+// if replyBuffer is not nil, and replaces it with the reply. An abandoned call keeps it, because its handler may still reply.
+func (c *Client) CallWithBuffer(
+	ctx context.Context, address string, method Method, replyBuffer *[]byte, parts ...[]byte,
+) (reply []byte, err error) {
 	if err := ctx.Err(); err != nil {
 		return nil, wrapTransportError(ErrNotSent, address, err)
 	}
@@ -81,7 +88,13 @@ func (c *Client) Call(ctx context.Context, address string, method Method, parts 
 		header.timeout = max(time.Until(deadline), time.Millisecond)
 	}
 	if server, handleCall := c.acquireLocalHandler(address, method); server != nil {
-		return c.callLocalHandler(ctx, server, handleCall, &ServerCall{Body: bytes.Join(parts, nil), Timeout: header.timeout})
+		call := createLocalCall(parts)
+		call.Timeout = header.timeout
+		if replyBuffer != nil {
+			call.replyBuffer = *replyBuffer
+			defer func() { *replyBuffer = reply }()
+		}
+		return c.callLocalHandler(ctx, server, handleCall, call)
 	}
 	connection := c.getConnection(address)
 	if connection == nil {

@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/lazy"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/rpc/rpctest"
 )
@@ -38,6 +40,7 @@ func TestCallWithinAProcessNeedsNoConnection(t *testing.T) {
 		if _, err := client.Call(ctx, address, methodSleep); !errors.Is(err, rpc.ErrNoReply) || (<-heldCalls).RunOnCaller(func() {}) {
 			t.Errorf("error=%v after the deadline, expected ErrNoReply and a caller that takes no task", err)
 		}
+		checkLateReplyAfterCancellation(t, client, address, heldCalls)
 		time.AfterFunc(time.Second, server.Close)
 		for _, expected := range []error{rpc.ErrNoReply, rpc.ErrNotSent} {
 			if _, err := client.Call(t.Context(), address, methodSleep); !errors.Is(err, expected) {
@@ -45,4 +48,25 @@ func TestCallWithinAProcessNeedsNoConnection(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The handler of an abandoned call keeps its request, and its reply reaches neither a later call nor that call's buffer.
+func checkLateReplyAfterCancellation(t *testing.T, client *rpc.Client, address string, heldCalls <-chan *rpc.ServerCall) {
+	first, second := bytes.Repeat([]byte{1}, 4000), bytes.Repeat([]byte{2}, 4000)
+	replyBuffer, startTime := make([]byte, len(first)), time.Now()
+	ctx, cancel := context.WithCancel(t.Context())
+	time.AfterFunc(time.Millisecond, cancel)
+	_, err := client.CallWithBuffer(ctx, address, methodSleep, &replyBuffer, first)
+	if duration := time.Since(startTime); !errors.Is(err, rpc.ErrNoReply) || duration > lazy.MinDelay {
+		t.Errorf("error=%v after duration=%v, expected ErrNoReply within %v", err, duration, lazy.MinDelay)
+	}
+	abandoned := <-heldCalls
+	reply, err := client.CallWithBuffer(t.Context(), address, methodEcho, &replyBuffer, second)
+	abandoned.Reply(nil, abandoned.Body)
+	if !bytes.Equal(reply, second) || !bytes.Equal(abandoned.Body, first) {
+		t.Errorf("error=%v: the abandoned call and the next one share memory", err)
+	}
+	if reply, err := client.Call(t.Context(), address, methodEcho, second); !bytes.Equal(reply, second) {
+		t.Errorf("error=%v: a later call received the reply to the abandoned call", err)
+	}
 }

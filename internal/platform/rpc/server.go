@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -30,6 +29,8 @@ type ServerCall struct {
 	connection    *serverConnection
 	caller        *localCaller
 	callerContext context.Context
+	pooledBody    *[]byte
+	replyBuffer   []byte
 	callID        uint64
 	isOneWay      bool
 	// hasContext and reservedBytes are set by StartContext and ReserveReply.
@@ -62,7 +63,7 @@ func (c *ServerCall) sendReply(mode sendMode, err error, parts ...[]byte) {
 		err = errcode.Errorf(errcode.TooLarge, "reply of %d bytes exceeds the limit of %d", length, MaxBodyBytes)
 	}
 	if c.connection == nil {
-		result := callResult{body: bytes.Join(parts, nil)}
+		result := callResult{body: joinParts(c.replyBuffer, parts)}
 		if err != nil {
 			result = callResult{err: decodeError(errcode.AppendError(nil, err))}
 		}

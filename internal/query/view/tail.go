@@ -55,6 +55,8 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 	} else if previous.PartitionBits > v.key.Hashes.Bits {
 		return v.readSnapshot(ctx, previous, isPrefetch)
 	}
+	request.ReplyBuffer = acquirePageBuffer(priority)
+	defer releasePageBuffer(request.ReplyBuffer)
 	tail, err := v.readFirstPage(ctx, request, isStale, priority)
 	if err != nil {
 		return State{}, err

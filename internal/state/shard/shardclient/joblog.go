@@ -37,6 +37,7 @@ func (c *Client) ReadJobLog(ctx context.Context, job *Job) error {
 	}
 	// A page takes the selector of the last one that has arrived, so a faster follower serves more pages.
 	selectors := make(chan int, concurrency)
+	pageBuffers := make([][]byte, concurrency)
 	for selector := range concurrency {
 		selectors <- selector
 	}
@@ -47,7 +48,7 @@ func (c *Client) ReadJobLog(ctx context.Context, job *Job) error {
 			selector := <-selectors
 			group.Go(func() error {
 				defer func() { selectors <- selector }()
-				return c.readLogPage(ctx, job, pageRanges, pageParts, selector)
+				return c.readLogPage(ctx, job, pageRanges, pageParts, selector, &pageBuffers[selector])
 			})
 			start, pageBytes = end, 0
 		}
@@ -125,8 +126,13 @@ func (c *Client) readLogPage(
 	ranges shardproto.LogRangeList,
 	parts []logPart,
 	selector int,
+	pageBuffer *[]byte,
 ) error {
 	address, body := shardproto.GetAddress(job.Shard, shardproto.ReadLogRanges), wire.Marshal(ranges)
+	// A part without preallocated data keeps the reply.
+	if !slices.ContainsFunc(parts, func(part logPart) bool { return part.data == nil }) {
+		address.ReplyBuffer = pageBuffer
+	}
 	if job.Class == shardproto.ClassDrain {
 		reply, isRead := c.readFollower(
 			ctx,

@@ -21,6 +21,7 @@ func (c *Client) readOversizedTail(
 	bulkBody, smallBody []byte,
 	isHint bool,
 ) ([]byte, error) {
+	address.ReplyBuffer = nil // The two reads are concurrent.
 	readSmall, readBulk := c.log.Read, c.log.ReadBulk
 	if isHint {
 		readSmall, readBulk = c.log.ReadHint, c.log.ReadBulkHint
@@ -48,6 +49,7 @@ func (c *Client) readOversizedTail(
 func (c *Client) ReadTail(ctx context.Context, request shardproto.TailRequest) (shardproto.Tail, error) {
 	body := shardproto.EncodeTailRequest(&request)
 	address := shardproto.GetAddress(c.SelectShard(request.Reference.ID), shardproto.ReadTail)
+	address.ReplyBuffer = request.ReplyBuffer
 	if request.IsHint && request.PrefersFollower {
 		reply, isRead := c.readFollower(
 			ctx,

@@ -42,6 +42,8 @@ type TailRequest struct {
 	IsBackground bool
 	// Mark makes a replica whose log does not start with that prefix answer errcode.Fenced.
 	Mark LogMark
+	// ReplyBuffer is statemachine.Address.ReplyBuffer. Tail.Batches is valid until its next use.
+	ReplyBuffer *[]byte
 }
 
 // Tail is the reply to a TailRequest.
