@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -56,6 +57,8 @@ type receiptFile struct {
 	// file and fileInfo belong to runWrites. They are nil before the first write, and after an error.
 	file     *os.File
 	fileInfo fs.FileInfo
+	// slots is the content of file, and also belongs to runWrites.
+	slots []byte
 
 	mutex         sync.Mutex // guards the fields below
 	pendingShards map[statemachine.ShardID]struct{}
@@ -172,6 +175,8 @@ func (f *receiptFile) runWrites(ctx context.Context) {
 		case <-ctx.Done():
 			isRunning = false
 		}
+		// A woken goroutine runs next. After the yield, the other writes of the same Raft batch have their receipts.
+		runtime.Gosched()
 		shards, done := f.takeBatch()
 		maps.Copy(shards, failedShards)
 		if len(shards) == 0 {
@@ -234,17 +239,20 @@ func (f *receiptFile) writeSlots(shards map[statemachine.ShardID]struct{}) (err 
 		}
 	}
 	defer f.needsSync.Store(true)
+	// One system call writes the changed slots and those between them.
+	start, end := len(f.slots), 0
 	for shard := range shards {
-		slot := encodeReceiptSlot(f.client.GetReceipt(shard))
-		if _, err := f.file.WriteAt(slot, int64(shard)*receiptSlotBytes); err != nil {
-			return err
-		}
+		position := int(shard) * receiptSlotBytes
+		copy(f.slots[position:], encodeReceiptSlot(f.client.GetReceipt(shard)))
+		start, end = min(start, position), max(end, position+receiptSlotBytes)
 	}
-	return nil
+	_, err = f.file.WriteAt(f.slots[start:end], int64(start))
+	return err
 }
 
 func (f *receiptFile) reopenFile() (err error) {
 	f.closeFile()
+	f.slots = make([]byte, (f.client.GetShardCount()+1)*receiptSlotBytes)
 	f.file, err = os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err == nil {
 		f.fileInfo, err = f.file.Stat()
