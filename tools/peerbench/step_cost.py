@@ -39,7 +39,12 @@ def parse_arguments() -> argparse.Namespace:
     add_argument("--peerbench", help="generator binary; None builds it")
     add_argument("--rate", type=int, default=10_000, help="steps per second")
     add_argument("--collections", type=int, default=4000, help="collection count")
-    add_argument("--warmup-seconds", type=int, default=10, help="uncounted interval")
+    add_argument(
+        "--warmup-seconds",
+        type=int,
+        default=25,
+        help="uncounted interval; it should cover the flush of the initial load",
+    )
     add_argument("--seconds", type=int, default=20, help="counted interval")
     add_argument("--flush-age", default="20s", help="flag of logvec up")
     add_argument("--server-cores", default="0-7", help="argument of taskset")
