@@ -126,8 +126,15 @@ func newMetadataLeaf(kind Kind, key []byte, values []record.Value) *Filter {
 	for _, value := range values {
 		sizeBytes += len(value)
 	}
-	storage := append(make([]byte, 0, sizeBytes), key...)
-	leaf := &Filter{Kind: kind, Key: slices.Clip(storage), Values: make([]record.Value, len(values)), needsMetadata: true}
+	// A leaf with one short value takes one allocation.
+	inline := new(struct {
+		leaf    Filter
+		values  [1]record.Value
+		storage [64]byte
+	})
+	storage, leaf := append(slices.Grow(inline.storage[:0], sizeBytes), key...), &inline.leaf
+	leaf.Kind, leaf.Key, leaf.needsMetadata = kind, slices.Clip(storage), true
+	leaf.Values = slices.Grow(inline.values[:0], len(values))[:len(values)]
 	for index, value := range values {
 		startIndex := len(storage)
 		storage = AppendCanonicalValue(storage, value)

@@ -40,8 +40,8 @@ func (c *Client) Propose(ctx context.Context, address statemachine.Address, body
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	command := pendingCommand{
-		checkCaller: func() error { return statemachine.CheckCaller(ctx) },
-		address:     address, body: body, envelope: logproto.Envelope{ID: logproto.NewRequestID()},
+		callerContext: ctx,
+		address:       address, body: body, envelope: logproto.Envelope{ID: logproto.NewRequestID()},
 		appendDeadline: deadline.Add(-min(time.Until(deadline)/8, maxReplyMargin)),
 	}
 	if c.sendAttempts(ctx, &command) {
@@ -73,11 +73,11 @@ type pendingCommand struct {
 	ambiguousTerm uint64
 	// stagedCopies starts with the leader's. Only the first attempt uses them.
 	stagedCopies []stagedCopy
-	// callerErr is the error of checkCaller. Once it is set, attempts only withdraw the command.
-	checkCaller statemachine.CallerCheck
-	callerErr   error
-	result      []byte
-	err         error
+	// callerErr is the error of callerContext's CallerCheck. Once it is set, attempts only withdraw the command.
+	callerContext context.Context
+	callerErr     error
+	result        []byte
+	err           error
 }
 
 func (p *pendingCommand) isAmbiguous() bool { return p.ambiguousTerm != 0 }
@@ -100,7 +100,7 @@ func (p *pendingCommand) prepareOrder(leader *leaderRoute, action logproto.Actio
 	order.Key, order.Action = p.address.OrderKey, action
 	order.CheckTime = max(leader.stamp.Time, statemachine.Time(leader.latestTime.Load()))
 	if order.Key != 0 && p.callerErr == nil {
-		p.callerErr = p.checkCaller()
+		p.callerErr = statemachine.CheckCaller(p.callerContext)
 	}
 	if p.callerErr != nil {
 		order.Action = logproto.ActionWithdraw

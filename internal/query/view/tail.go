@@ -191,6 +191,7 @@ func (v *View) foldPage(
 	}
 	var nextTail shardproto.Tail
 	var read errgroup.Group
+	minVersion := tail.Version
 	read.Go(func() (err error) {
 		defer panics.Recover(&err)
 		request := shardproto.TailRequest{
@@ -199,11 +200,11 @@ func (v *View) foldPage(
 			KnownVersion: collection.ManifestVersion(v.knownVersion.Load()),
 			OnLargeReply: func() error { return errPageTooLarge },
 		}
-		if nextTail, err = v.readCommittedPage(ctx, headOffset, tail.Version, request); errors.Is(err, errPageTooLarge) {
+		if nextTail, err = v.readCommittedPage(ctx, headOffset, minVersion, request); errors.Is(err, errPageTooLarge) {
 			// The read that notices a flush during the transfer shares its connection with barriers, so it must be small.
 			request.MaxBytes, request.PrefersFollower = firstPageBytes<<v.key.Hashes.Bits, false
 			request.OnLargeReply = func() error { return checkLargeTransfer(ctx) }
-			nextTail, err = v.readCommittedPage(ctx, headOffset, tail.Version, request)
+			nextTail, err = v.readCommittedPage(ctx, headOffset, minVersion, request)
 		}
 		return err
 	})
