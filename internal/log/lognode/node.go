@@ -41,9 +41,9 @@ import (
 // handoverTimeout bounds the transfer of leaderships in Shutdown.
 const handoverTimeout = 3 * time.Second
 
-// DefaultBatchInterval trades latency for fewer frames and syncs. Twice as much saved a tenth of the CPU at the full rate, and added
-// 4 ms to the median (journal/measurements/cells-on-separate-machines.md).
-const DefaultBatchInterval = 4 * time.Millisecond
+// DefaultBatchInterval trades latency for fewer entries, frames and syncs. A node's batches reach it at 4,000 requests per
+// second (journal/decisions/rounds.md).
+const DefaultBatchInterval = 8 * time.Millisecond
 
 // Config configures a Node. Name, Address, Directory, Network, ObjectStore and either InitialCluster or Seeds are required.
 type Config struct {

@@ -72,6 +72,9 @@ func (l *leadership) submitProposal(attempt *proposal) {
 	}
 	if isNew {
 		l.countRequest(len(attempt.command.Body))
+		if attempt.service == statemachine.ServiceCollections {
+			l.replica.handle.CountArrival()
+		}
 		l.admitProposal(attempt, false)
 	}
 }

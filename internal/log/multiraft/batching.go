@@ -11,9 +11,10 @@ import (
 // request on an idle node never waits, and batches grow with the latency of the network, the disks and the scheduler.
 
 const (
-	// A batch with minBusyRequestCount reads and entries lasts at least busyRoundTripCount round trips. Packets are
-	// expensive where round trips are long, and on a single machine these grow only when its cores are busy.
-	minBusyRequestCount, busyRoundTripCount = 4, 4
+	// A batch with minBusyRequestCount reads and entries lasts at least durationPerArrivalRate for each request per second
+	// of the arrivalMeter: 2 ms at 1,000 requests per second. A busier node thus trades more latency for CPU time.
+	minBusyRequestCount    = 4
+	durationPerArrivalRate = 2 * time.Microsecond
 	// timerResolution is that of the runtime. With a batch interval up to it, no timer extends a batch.
 	timerResolution = time.Millisecond
 	// minAlignedDuration is the batch duration from which nodes align their batches. A shorter
@@ -31,7 +32,8 @@ type batcher struct {
 	// isInFlight promises a loop iteration at the end of the batch, so a new request need not wake the loop.
 	isInFlight atomic.Bool
 	// isPaced is set while each batch directly follows an aligned one.
-	isPaced atomic.Bool
+	isPaced  atomic.Bool
+	arrivals arrivalMeter
 
 	// The loopLock guards the rest.
 	roundTrip    time.Duration // to the nearest quorum
@@ -48,11 +50,12 @@ func (b *batcher) startBatch(requestCount int, isJoining bool) (isAligned bool) 
 		return false
 	}
 	b.startTime, b.minDuration = time.Now(), 0
+	b.arrivals.startSample(b.startTime)
 	if requestCount >= minBusyRequestCount {
 		b.lastBusyTime = b.startTime
 	}
 	if (requestCount >= minBusyRequestCount || isJoining) && b.maxDuration > timerResolution {
-		b.minDuration = min(busyRoundTripCount*b.roundTrip, b.maxDuration)
+		b.minDuration = min(time.Duration(b.arrivals.getRate())*durationPerArrivalRate, b.maxDuration)
 	}
 	if isJoining {
 		b.startTime = b.startTime.Add(-min(b.roundTrip/2, b.minDuration/4))
@@ -67,9 +70,13 @@ func (b *batcher) isAligned() bool { return b.isInFlight.Load() && b.minDuration
 func (b *batcher) isBusy() bool { return time.Since(b.lastBusyTime) < time.Second }
 
 func (b *batcher) removeIdleReplicas() {
+	previousCount := len(b.replicas)
 	b.replicas = slices.DeleteFunc(b.replicas, func(r *Replica) bool {
 		return len(r.reads.issued) == 0 && (r.uncommittedBytes == 0 || r.isBulkLoading)
 	})
+	if len(b.replicas) < previousCount {
+		b.arrivals.finishSample()
+	}
 }
 
 // getEndTime returns when the batch in flight ends, unless its requests complete or a peer starts an epoch.
@@ -85,6 +92,7 @@ func (b *batcher) tryEndBatch(isJoining bool) bool {
 	if b.removeIdleReplicas(); b.isInFlight.Load() && !isJoining && time.Now().Before(b.getEndTime()) {
 		return false
 	}
+	b.arrivals.finishSample()
 	b.replicas = slices.Delete(b.replicas, 0, len(b.replicas))
 	b.isInFlight.Store(false)
 	return true

@@ -136,3 +136,46 @@ func TestIsolatedFollowerDelaysNoRequest(t *testing.T) {
 		}
 	})
 }
+
+func TestOpenLoopLoadLengthensBatchesOnAFastNetwork(t *testing.T) {
+	const delay, stepCount, batchCount = 50 * time.Microsecond, 2000, 50
+	runDelayedCluster(t, delay, func(t *testing.T, c *testCluster, node *testNode, leader *testApplication) {
+		initialFrameCount := node.getCounter("logvec_raft_sent_frames_total")
+		var loads sync.WaitGroup
+		for range minBusyRequestCount {
+			loads.Go(func() { runOpenLoopSteps(t, c, leader, stepCount) })
+		}
+		loads.Wait()
+		// The margin covers heartbeats and probes.
+		if count := node.getCounter("logvec_raft_sent_frames_total") - initialFrameCount; count > 2*batchCount+30 {
+			t.Errorf("frame_count=%v, expected 2 in each of %d batches", count, batchCount)
+		}
+		time.Sleep(testBatchInterval)
+		if duration := runSequentialReads(t, c, leader, 10); duration > 10*2*delay {
+			t.Errorf("10 sequential reads after the load took %v, expected one round trip each", duration)
+		}
+	})
+}
+
+func TestClosedLoopClientsKeepBatchesShort(t *testing.T) {
+	const delay, maxThinkTime, clientCount, readCount = 250 * time.Microsecond, 500 * time.Microsecond, 32, 300
+	runDelayedCluster(t, delay, func(t *testing.T, _ *testCluster, _ *testNode, leader *testApplication) {
+		var clients sync.WaitGroup
+		startTime := time.Now()
+		for clientIndex := range time.Duration(clientCount) {
+			clients.Go(func() {
+				for range readCount {
+					time.Sleep(maxThinkTime * (clientIndex + 1) / clientCount)
+					if _, err := leader.readCommands(); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		clients.Wait()
+		// Their total rate would select the whole interval.
+		if period, maxPeriod := time.Since(startTime)/readCount, testBatchInterval/2; period > maxPeriod {
+			t.Errorf("a client completed one read per %v, expected at most %v", period, maxPeriod)
+		}
+	})
+}

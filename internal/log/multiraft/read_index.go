@@ -47,6 +47,7 @@ func (r *Replica) ReadIndex(done func(error)) {
 		done(err)
 		return
 	}
+	r.CountArrival()
 	r.notifyLoop()
 }
 
