@@ -21,7 +21,7 @@ func newBenchCommand() *cobra.Command {
 	var clusterDirectory, jsonPath string
 	var metricsURLs []string
 	command := &cobra.Command{
-		Use:   "bench [agents|bulk|fleet|wake|catalog]",
+		Use:   "bench [agents|bulk|fleet|mixed|wake|catalog]",
 		Short: "Send a workload through the HTTP API and check every answer",
 		Long: "Loads a data set, sends open-loop traffic, measures recall and audits the result. Without --endpoint or\n" +
 			"--cluster-dir it starts a temporary cluster. The exit status is not zero after a wrong answer.",
@@ -34,15 +34,17 @@ func newBenchCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.Float64Var(&options.Scale, "scale", 0.001, "size of the data set; 1 is 3 million collections")
-	flags.Float64Var(&options.LargeScale, "large-scale", 0, "size of the large collections; 1 is 10 and 50 million records, or 100 million in all for fleet (default: --scale)")
-	flags.IntVar(&options.FleetCollectionCount, "fleet-collections", bench.DefaultFleetCollectionCount, "collections of the fleet workload")
+	flags.Float64Var(&options.LargeScale, "large-scale", 0, "size of the large collections; 1 is 10 and 50 million records, or 100 million in all for fleet and mixed (default: --scale)")
+	flags.IntVar(&options.FleetCollectionCount, "fleet-collections", 0,
+		"collections of the workloads fleet and mixed (default 300 and 3)")
 	flags.BoolVar(&options.IsSmallOnly, "small-only", false, "omit the medium and large collections")
 	flags.Float64Var(&options.Rate, "rate", 0.01, "traffic; 1 is 200,000 records and 50,000 queries per second")
 	flags.Uint64Var(&options.Seed, "seed", 1, "determines the data; each data set on a cluster needs its own")
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "length of the measurement")
 	flags.DurationVar(&options.Warmup, "warmup", 10*time.Second, "traffic before the measurement")
 	flags.Float64Var(&options.MeanSize, "mean-size", 60, "mean number of records in a small collection")
-	flags.StringVar(&options.Distribution, "distribution", "uniform", "vectors: uniform or clustered")
+	flags.StringVar(&options.Distribution, "distribution", "uniform", "vectors: uniform, clustered, planted or embeddings")
+	flags.StringVar(&options.EmbeddingsDirectory, "embeddings-dir", "", "output directory of tools/embeddings")
 	flags.Float64Var(&options.FilteredShare, "filtered-share", 0.6, "share of queries with a filter on user_id")
 	flags.IntVar(&options.ResultCount, "results", 10, "n_results of each query")
 	flags.IntVar(&options.BulkRecordCount, "bulk-records", 0, "records loaded into one more collection during the measurement (default for bulk: 20 million times --scale)")
@@ -73,6 +75,9 @@ func newBenchCommand() *cobra.Command {
 		}
 		if options.Workload == bench.WorkloadBulk && !flags.Changed("bulk-records") {
 			options.BulkRecordCount = int(bench.DefaultBulkRecordCount * options.Scale)
+		}
+		if !flags.Changed("fleet-collections") {
+			options.FleetCollectionCount = bench.DefaultFleetCollectionCounts[options.Workload]
 		}
 		options.MetricsURLs = map[string][]string{}
 		for _, entry := range metricsURLs {

@@ -39,3 +39,19 @@ func TestBenchScenarioInjectsFaultsAndReportsPhases(t *testing.T) {
 		t.Error("expected the hot tenant's writes only after its event")
 	}
 }
+
+func TestBenchMixedWorkloadChecksPlantedVectors(t *testing.T) {
+	t.Parallel()
+	command := exec.CommandContext(t.Context(), binaryPath, "bench", "mixed", "--distribution=planted",
+		"--scale=0.00006", "--rate=0.05", "--warmup=0", "--duration=2s", "--object-latency=none", "--servers=3")
+	command.Stderr = t.Output()
+	output, err := command.Output()
+	var report bench.Report
+	if err == nil {
+		err = json.Unmarshal(output, &report)
+	}
+	if err != nil || report.AuditedKeyCount != 6000 || report.Rates["write_records"] == 0 ||
+		report.Recall["large"].FoundCount == 0 || report.Recall["large_filtered"].FoundCount == 0 {
+		t.Fatalf("error=%v audited_key_count=%d rates=%v recall=%v", err, report.AuditedKeyCount, report.Rates, report.Recall)
+	}
+}

@@ -120,7 +120,8 @@ func (r *runner) measureRecall(ctx context.Context) error {
 		for index := range recallQueryCount {
 			model := models[rand.IntN(len(models))]
 			sample := &recallSample{search: searchRequest{model: model, user: noUser, avoidedEndpoint: -1}}
-			if r.content.fillEmbedding(&sample.search.vector, rand.Uint64()); index%2 == 1 {
+			r.content.setQueryVector(&sample.search, rand.Uint64())
+			if index%2 == 1 {
 				sample.search.user = rand.IntN(model.UserCount)
 				r.extendFilter(&sample.search, rand.Uint64())
 			}
@@ -164,7 +165,7 @@ func (r *runner) searchExactly(ctx context.Context, model *collectionModel, samp
 				continue
 			}
 			hash := r.content.hashRecord(model.Index, key, state.getVersion())
-			r.content.fillEmbedding(&vector, hash)
+			r.content.fillRecordVector(&vector, recordVersion{model.Index, key, state.getVersion()})
 			for index, sample := range samples {
 				if sample.search.matchesRecord(key, hash) {
 					chunkResults[index].addCandidate(returnedRecord{key: key, distance: computeDistance(&vector, &sample.search.vector)}, r.options.ResultCount)

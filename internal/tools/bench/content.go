@@ -1,59 +1,53 @@
 package bench
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
 )
 
 const (
-	dimension     = 384
 	documentBytes = 300
-	topicCount    = 500
-
-	distributionUniform   = "uniform"
-	distributionClustered = "clustered"
+	// In the mixed workload, one document in longDocumentPeriod has a uniformly random length in this range.
+	minLongDocumentBytes, maxLongDocumentBytes = 2 << 10, 8 << 10
+	longDocumentPeriod                         = 4
 )
 
-type embedding [dimension]float32
+// contentSeed determines every record.
+type contentSeed uint64
 
 // contentGenerator derives records from the seed. It is immutable.
 type contentGenerator struct {
-	seed uint64
+	contentSeed
+	vectorDistribution
 	// text is the corpus from which documents are cut. It needs no JSON escaping.
-	text []byte
-	// The fields below are nil for the uniform distribution.
-	topicCenters []embedding
-	topicWeights cumulativeWeights
-	// spectrum is a power law, repeated so that each topic starts at another dimension.
-	spectrum []float32
+	text             []byte
+	hasLongDocuments bool
 }
 
-func newContentGenerator(seed uint64, distribution string) *contentGenerator {
-	random := rand.New(rand.NewPCG(seed, 0))
-	generator := &contentGenerator{seed: seed, text: make([]byte, 1<<16)}
-	for index := range generator.text {
-		const alphabet = "etaoinshrdlucmfwypvbg    "
-		generator.text[index] = alphabet[random.IntN(len(alphabet))]
+func newContentGenerator(options *Options) (*contentGenerator, error) {
+	distribution, err := newVectorDistribution(options)
+	if err != nil {
+		return nil, err
 	}
-	if distribution == distributionClustered {
-		centers := make([]embedding, topicCount)
-		for topic := range centers {
-			generator.fillEmbedding(&centers[topic], random.Uint64())
-			generator.topicWeights.addWeight(1 / float64(topic+1))
-		}
-		for index := range 2 * dimension {
-			generator.spectrum = append(generator.spectrum, float32(0.3/math.Sqrt(float64(index%dimension+1))))
-		}
-		generator.topicCenters = centers
+	seed := contentSeed(options.Seed)
+	text, _ := seed.generateCorpus()
+	return &contentGenerator{seed, distribution, text, options.Workload == WorkloadMixed}, nil
+}
+
+// generateCorpus also returns the generator in its state after the corpus.
+func (s contentSeed) generateCorpus() ([]byte, *rand.Rand) {
+	const alphabet = "etaoinshrdlucmfwypvbg    "
+	text, random := make([]byte, 1<<16), rand.New(rand.NewPCG(uint64(s), 0))
+	for index := range text {
+		text[index] = alphabet[random.IntN(len(alphabet))]
 	}
-	return generator
+	return text, random
 }
 
 // hashValues mixes values with the seed, using the SplitMix64 finalizer.
-func (g *contentGenerator) hashValues(values ...uint64) uint64 {
-	hash := g.seed
+func (s contentSeed) hashValues(values ...uint64) uint64 {
+	hash := uint64(s)
 	for _, value := range values {
 		hash += value + 0x9e3779b97f4a7c15
 		hash = (hash ^ hash>>30) * 0xbf58476d1ce4e5b9
@@ -64,34 +58,21 @@ func (g *contentGenerator) hashValues(values ...uint64) uint64 {
 }
 
 // hashRecord returns the hash that determines one version of a record.
-func (g *contentGenerator) hashRecord(collectionIndex, key int, version uint32) uint64 {
-	return g.hashValues(uint64(collectionIndex), uint64(key), uint64(version))
+func (s contentSeed) hashRecord(collectionIndex, key int, version uint32) uint64 {
+	return s.hashValues(uint64(collectionIndex), uint64(key), uint64(version))
 }
 
-// fillEmbedding writes the unit vector that hash determines.
-func (g *contentGenerator) fillEmbedding(destination *embedding, hash uint64) {
-	random := rand.New(rand.NewPCG(hash, g.seed))
-	for index := range destination {
-		destination[index] = float32(random.NormFloat64())
-	}
-	if g.topicCenters != nil {
-		topic := g.topicWeights.sampleIndex(random.Float64())
-		for index, center := range &g.topicCenters[topic] {
-			destination[index] = center + destination[index]*g.spectrum[topic%dimension+index]
-		}
-	}
-	var squaredNorm float32
-	for _, value := range destination {
-		squaredNorm += value * value
-	}
-	scale := float32(1 / math.Sqrt(float64(squaredNorm)))
-	for index := range destination {
-		destination[index] *= scale
-	}
+// setQueryVector gives search the fresh vector that hash determines.
+func (g *contentGenerator) setQueryVector(search *searchRequest, hash uint64) {
+	g.fillQueryVector(&search.vector, search.model.Index, max(1, search.model.getKeyCount()), hash)
 }
 
 func (g *contentGenerator) getDocument(hash uint64) []byte {
-	return g.text[hash%uint64(len(g.text)-documentBytes):][:documentBytes]
+	length := uint64(documentBytes)
+	if g.hasLongDocuments && (hash>>32)%longDocumentPeriod == 0 {
+		length = minLongDocumentBytes + (hash>>40)%(maxLongDocumentBytes-minLongDocumentBytes)
+	}
+	return g.text[hash%(uint64(len(g.text))-length):][:length]
 }
 
 const recordIDPrefix = "memory-"

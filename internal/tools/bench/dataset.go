@@ -45,8 +45,14 @@ func describeDataset(options *Options) string {
 	if options.IsSmallOnly {
 		description += " small-only"
 	}
-	if options.Workload == WorkloadFleet {
+	if options.hasFleet() {
 		description += fmt.Sprint(" fleet-collections=", options.FleetCollectionCount)
+	}
+	if options.Workload == WorkloadMixed {
+		description += " long-documents"
+	}
+	if options.EmbeddingsDirectory != "" {
+		description += " embeddings-dir=" + options.EmbeddingsDirectory
 	}
 	return description
 }
@@ -58,7 +64,7 @@ func getPopularity(rank int) float64 { return math.Pow(float64(rank+1), -zipfExp
 func planDataset(options *Options) *dataset {
 	scale := options.Scale * options.getBackgroundShare()
 	planned := &dataset{FormatVersion: stateFormatVersion, Description: describeDataset(options), TenantKeys: map[int]string{}}
-	if options.Workload == WorkloadFleet {
+	if options.hasFleet() {
 		planned.Large = planFleet(options)
 		return planned
 	}

@@ -6,14 +6,19 @@ import (
 )
 
 const (
-	// DefaultFleetCollectionCount collections hold fleetRecordCount records at large scale 1.
-	DefaultFleetCollectionCount = 300
-	fleetRecordCount            = 100_000_000
+	// fleetRecordCount is the total of all collections at large scale 1.
+	fleetRecordCount = 100_000_000
 	// firstFleetIndex follows the indexes of the large collections and the bulk collection.
 	firstFleetIndex = -2 - len(largeCollectionSizes)
 	// recentAgeDivisor makes a filter on recent records select the last tenth of the creation times.
 	recentAgeDivisor = 10
 )
+
+// DefaultFleetCollectionCounts has the default of Options.FleetCollectionCount for each workload that uses it.
+var DefaultFleetCollectionCounts = map[string]int{WorkloadFleet: 300, WorkloadMixed: 3}
+
+// hasFleet reports whether the workload has only large collections, of equal size.
+func (o *Options) hasFleet() bool { return o.Workload == WorkloadFleet || o.Workload == WorkloadMixed }
 
 // planFleet returns collections of equal size, most popular first.
 func planFleet(options *Options) (models []*collectionModel) {
@@ -39,7 +44,7 @@ func (f contentFilter) matchesRecord(hash uint64) bool {
 // extendFilter turns three in four of the fleet's filters on a user into one with several terms: a kind and the user;
 // recent records of those; or, without the user, a time range of about rowsPerUser records.
 func (r *runner) extendFilter(search *searchRequest, hash uint64) {
-	if r.options.Workload != WorkloadFleet || search.user == noUser {
+	if !r.options.hasFleet() || search.user == noUser {
 		return
 	}
 	random := rand.New(rand.NewPCG(hash, 0))

@@ -75,6 +75,13 @@ func (c *collectionModel) formatName() string { return fmt.Sprintf("%s-%d", c.Cl
 
 func (c *collectionModel) getKey(slotIndex int) int { return slotIndex*c.KeyStride + c.KeyOffset }
 
+// getKeyCount estimates the number of keys that all copies have used.
+func (c *collectionModel) getKeyCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.Slots) * c.KeyStride
+}
+
 func (c *collectionModel) getUser(key int) int {
 	return int((uint64(key) * 0x9e3779b97f4a7c15 >> 32) % uint64(c.UserCount))
 }

@@ -20,12 +20,13 @@ const (
 	WorkloadAgents  = "agents"
 	WorkloadBulk    = "bulk"
 	WorkloadFleet   = "fleet"
+	WorkloadMixed   = "mixed"
 	WorkloadWake    = "wake"
 	WorkloadCatalog = "catalog"
 )
 
 // Workloads lists the workload names.
-var Workloads = []string{WorkloadAgents, WorkloadBulk, WorkloadFleet, WorkloadWake, WorkloadCatalog}
+var Workloads = []string{WorkloadAgents, WorkloadBulk, WorkloadFleet, WorkloadMixed, WorkloadWake, WorkloadCatalog}
 
 // Sizes and rates of the workloads at scale 1 and rate 1.
 const (
@@ -65,6 +66,8 @@ type Options struct {
 	Distribution  string
 	FilteredShare float64
 	ResultCount   int
+	// EmbeddingsDirectory holds the vectors of the distribution "embeddings".
+	EmbeddingsDirectory string
 
 	Warmup, Duration time.Duration
 	// IntervalSeconds is the length of each of Report.Intervals.
@@ -113,11 +116,9 @@ type Options struct {
 func (o *Options) validateOptions() error {
 	switch {
 	case !slices.Contains(Workloads, o.Workload):
-		return fmt.Errorf("workload %q is not one of agents, bulk, fleet, wake, catalog", o.Workload)
-	case o.Workload == WorkloadFleet && o.FleetCollectionCount < 1:
+		return fmt.Errorf("workload %q is not one of agents, bulk, fleet, mixed, wake, catalog", o.Workload)
+	case o.hasFleet() && o.FleetCollectionCount < 1:
 		return fmt.Errorf("fleet-collections=%d must be at least 1", o.FleetCollectionCount)
-	case o.Distribution != distributionUniform && o.Distribution != distributionClustered:
-		return fmt.Errorf("distribution %q is not one of uniform, clustered", o.Distribution)
 	case o.CopyIndex < 0 || o.CopyIndex >= o.CopyCount:
 		return fmt.Errorf("copy=%d is not between 0 and copies=%d - 1", o.CopyIndex, o.CopyCount)
 	case min(o.Scale, o.LargeScale, o.Rate, o.BulkRate, o.BulkQueryRate, o.WakeFactor, float64(o.BulkRecordCount)) < 0:

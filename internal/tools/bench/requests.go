@@ -46,7 +46,7 @@ func (r *runner) appendWriteBody(body []byte, model *collectionModel, kind write
 	if kind != writeDelete {
 		var vector embedding
 		body = appendArray(body, `,"embeddings":`, len(records), func(body []byte, index int) []byte {
-			r.content.fillEmbedding(&vector, getHash(index))
+			r.content.fillRecordVector(&vector, recordVersion{model.Index, getKey(index), records[index].version})
 			return append(base64.StdEncoding.AppendEncode(append(body, '"'), wire.CastToBytes(vector[:])), '"')
 		})
 		body = appendArray(body, `,"documents":`, len(records), func(body []byte, index int) []byte {
@@ -156,7 +156,7 @@ func (r *runner) checkRanking(search *searchRequest, records []returnedRecord) e
 	// Regenerating a vector is the most expensive check, so each answer has one of its distances checked.
 	var vector embedding
 	sampled := records[math.Float32bits(search.vector[0])%uint32(len(records))]
-	r.content.fillEmbedding(&vector, r.content.hashRecord(search.model.Index, sampled.key, sampled.version))
+	r.content.fillRecordVector(&vector, recordVersion{search.model.Index, sampled.key, sampled.version})
 	if expected := computeDistance(&vector, &search.vector); math.Abs(expected-sampled.distance) > distanceTolerance {
 		return fmt.Errorf("key=%d has distance=%g, expected %g", sampled.key, sampled.distance, expected)
 	}

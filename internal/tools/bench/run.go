@@ -40,6 +40,10 @@ func Run(ctx context.Context, options *Options) (*Report, error) {
 	if err := options.validateOptions(); err != nil {
 		return nil, err
 	}
+	content, err := newContentGenerator(options)
+	if err != nil {
+		return nil, err
+	}
 	client, err := newAPIClient(options.Endpoints)
 	if err != nil {
 		return nil, err
@@ -52,7 +56,7 @@ func Run(ctx context.Context, options *Options) (*Report, error) {
 			return nil, err
 		}
 	}
-	r := &runner{options: options, client: client, content: newContentGenerator(options.Seed, options.Distribution), report: &Report{
+	r := &runner{options: options, client: client, content: content, report: &Report{
 		FormatVersion: reportFormatVersion, Workload: options.Workload, Dataset: describeDataset(options), Rate: options.Rate,
 		DurationSeconds: options.Duration.Seconds(), Rates: map[string]float64{}, Recall: map[string]RecallScore{},
 	}}

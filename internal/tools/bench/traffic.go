@@ -131,7 +131,7 @@ func (r *runner) startSearch(random *rand.Rand, model *collectionModel, schedule
 	hash, user := random.Uint64(), r.sampleUser(random.Float64(), random.IntN(model.UserCount))
 	r.startRequest(scheduledTime, series[0], func() {
 		search := &searchRequest{model: model, user: user, avoidedEndpoint: -1}
-		r.content.fillEmbedding(&search.vector, hash)
+		r.content.setQueryVector(search, hash)
 		r.extendFilter(search, hash)
 		_, _ = r.runSearch(search, scheduledTime, series)
 	})
@@ -181,7 +181,7 @@ func (r *runner) runFollowUp(model *collectionModel, kind writeKind, written key
 	if kind == writeDelete {
 		vectorVersion--
 	}
-	r.content.fillEmbedding(&search.vector, r.content.hashRecord(model.Index, key, vectorVersion))
+	r.content.fillRecordVector(&search.vector, recordVersion{model.Index, key, vectorVersion})
 	answer, err := r.runSearch(search, scheduledTime, getQuerySeries(model, series))
 	if err != nil || kind == writeDelete {
 		return
@@ -247,7 +247,7 @@ func (r *runner) runLargeTraffic(ctx context.Context) {
 	}
 	var weights cumulativeWeights
 	for rank := range r.data.Large {
-		if r.options.Workload == WorkloadFleet {
+		if r.options.hasFleet() {
 			weights.addWeight(getPopularity(rank))
 		} else {
 			weights.addWeight(1)
