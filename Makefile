@@ -67,6 +67,7 @@ lint-python: $(PYTHON_READY)
 test-go:
 	$(if $(RACE),,@echo "The race detector is off: it needs a C compiler.")
 	$(GO_TEST) $(filter-out $(addprefix %/,$(REAL_TIME_PACKAGES)),$(shell go list -e ./...))
+	go test -C tools/historycheck ./...
 
 test-real-time:
 	$(if $(shell command -v chromium),,@echo "The browser test of the status page is skipped: chromium is not in PATH.")

@@ -1,0 +1,234 @@
+#!/usr/bin/env python3
+"""Prove that the checker works: record a real cluster through an HTTP proxy that falsifies a few responses.
+
+Usage: plant_violations.py DIRECTORY PORT. Exits with 0 if every planted violation is reported, and the control has none.
+"""
+
+import http.client
+import http.server
+import json
+import os
+import subprocess
+import sys
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from local_cluster import LocalCluster
+
+PLANT_COUNT = 20
+Response = tuple[int, bytes]
+Plant = Callable[[Callable[[], Response]], Response]
+
+
+def change_response(change: Callable[[Any], Any]) -> Plant:
+    def plant(forward: Callable[[], Response]) -> Response:
+        status, content = forward()
+        response = json.loads(content)
+        return (
+            (status, content)
+            if status != 200
+            else (status, json.dumps(change(response) or response).encode())
+        )
+
+    return plant
+
+
+def drop_nearest_rows(response: Any) -> None:
+    for column in ("ids", "documents", "metadatas", "distances"):
+        del response[column][0][:1]
+
+
+# name: (expected violation prefix, method, path suffix, body part, function of the call that forwards the request)
+PLANTS: dict[str, tuple[str, str, str, bytes, Plant]] = {
+    "control": ("", "", "", b"", lambda forward: forward()),
+    "lost_small_write": (
+        "not_linearizable_group",
+        "POST",
+        "/upsert",
+        b"group-",
+        lambda forward: (200, b"{}"),
+    ),
+    "lost_bulk_write": (
+        "lane_mismatch",
+        "POST",
+        "/upsert",
+        b'"lane"',
+        lambda forward: (200, b"{}"),
+    ),
+    "resurrected_record": (
+        "not_linearizable_group",
+        "POST",
+        "/delete",
+        b'{"ids":["group-',
+        lambda forward: (200, b"{}"),
+    ),
+    "applied_503": (
+        "refused_write_visible",
+        "POST",
+        "/upsert",
+        b"group-",
+        lambda forward: (503, forward()[1]),
+    ),
+    "deleted_count": (
+        "deleted_count",
+        "POST",
+        "/delete",
+        b'"lane"',
+        change_response(lambda response: {"deleted": response["deleted"] + 1}),
+    ),
+    "distance": (
+        "distance_mismatch",
+        "POST",
+        "/query",
+        b'["documents"',
+        change_response(
+            lambda response: response.update(
+                distances=[[distance + 0.01 for distance in response["distances"][0]]]
+            )
+        ),
+    ),
+    "short_result": (
+        "result_count",
+        "POST",
+        "/query",
+        b'["documents"',
+        change_response(drop_nearest_rows),
+    ),
+    "lost_rename": (
+        "not_linearizable_catalog",
+        "PUT",
+        "",
+        b"new_name",
+        lambda forward: (200, b"{}"),
+    ),
+    "foreign_key": (
+        "unexpected_status_use_foreign",
+        "POST",
+        "/query",
+        b"[[1,2]]",
+        lambda forward: (200, forward()[1]),
+    ),
+    "lost_swap": (
+        "not_linearizable_family",
+        "POST",
+        "/swap_collections",
+        b"",
+        lambda forward: (200, b"{}"),
+    ),
+    "lost_purge": (
+        "not_linearizable_family",
+        "POST",
+        "/purge",
+        b"",
+        lambda forward: (200, b"{}"),
+    ),
+    "lost_cancellation": (
+        "keyed_outcome",
+        "POST",
+        "/cancel",
+        b"",
+        lambda forward: (200, b'{"applied":false}'),
+    ),
+    "lost_lineage_write": (
+        "lineage_mismatch",
+        "POST",
+        "/upsert",
+        b"lineage-",
+        lambda forward: (200, b"{}"),
+    ),
+    "status_500": (
+        "unexpected_status",
+        "POST",
+        "/get",
+        b"group-",
+        lambda forward: (500, b"{}"),
+    ),
+}
+
+
+def run_plant(cluster: LocalCluster, name: str, port: int) -> bool:
+    expected, method, suffix, body_part, plant = PLANTS[name]
+    planted_counts = [0]
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def handle_request(self) -> None:
+            body = self.rfile.read(int(self.headers.get("content-length", 0)))
+
+            def forward() -> tuple[int, bytes]:
+                connection = http.client.HTTPConnection(
+                    cluster.endpoints[0].removeprefix("http://")
+                )
+                connection.request(self.command, self.path, body, dict(self.headers))
+                response = connection.getresponse()
+                return response.status, response.read()
+
+            is_planted = (
+                self.command == method
+                and self.path.endswith(suffix)
+                and body_part in body
+                and planted_counts[0] < PLANT_COUNT
+            )
+            planted_counts[0] += is_planted
+            status, content = plant(forward) if is_planted else forward()
+            self.wfile.write(
+                f"HTTP/1.0 {status} X\r\nRetry-After: 1\r\nContent-Length: {len(content)}\r\n\r\n".encode()
+                + content
+            )
+
+        do_GET = do_POST = do_PUT = do_DELETE = handle_request
+
+    http.server.ThreadingHTTPServer.request_queue_size = 128
+    threading.Thread(
+        target=http.server.ThreadingHTTPServer(
+            ("127.0.0.1", port), Handler
+        ).serve_forever,
+        daemon=True,
+    ).start()
+    flags = f"-endpoints 127.0.0.1:{port} -duration 8s -small-collections 1 -large-collections 0 -lanes 1x300 -abandoning-clients 0 -delay 30ms"
+    output = subprocess.run(
+        [
+            os.environ["HISTORY_BINARY"],
+            *flags.split(),
+            "-token",
+            cluster.admin_key,
+            "-history",
+            cluster.directory / f"{name}.jsonl",
+        ],
+        capture_output=True,
+        check=False,
+        text=True,
+    ).stdout
+    summary = json.loads(output)
+    is_correct = any(
+        kind.startswith(expected) for kind in summary["violations"]
+    ) == bool(expected)
+    print(
+        f"{'PASS' if is_correct else 'FAIL'} {name}: planted={planted_counts[0]} operations={summary['operation_count']} reported={list(summary['violations'])}",
+        flush=True,
+    )
+    return is_correct
+
+
+if __name__ == "__main__":
+    first_port = int(sys.argv[2])
+    local_cluster = LocalCluster(
+        Path(sys.argv[1]).resolve(), first_port, ["--query-cache-bytes", "256MiB"]
+    )
+    with ThreadPoolExecutor(4) as executor:
+        sys.exit(
+            0
+            if all(
+                list(
+                    executor.map(
+                        lambda item: run_plant(
+                            local_cluster, item[1], first_port + 100 + item[0]
+                        ),
+                        enumerate(PLANTS),
+                    )
+                )
+            )
+            else 1
+        )
