@@ -56,10 +56,10 @@ func (c Cluster) createBackup(ctx context.Context, retention time.Duration, isSc
 		return Manifest{}, errcode.Errorf(errcode.Overloaded, "the cluster has %d backups and exports; delete a backup first", entryCount)
 	}
 	base := state.Registry.getNewest(false)
-	manifest, err := c.commitBackup(ctx, base, retention, isScheduled)
+	manifest, err := c.commitBackupBetweenRestores(ctx, base, retention, isScheduled)
 	if base != nil && errcode.GetCode(err) == errcode.Fenced {
 		// The base has expired or was deleted meanwhile.
-		manifest, err = c.commitBackup(ctx, nil, retention, isScheduled)
+		manifest, err = c.commitBackupBetweenRestores(ctx, nil, retention, isScheduled)
 	}
 	if err != nil {
 		return Manifest{}, err
@@ -74,7 +74,9 @@ func (c Cluster) createBackup(ctx context.Context, retention time.Duration, isSc
 }
 
 // commitBackup performs steps 1 to 4. Unchanged shards share the checkpoints of base, which may be nil.
-func (c Cluster) commitBackup(ctx context.Context, base *Manifest, retention time.Duration, isScheduled bool) (Manifest, error) {
+func (c Cluster) commitBackup(
+	ctx context.Context, base *Manifest, retention time.Duration, isScheduled bool, restorePause time.Duration,
+) (Manifest, error) {
 	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
 	defer cancel()
 	manifest := Manifest{StartTime: time.Now().UTC(), Checkpoints: make([]Checkpoint, c.Log.GetShardCount()+1)}
@@ -88,7 +90,7 @@ func (c Cluster) commitBackup(ctx context.Context, base *Manifest, retention tim
 		baseID = base.ID
 		copy(manifest.Checkpoints, base.Checkpoints)
 	}
-	if err = c.writeCheckpoints(ctx, &manifest); err == nil {
+	if err = c.writeCheckpointsBetweenRestores(ctx, &manifest, restorePause); err == nil {
 		manifest.EndTime = time.Now().UTC()
 		manifest.ExpireTime = manifest.EndTime.Add(retention)
 		committed := registryEntry{ID: manifest.ID, ExpireTime: manifest.ExpireTime, IsScheduled: isScheduled, Manifest: &manifest}

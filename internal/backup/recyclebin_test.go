@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -148,6 +150,50 @@ func TestForkDuringABackupIsNeverRestoredEmpty(t *testing.T) {
 			t.Errorf("backup_count=%d have the database, expected all with a late catalog", checkedCount)
 		}
 	})
+}
+
+// restoreRepeatedly deletes and restores one of binPaths until isStopped is set, and ends with it restored.
+func (c *testCluster) restoreRepeatedly(paths [2]string, isStopped *atomic.Bool) {
+	for !isStopped.Load() {
+		c.api.RequireSuccess(c.t, http.MethodDelete, paths[0], nil, nil)
+		for ids := c.listIDs(paths[1]); len(ids) > 0; ids = c.listIDs(paths[1]) {
+			// A backup may pause restores.
+			_, _ = c.api.SendRequest(c.t.Context(), http.MethodPost, paths[1]+"/"+ids[0]+"/restore", nil, nil)
+			time.Sleep(500 * time.Millisecond)
+		}
+	}
+}
+
+func TestBackupBesideRestoresFromTheBinHasEveryRecord(t *testing.T) {
+	for _, paths := range binPaths {
+		for _, earlyShard := range []statemachine.ShardID{1, 2, 3} {
+			synctest.Test(t, func(t *testing.T) {
+				source := startCluster(t, nil, backup.Policy{})
+				source.fillAcmeTenant()
+				source.backups.Log = interceptedLog{source.backups.Log, func(address statemachine.Address) {
+					if address.Shard != earlyShard && address.Shard != statemachine.SystemShard {
+						time.Sleep(time.Second)
+					}
+				}}
+				var isStopped atomic.Bool
+				var restores sync.WaitGroup
+				restores.Go(func() { source.restoreRepeatedly(paths, &isStopped) })
+				manifest, err := source.backups.CreateBackup(t.Context(), time.Hour)
+				isStopped.Store(true)
+				endTime := time.Now()
+				restores.Wait()
+				requireNoError(t, err)
+				if elapsed := time.Since(endTime); elapsed > 5*time.Second {
+					t.Errorf("path=%s: the last restore ended elapsed=%v after the backup", paths[0], elapsed)
+				}
+				restored := source.restoreBackup(manifest.ID)
+				restored.restoreAllBinEntries()
+				if recordCount := restored.countAcmeRecords(); recordCount != acmeRecordCount {
+					t.Errorf("path=%s early_shard=%d: record_count=%d", paths[0], earlyShard, recordCount)
+				}
+			})
+		}
+	}
 }
 
 func TestVerificationNamesEveryCollectionOfADamagedSegment(t *testing.T) {

@@ -43,7 +43,17 @@ The first search for an ID in a slot drew 16 random bytes per candidate, and tha
 One case was found by reading: a job's output for a hidden collection that is purged before the commit. Dated from the commit, it would stay for up to
 1.3 times `--purge-age`. The job now stores the deletion time.
 
+## Restores during a backup
+
+A backup whose catalog preceded a restore, and whose data shard followed it, had neither the source nor the fork. These options were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Keep the source until the running backups end | Not enough for a tenant: the system shard is written last, and can name a successor that its catalog lacks. The source would also count against the quota |
+| Refuse restores during every backup | Every backup would cause 429s |
+| Count restores, and repeat a backup that overlaps one | One tenant that restores in a loop would stop all backups |
+| **Count them, and pause them for the repetition** | Chosen. The stored count gives safety, and the pause, in the leaders' memory, gives progress |
+
 ## Open
 
-- A backup whose catalog precedes a restore, and whose data shard follows it, has neither the source nor the fork. Keeping the source until the running backups end would close that.
 - A revoked key has no bin. With the admin key, an unescaped name can still reach `DELETE T/keys/{id}`.

@@ -32,6 +32,9 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	default:
 		return statemachine.Admission{}, nil
 	}
+	if err := m.checkRestorePause(command); err != nil {
+		return statemachine.Admission{}, err
+	}
 	var arguments request
 	awaitsCheckpoint := m.dirtyAttributeBytes >= maxDirtyAttributeBytes
 	if isUnrestricted := m.locks.IsEmpty() && !awaitsCheckpoint && log.DiskUsage < statemachine.SharedDiskUsage; !isUnrestricted {

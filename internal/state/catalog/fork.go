@@ -138,6 +138,7 @@ func (m *machine) restoreCollection(arguments *request, result *reply, _ *statem
 	if err := m.addFork(arguments, result); err != nil {
 		return err
 	}
+	m.restoreCount++
 	origin := lineage{Source: arguments.Source, IsRestored: true}
 	m.setLineage(arguments.Collection.ID, origin, m.getForkTree(arguments.Source))
 	result.Intents = []*intent{m.purgeBinEntry(restored)}

@@ -47,6 +47,7 @@ const (
 	readRecycledCollection
 	readRecycledPage
 	readForkCount
+	readRestoreCount
 )
 
 func getCommandVersion(kind statemachine.Kind) version.Version {
@@ -109,6 +110,8 @@ type request struct {
 	IsSourceMissing bool                 `cbor:"28,keyasint,omitempty"`
 	// OtherName is exchanged with Collection.Name by commandSwapCollections.
 	OtherName string `cbor:"29,keyasint,omitempty"`
+	// PauseDuration belongs to readRestoreCount.
+	PauseDuration time.Duration `cbor:"30,keyasint,omitempty"`
 }
 
 // reply holds the results of every command and read. An error is part of it, because an answer such as
