@@ -31,7 +31,7 @@ A part of a block or chunk is verified without copying the rest: the CRC runs ov
 | Option | Verified for a vector of 1,536 bytes | Stored bytes per row of 2.3 KB | Assessment |
 |---|---|---|---|
 | Blocks of 16 KiB | 18 KB | 0.6 | Remains for format 1, for segments under 4,096 rows and for long runs |
-| A section with a checksum per 256 bytes | 1.8 KB | 36 | Built, in the commit "Read stored values through one reader that verifies its copies", and replaced by the next |
+| A section with a checksum per 256 bytes | 1.8 KB | 36 | Built in `e4d2961`, and replaced in `e5507fa` |
 | **A checksum after each value** | 1.5 KB | 12 | Chosen |
 | Derived chunk checksums for every block that is read | 1.8 KB; 18 KB the first time | 0, but 36 of heap | Not built. In a large collection most reads are first reads |
 
@@ -64,7 +64,8 @@ and each value would take two disk reads. That was reasoned, not measured. A val
 | CPU ms | 8.6 to 9.4 | 2.2 to 2.7 | 2.3 to 2.6 |
 | p99 ms | 41 to 54 | 5.5 to 6.7 | 6.0 to 9.3 |
 
-The mix on 3.6 million rows was not run again through HTTP.
+Through HTTP, with up to 40,000 rows, documents of 4 KB, text filters, overwrites and 16 readers, the CRC kernel fell from 27% of a query node's samples to 7%, and copies rose from 2% to 11%.
+That is one profile each, against `52382ff`. The mix on 3.6 million rows was not run again.
 
 ## Costs and wrong guesses
 

@@ -88,6 +88,9 @@ func runRankingTests(
 ) {
 	for _, space := range []collection.Space{collection.SpaceL2, collection.SpaceCosine, collection.SpaceInnerProduct} {
 		for _, rowCount := range []int{30, 1000, 5000, 17_000} {
+			if isRaceEnabled() && rowCount > 1000 && space != collection.SpaceL2 {
+				continue // The race detector makes these cases take minutes of CPU time.
+			}
 			t.Run(fmt.Sprintf("space=%d/rows=%d", space, rowCount), func(t *testing.T) {
 				t.Parallel()
 				random, vectors := rand.New(rand.NewPCG(1, 2)), make([][]float32, rowCount)
