@@ -38,4 +38,8 @@ The mean difference is 3 µs, of the 480 µs that one write and one query cost t
 **Tests.** `TestSearchRanksRowsThatFloat32CannotDistinguish` and `TestEqualDistancesAreInInsertionOrder` cover three spaces, four sizes and four layouts; 47 of their 48
 cases failed before. `TestDeferredCandidatesAreInInsertionOrder` has 70,000 duplicates, and `TestMergeOfNodesOrdersByUnroundedDistanceAndThenByInsertion` 8 partitions.
 
-**Limit.** Components near 1e9 beside others near 1 exceed float64 too.
+**Limits.** Components near 1e9 beside others near 1 exceed float64 too.
+
+In an independent test with partitions and a filter, 3 of 11,760 approximate queries omitted earlier duplicates for later ones. The duplicates of a segment share one code, and an error beyond
+3.5 deviations has a probability of 2.3e-4, which fits; the cause was not confirmed. A second search for the tied vector would double the cost of such queries, and would not find copies
+on a node that returned none.
