@@ -24,6 +24,9 @@ const (
 	capacityMissCount    = 2
 )
 
+// hotTenant owns the most popular collection.
+const hotTenant = 0
+
 // loadFactor is a multiple of Options.Rate that a scenario changes while the generators run.
 type loadFactor struct{ bits atomic.Uint64 }
 
@@ -200,8 +203,17 @@ func (r *runner) startHotTraffic(ctx context.Context, generators *sync.WaitGroup
 		return
 	}
 	collections := slices.DeleteFunc(slices.Clone(r.data.Ranked), func(model *collectionModel) bool {
-		return model.Tenant != r.data.Ranked[0].Tenant
+		return model.Tenant != hotTenant
 	})
 	generators.Go(func() { r.runHotTraffic(ctx, 6, &r.loads.hotTenant, collections) })
 	generators.Go(func() { r.runHotTraffic(ctx, 7, &r.loads.hotCollection, collections[:1]) })
+}
+
+// selectWriteSeries also counts the hot tenant's part of the agents traffic as hot, because a server cannot tell the
+// two apart.
+func (r *runner) selectWriteSeries(model *collectionModel) string {
+	if model.Tenant == hotTenant && r.loads.hotTenant.getValue() > 0 {
+		return seriesHotWrite
+	}
+	return seriesWrite
 }

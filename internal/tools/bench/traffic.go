@@ -231,13 +231,13 @@ func (r *runner) runRankedTraffic(ctx context.Context) {
 		if burst.remainingCount == 0 {
 			model := r.data.Ranked[weights.sampleIndex(random.Float64())]
 			burst.model, burst.remainingCount = model, minBurstLength+random.IntN(maxBurstLength-minBurstLength+1)
-			if random.Float64() < lookupShare {
+			if random.Float64() < lookupShare && r.selectWriteSeries(model) == seriesWrite {
 				r.startRequest(scheduledTime, seriesLookup, func() { r.runLookup(model, scheduledTime) })
 				return
 			}
 		}
 		burst.remainingCount--
-		r.startAgentRequest(random, burst.model, scheduledTime, seriesWrite)
+		r.startAgentRequest(random, burst.model, scheduledTime, r.selectWriteSeries(burst.model))
 	})
 }
 
