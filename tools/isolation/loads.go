@@ -17,6 +17,8 @@ type load struct {
 	clientCount int
 	// readsSlowly makes the clients read no response before the end of the measurement.
 	readsSlowly bool
+	// isInvalid says that the answer is 400.
+	isInvalid bool
 	// prepareRequest writes the data that the request needs.
 	prepareRequest func(context.Context, *tenant) request
 }
@@ -83,7 +85,7 @@ var loads = []load{
 	{name: "large-searches", clientCount: 32, prepareRequest: prepareDataset(dataset{recordCount: 150_000, vector: generateWideVector()[:384]}, "query", object{
 		"query_embeddings": generateList(256, func(int) any { return generateWideVector()[:384] }),
 	})},
-	{name: "unknown-field", clientCount: 4, prepareRequest: func(_ context.Context, sender *tenant) request {
+	{name: "unknown-field", clientCount: 4, isInvalid: true, prepareRequest: func(_ context.Context, sender *tenant) request {
 		return newPost(sender.CollectionPath+"/get", object{"unknown": strings.Repeat("\n", 90<<20)})
 	}},
 	{name: "writes", clientCount: 32, prepareRequest: prepareRecords(1, 0, "upsert", largeWrite)},

@@ -89,10 +89,14 @@ func measureLoad(ctx context.Context, selected load) error {
 	peaks := <-memoryResults
 	fmt.Printf("%s neighbor: p99=%v %v; sender: max=%v %v; peak MiB: %v\n", selected.name,
 		observed.P99, observed.CountsByStatus, sent.Max, sent.CountsByStatus, peaks)
+	expectedStatus := http.StatusOK
+	if selected.isInvalid {
+		expectedStatus = http.StatusBadRequest
+	}
 	switch {
 	case observed.P99 > maxNeighborLatency || !observed.hasOnlyStatuses(http.StatusOK):
 		return errors.New("the neighbor had an error or a high latency")
-	case !sent.hasOnlyStatuses(http.StatusOK, http.StatusTooManyRequests):
+	case !sent.hasOnlyStatuses(expectedStatus, http.StatusTooManyRequests):
 		return errors.New("the sender got neither an answer nor a refusal")
 	case slices.Max(slices.Collect(maps.Values(peaks))) > memoryBudgetBytes>>20:
 		return errors.New("a node exceeded its memory budget")
