@@ -66,7 +66,8 @@ func (c *cluster) runUpgrade(ctx context.Context, random *rand.Rand) {
 
 // finalizeUpgrade returns nil once every shard reports version.Binary.
 func (c *cluster) finalizeUpgrade() error {
-	ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
+	// Finalize waits for the next heartbeat of every node, in addition to its requests.
+	ctx, cancel := context.WithTimeout(context.Background(), membership.HeartbeatInterval+checkTimeout)
 	defer cancel()
 	status, err := c.membership.GetStatus(ctx)
 	if err == nil && status.Version < version.Binary && c.FinalizationDelay == membership.ManualFinalization {

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -94,6 +95,21 @@ func TestFinalizeNeedsEveryRegisteredNodeAndThenRefusesOlderBinaries(t *testing.
 		if c.restartNodes(oldBuild, 3); len(c.refusals) != 1 {
 			t.Fatalf("refusal_count=%d, expected 1", len(c.refusals))
 		}
+	})
+}
+
+func TestFinalizeReportsItsTimeoutAndNoRunningNodeAsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startUpgradeCluster(t, ManualFinalization)
+		c.restartNodes(newBuild, 0, 1, 2, 3)
+		time.Sleep(HeartbeatInterval / 4)
+		ctx, cancel := context.WithTimeout(t.Context(), HeartbeatInterval/4)
+		defer cancel()
+		_, err := NewClient(c).Finalize(ctx)
+		if !errors.Is(err, context.DeadlineExceeded) || strings.Contains(err.Error(), "silent") {
+			t.Fatalf("error=%v, expected DeadlineExceeded without a silent node", err)
+		}
+		c.requireVersion(version.Base, "waits for 'logvec cluster finalize'")
 	})
 }
 

@@ -57,10 +57,14 @@ func (c *Client) waitForEqualBinaries(ctx context.Context) (version.Version, err
 		if awaitedNodes == "" || status.Version >= target {
 			return max(target, status.Version), nil
 		}
-		if time.Now().After(deadline) || !clock.SleepFor(ctx, planInterval) {
+		if time.Now().After(deadline) {
 			return version.Base, errcode.Errorf(errcode.VersionNotActive,
 				"cannot activate cluster_version=%d before these nodes report it: %s; start them with the new binary, "+
 					"or remove a replaced log node with 'logvec cluster remove'", target, awaitedNodes)
+		}
+		if !clock.SleepFor(ctx, planInterval) {
+			// awaitedNodes also lists the running nodes whose next heartbeat is not due yet.
+			return version.Base, fmt.Errorf("wait for a heartbeat of every node: %w. %s", ctx.Err(), status.DescribeVersion())
 		}
 	}
 }
