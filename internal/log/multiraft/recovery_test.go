@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/wal/waltest"
@@ -91,8 +92,29 @@ func TestCorruptionFoundByAReadMakesTheNodeRejoin(t *testing.T) {
 	})
 }
 
+// A founder without a marker has sent no Raft message. It creates its initial replica, which has no quorum.
+func TestLateFounderDoesNotFormANewClusterWithEmptiedDisks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 3, 1)
+		earlyFounders, lateFounder := c.nodes[:2], c.nodes[2]
+		c.startNodes(earlyFounders...)
+		c.writeToAllGroups(1, 64)
+		c.cutPowerOfNodes(earlyFounders...)
+		for _, n := range earlyFounders {
+			n.disk = waltest.NewDisk()
+		}
+		c.startNodes(c.nodes...)
+		c.checkNoReplicas(earlyFounders...)
+		if lateFounder.getApplication(0) == nil {
+			t.Fatalf("node=%s runs no replica, expected its initial one", lateFounder.Name)
+		}
+		c.checkNoWriteSucceeds()
+	})
+}
+
 func TestEmptiedDisksDoNotFormANewCluster(t *testing.T) {
 	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+		c.checkConvergence() // The first write needs the markers of only two nodes.
 		for _, n := range c.nodes {
 			c.stopNode(n)
 			n.disk = waltest.NewDisk()
