@@ -43,6 +43,12 @@ The first search for an ID in a slot drew 16 random bytes per candidate, and tha
 One case was found by reading: a job's output for a hidden collection that is purged before the commit. Dated from the commit, it would stay for up to
 1.3 times `--purge-age`. The job now stores the deletion time.
 
+## Interrupted forks
+
+At first a fork was only an intent. If its query node died after the commit, the leader executed it a second later, and copied the source's later deletes: 4 of about 58 forks in each of two runs.
+It now takes a deletion lock. Locking the source's ID was rejected: concurrent forks and deletions would share one lock, and only an abort of all the tenant's deletions could release it safely.
+Storing the source's offset in the intent fails once a flush has passed it. So each fork locks its own ID, and that lock names the source.
+
 ## Restores during a backup
 
 A backup whose catalog preceded a restore, and whose data shard followed it, had neither the source nor the fork. These options were compared by reasoning.

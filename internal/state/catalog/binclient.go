@@ -58,7 +58,8 @@ func (c *Client) RestoreCollection(
 		return Collection{}, err
 	}
 	source := found.Collections[0]
-	return c.proposeFork(ctx, commandRestoreCollection, arguments, source, cmp.Or(name, source.Name))
+	c.describeFork(arguments, source, cmp.Or(name, source.Name))
+	return c.proposeFork(ctx, commandRestoreCollection, arguments)
 }
 
 // RestoreDatabase gives a deleted database the name, or its old name if that is empty. The database and its

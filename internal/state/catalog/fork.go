@@ -2,16 +2,19 @@ package catalog
 
 // A fork is a creation whose intent copies a source in the data shard. Like a deletion, the intent is executed before
 // any answer that could reveal it, so no reader finds the fork missing and creates it empty. The source's deletion
-// intent carries the unfinished forks, and executes them first.
+// intent carries the unfinished forks, and executes them first. A lock (package deletelock) stops the writes to the
+// source from before the commit until the execution.
 
 import (
 	"context"
+	"time"
 
 	"github.com/google/uuid"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -108,6 +111,9 @@ func (m *machine) forkCollection(arguments *request, result *reply, _ *statemach
 	if _, err := m.findEntry(&selector); err != nil {
 		return err
 	}
+	if err := m.checkLock(arguments, arguments.Collection.ID); err != nil {
+		return err
+	}
 	tree := m.getForkTree(arguments.Source)
 	if memberCount := m.forkTrees[tree.Root].memberCount; memberCount >= MaxForkTreeSize {
 		return errcode.Errorf(errcode.QuotaExceeded,
@@ -149,12 +155,26 @@ func (m *machine) restoreCollection(arguments *request, result *reply, _ *statem
 // collection quota. It transfers no records.
 func (c *Client) ForkCollection(
 	ctx context.Context, owner *tenant.Tenant, database string, source collection.ID, name string,
+) (fork Collection, _ error) {
+	err := deletelock.RunDeletion(ctx, func(ctx context.Context, lockTimeout time.Duration) (err error) {
+		arguments := newRequest(owner, database)
+		arguments.Collection.ID, arguments.MaxCollections = source, owner.Quota.MaxCollections
+		fork, err = c.attemptFork(ctx, arguments, name, lockTimeout)
+		return err
+	})
+	return fork, err
+}
+
+// attemptFork forks arguments.Collection.ID. It returns errcode.Fenced if its lock was aborted.
+func (c *Client) attemptFork(
+	ctx context.Context, arguments *request, name string, lockTimeout time.Duration,
 ) (Collection, error) {
-	arguments := newRequest(owner, database)
-	arguments.Collection.ID, arguments.MaxCollections = source, owner.Quota.MaxCollections
+	source := arguments.Collection.ID
 	found, err := c.lookUpCollection(ctx, readCollection, *arguments)
-	if err == nil {
-		err = c.requireVersion(ctx, c.selectShard(owner.Name), version.RecycleBin)
+	for _, shardID := range []statemachine.ShardID{c.selectShard(arguments.Tenant), c.data.SelectShard(source)} {
+		if err == nil {
+			err = c.requireVersion(ctx, shardID, version.RecycleBin)
+		}
 	}
 	if err == nil {
 		err = c.data.AdmitFork(ctx, source)
@@ -162,21 +182,37 @@ func (c *Client) ForkCollection(
 	if err != nil {
 		return Collection{}, err
 	}
-	return c.proposeFork(ctx, commandForkCollection, arguments, found.Collections[0], name)
+	c.describeFork(arguments, found.Collections[0], name)
+	arguments.LockedID, arguments.Epoch = arguments.Collection.ID, found.Epoch
+	lock := arguments.createLock(lockTimeout)
+	lock.ForkSource = source
+	participants := []deletelock.Participant{{Shard: c.data.SelectShard(source), Service: statemachine.ServiceCollections}}
+	if err := deletelock.AcquireLocks(ctx, c.log, participants, lock); err != nil {
+		return Collection{}, err
+	}
+	fork, err := c.proposeFork(ctx, commandForkCollection, arguments)
+	switch errcode.GetCode(err) {
+	case errcode.AlreadyExists, errcode.NotFound, errcode.QuotaExceeded, errcode.Overloaded, errcode.Fenced:
+		// The catalog has refused the only command with this ID.
+		_ = deletelock.ReleaseLocks(ctx, c.log, participants, lock) // Otherwise the lock expires.
+	}
+	return fork, err
 }
 
-// proposeFork sends the attributes of source with the command, because Apply cannot read large ones from the disk.
-func (c *Client) proposeFork(
-	ctx context.Context, kind statemachine.Kind, arguments *request, source Collection, name string,
-) (Collection, error) {
+// describeFork adds the attributes of source to arguments, because Apply cannot read large ones from the disk.
+func (c *Client) describeFork(arguments *request, source Collection, name string) {
 	fork := source
 	fork.ID, fork.Name = deriveForkID(source.ID, uuid.New(), arguments.Incarnation, c.log.GetShardCount()), name
 	arguments.Collection, arguments.Source = fork, source.ID
+}
+
+// proposeFork follows describeFork.
+func (c *Client) proposeFork(ctx context.Context, kind statemachine.Kind, arguments *request) (Collection, error) {
 	result, err := c.proposeCommand(ctx, kind, arguments)
 	if err != nil {
 		return Collection{}, err
 	}
-	result.Collections = []Collection{fork}
+	result.Collections = []Collection{arguments.Collection}
 	if _, err := c.describeCollections(ctx, arguments, &result); err != nil {
 		return Collection{}, newIncompleteError(true, err)
 	}

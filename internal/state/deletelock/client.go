@@ -49,7 +49,7 @@ func RunDeletion(ctx context.Context, attempt func(ctx context.Context, lockTime
 func AcquireLocks(ctx context.Context, log statemachine.Client, participants []Participant, lock Lock) error {
 	err := proposeToAll(ctx, log, participants, CommandLock, lock)
 	if errcode.GetCode(err) == errcode.UnknownOutcome {
-		return errcode.Errorf(errcode.Unavailable, "nothing was deleted, because a data shard did not confirm its lock before the request's deadline")
+		return errcode.Errorf(errcode.Unavailable, "nothing was changed, because a data shard did not confirm its lock before the request's deadline")
 	}
 	return err
 }

@@ -14,6 +14,8 @@
 //
 // Invariant: from the commit of a deletion until its data is deleted, every participant holds a lock. So a write that
 // is admitted after step 2 proves that the deletion was aborted. Timeouts decide only when an abort happens.
+//
+// A fork follows the same steps, so that it never copies a later write. It locks its own ID, with Lock.ForkSource.
 package deletelock
 
 import (
@@ -71,12 +73,16 @@ type Lock struct {
 	ExpiryTime statemachine.Time `cbor:"7,keyasint,omitempty"`
 	// IsFinished is set in the CommandUnlock of a deletion that was executed, not aborted.
 	IsFinished bool `cbor:"8,keyasint,omitempty"`
+	// ForkSource is a collection that admits no write until the fork Target.ID exists. It needs version.RecycleBin.
+	ForkSource [16]byte `cbor:"9,keyasint,omitzero"`
 }
 
 // Table holds the locks of one participant, as part of its replicated state. The zero value is empty.
 type Table struct {
-	locks   map[Target]Lock
-	isDirty bool
+	locks map[Target]Lock
+	// forksBySource has the targets of the locks with each ForkSource.
+	forksBySource map[[16]byte][]Target
+	isDirty       bool
 }
 
 // IsEmpty lets a participant skip the work of finding a write's targets.
@@ -104,9 +110,21 @@ func (t *Table) ApplyCommand(command *statemachine.Command) error {
 
 func (t *Table) insertLock(lock Lock) {
 	if t.locks == nil {
-		t.locks = map[Target]Lock{}
+		t.locks, t.forksBySource = map[Target]Lock{}, map[[16]byte][]Target{}
 	}
+	t.removeForkSource(lock.Target)
 	t.locks[lock.Target] = lock
+	if lock.ForkSource != ([16]byte{}) {
+		t.forksBySource[lock.ForkSource] = append(t.forksBySource[lock.ForkSource], lock.Target)
+	}
+}
+
+func (t *Table) removeForkSource(target Target) {
+	source := t.locks[target].ForkSource
+	t.forksBySource[source] = slices.DeleteFunc(t.forksBySource[source], func(fork Target) bool { return fork == target })
+	if len(t.forksBySource[source]) == 0 {
+		delete(t.forksBySource, source)
+	}
 }
 
 // ReleaseLock executes CommandUnlock, and reports whether it removed a lock.
@@ -122,6 +140,7 @@ func (t *Table) ReleaseLock(lock Lock) bool {
 // RemoveLock is for a target that the participant has deleted.
 func (t *Table) RemoveLock(target Target) {
 	if _, exists := t.locks[target]; exists {
+		t.removeForkSource(target)
 		delete(t.locks, target)
 		t.isDirty = true
 	}
@@ -135,12 +154,15 @@ func (t *Table) RemoveAllLocks() { *t = Table{isDirty: true} }
 func (t *Table) AdmitWrite(now statemachine.Time, targets ...Target) (statemachine.Admission, error) {
 	for _, target := range targets {
 		lock, exists := t.locks[target]
+		if forks := t.forksBySource[target.ID]; !exists && len(forks) > 0 {
+			lock, exists = t.locks[forks[0]]
+		}
 		if !exists {
 			continue
 		}
 		if now-lock.ExpiryTime > statemachine.Time(maxResolutionTime) {
 			return statemachine.Admission{}, errcode.Errorf(errcode.Unavailable,
-				"the collection, its database or its tenant has a deletion whose outcome is not known yet")
+				"the collection, its database or its tenant has a deletion or a fork whose outcome is not known yet")
 		}
 		return statemachine.Admission{Delay: waitPollInterval, Retry: true}, nil
 	}

@@ -3,6 +3,7 @@ package registry
 import (
 	"slices"
 
+	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -21,6 +22,7 @@ func (r *Registry) InsertFork(spec *shardproto.ForkSpec, source *Collection, now
 	fork := r.collections.insertCollection(spec.Reference.ID, r.ensureDatabase(database))
 	fork.Stored.Space = spec.Space
 	r.MarkCollection(fork)
+	r.Locks.RemoveLock(deletelock.Target{ID: fork.ID})
 	if source == nil {
 		return fork
 	}
