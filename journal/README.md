@@ -190,6 +190,7 @@ Each file records one design decision, bug or measurement, with the options that
 ## Placement and operations
 
 - Decision: [Cells and the placement map](decisions/cells.md)
+- Decision: [Replacing a lost node in seconds](decisions/fast-replacement.md)
 - Decision: [Cluster identity](decisions/cluster-identity.md)
 - Decision: [The cluster version](decisions/cluster-version.md)
 - Decision: [Assigning large collections to a pool](decisions/large-collection-pool.md)

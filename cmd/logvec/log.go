@@ -109,7 +109,7 @@ func newLogPolicyFlags(config *node.LogConfig) *pflag.FlagSet {
 	flags.IntVar(&policy.PartitionRows, "partition-rows", 0, "rows above which a collection's partitions split (default 2000000)")
 	addSizeFlag(flags, &policy.LargeBytes, "large-collection-bytes", "size from which a collection gets its own objects instead of a share of a pack (default 16MiB)")
 	addSizeFlag(flags, &config.WALBytes, "wal-bytes", "disk budget of a log node's write-ahead log; flushes come sooner as it fills (default 2GiB)")
-	flags.DurationVar(&config.ReplacementDelay, "replacement-delay", 0, "silence after which a log node's replicas move to other nodes (default 5m)")
+	flags.DurationVar(&config.ReplacementDelay, "replacement-delay", 0, "silence after which a log node's replicas move to other nodes (default 15s; 2m after a graceful shutdown; 5m if many nodes are silent)")
 	flags.DurationVar(&config.FinalizationDelay, finalizeDelayFlag, membership.DefaultFinalizationDelay,
 		"time from the upgrade of the last node until 'logvec cluster finalize' runs by itself; 0 turns that off")
 	flags.BoolVar(&config.SyncsCommitRecords, "commit-record-sync", false,

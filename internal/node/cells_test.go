@@ -27,10 +27,16 @@ type cellCluster struct {
 }
 
 func runCellCluster(t *testing.T, serverCount, shardCount int, test func(c *cellCluster)) {
+	runCellClusterWithDelay(t, serverCount, shardCount, 0, test)
+}
+
+func runCellClusterWithDelay(t *testing.T, serverCount, shardCount int, delay time.Duration, test func(c *cellCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &cellCluster{t: t, Cluster: nodetest.Start(t, nodetest.Options{
 			ServerCount: serverCount, ShardCount: shardCount,
-			ConfigureLog: func(config *node.LogConfig) { config.Policy.FlushAge = 2 * time.Second },
+			ConfigureLog: func(config *node.LogConfig) {
+				config.Policy.FlushAge, config.ReplacementDelay = 2*time.Second, delay
+			},
 		})}
 		client, err := logclient.Connect(t.Context(), logclient.Config{Seeds: c.GetSeeds(), Network: c.Network.GetHost("client")})
 		if err != nil {

@@ -58,7 +58,7 @@ func TestDrainingNodeWithAnEmptyDiskIsNotReady(t *testing.T) { restartDrainingNo
 
 // restartDrainingNode requires that a node whose drain cannot end is not ready after a restart.
 func restartDrainingNode(t *testing.T, erasesDisk bool) {
-	runCellCluster(t, 4, 8, func(c *cellCluster) {
+	runCellClusterWithDelay(t, 4, 8, 5*time.Minute, func(c *cellCluster) {
 		systemReplicas := c.GetMap().Assignments[statemachine.SystemShard].Replicas
 		c.CrashNode(c.Names[slices.IndexFunc(c.Names, func(name string) bool { return !slices.Contains(systemReplicas, name) })])
 		// The only server of its zone has a replica of every shard.

@@ -66,8 +66,12 @@ func (d *draft) replaceNode(predecessor, successor *draftNode) {
 	}
 }
 
+func (n *draftNode) needsCell() bool {
+	return n.IsActive && !n.isReserved || n.MayReturn && n.cellID != NoCell
+}
+
 func (d *draft) formCells(cellSize int) {
-	active := slices.DeleteFunc(slices.Clone(d.nodes), func(node *draftNode) bool { return !node.IsActive || node.isReserved })
+	active := slices.DeleteFunc(slices.Clone(d.nodes), func(node *draftNode) bool { return !node.needsCell() })
 	f := cellFormation{replicationFactor: d.replicationFactor, cellSize: max(cellSize, d.replicationFactor), maxZoneReplicaCount: 1, shards: d.shards}
 	zoneSizes := map[string]int{}
 	for _, node := range active {
@@ -94,7 +98,7 @@ func (d *draft) formCells(cellSize int) {
 		cellCount--
 	}
 	for _, node := range d.nodes {
-		if !node.IsActive {
+		if !node.needsCell() {
 			d.setCell(node, NoCell)
 		}
 	}

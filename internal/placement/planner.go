@@ -32,6 +32,11 @@ func (l *Layout) IsEqual(other *Layout) bool {
 		maps.Equal(l.CellBackoffs, other.CellBackoffs) && l.FollowsLoad == other.FollowsLoad && maps.Equal(l.Downtimes, other.Downtimes)
 }
 
+// HasReplicaOn reports whether a target includes the named node.
+func (l *Layout) HasReplicaOn(name string) bool {
+	return slices.ContainsFunc(l.Targets, func(target []string) bool { return slices.Contains(target, name) })
+}
+
 // NeedsMoves reports whether the next plan moves a replica, a shard or a node, for a reason other than load.
 func (l *Layout) NeedsMoves(observed *Observation) bool {
 	next := new(Planner).PlanLayout(l, observed)
@@ -59,6 +64,8 @@ type NodeObservation struct {
 	IsActive, IsLive bool
 	// IsDead is set after the replacement delay, also for a draining node.
 	IsDead bool
+	// MayReturn keeps a dead node in its cell, so that only its own replicas move, and move back after a reboot.
+	MayReturn bool
 	// MayBeSuccessor is set for a new node until every other node of its zone is known to be running or down.
 	MayBeSuccessor bool
 	// Silence is the time since the last heartbeat.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -82,5 +83,56 @@ func TestSecondSuccessorInheritsTheReplicasIfTheFirstIsDown(t *testing.T) {
 					nodeCount, failedIndex, c.listShards(nodeCount+1), c.replicaMoveCount, expected)
 			}
 		}
+	}
+}
+
+func (c *modelCluster) setRebooting(index int, isRebooting bool) {
+	node := &c.observed.Nodes[index]
+	node.IsLive, node.IsActive, node.IsDead, node.MayReturn, node.Silence = true, true, false, false, 0
+	if isRebooting {
+		c.stopNode(index)
+		node.IsActive, node.IsDead, node.MayReturn = false, true, true
+	}
+}
+
+func TestRebootMovesOnlyTheReplicasOfItsNode(t *testing.T) {
+	for _, nodeCount := range []int{3, 4, 6, 9, 24} {
+		for failedIndex := range 3 {
+			c := newModelCluster(t, nodeCount, 3, 10*nodeCount, 3, 0)
+			c.runUntilStable()
+			initialCells, expectedMoveCount := c.layout.NodeCells, len(c.listShards(failedIndex))
+			if nodeCount == 3 {
+				expectedMoveCount = 0
+			}
+			for _, isRebooting := range []bool{true, false} {
+				c.replicaMoveCount = 0
+				c.setRebooting(failedIndex, isRebooting)
+				c.runPlans(2 * time.Minute)
+				// The system shard has no weight, and need not return.
+				if c.replicaMoveCount > expectedMoveCount || c.replicaMoveCount < expectedMoveCount-1 ||
+					!maps.Equal(c.layout.NodeCells, initialCells) {
+					t.Errorf("node_count=%d is_rebooting=%t: move_count=%d cells=%v, expected %d and %v",
+						nodeCount, isRebooting, c.replicaMoveCount, c.layout.NodeCells, expectedMoveCount, initialCells)
+				}
+			}
+			c.checkReplicas(1)
+		}
+	}
+}
+
+func TestReturnOfANodeCancelsItsUnfinishedCopies(t *testing.T) {
+	c := newModelCluster(t, 6, 3, 60, 3, 0)
+	initialTargets, expected := c.layout.Targets, c.listShards(0)
+	c.updateObservation = func() {
+		for id, target := range initialTargets {
+			c.observed.Shards[id].Voters = target
+		}
+	}
+	for _, isRebooting := range []bool{true, false} {
+		c.setRebooting(0, isRebooting)
+		c.runPlans(time.Second)
+	}
+	if shards := c.listShards(0); !slices.Equal(shards, expected) {
+		t.Errorf("shards=%v, expected %v", shards, expected)
 	}
 }

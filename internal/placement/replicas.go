@@ -26,6 +26,9 @@ func (s *draftShard) appendReplica(node *draftNode) {
 
 // replaceReplica puts destination last, so that the standby succeeds a replaced leader.
 func (s *draftShard) replaceReplica(source, destination *draftNode) {
+	if source == s.target[0] {
+		s.previousLeader = source.Name
+	}
 	s.target = removeValue(s.target, source)
 	source.replicaCount -= s.getWeight()
 	s.appendReplica(destination)
@@ -76,7 +79,9 @@ func (d *draft) moveReplicas() {
 		}
 	}
 	for _, shard := range d.shards {
-		if shard.evacuateReplica(d.nodes); !shard.isConverged() {
+		shard.cancelEvacuation(d.nodes)
+		shard.evacuateReplica(d.nodes)
+		if !shard.isConverged() {
 			countMove(shard)
 		}
 		if leader := shard.findLeaderInCell(); leader != nil {
@@ -135,6 +140,22 @@ func (s *draftShard) evacuateReplica(nodes []*draftNode) {
 		}
 		if destination != nil {
 			s.replaceReplica(source, destination)
+			return
+		}
+	}
+}
+
+// cancelEvacuation ends a copy to another cell if the replica's node has returned, and is still a voter.
+func (s *draftShard) cancelEvacuation(nodes []*draftNode) {
+	copyIndex := slices.IndexFunc(s.target, func(node *draftNode) bool {
+		return node.cellID != s.cellID && !s.hasVoter(node)
+	})
+	if copyIndex < 0 {
+		return
+	}
+	for _, node := range nodes {
+		if node.cellID == s.cellID && s.canBeLedBy(node) && !slices.Contains(s.target, node) {
+			s.replaceReplica(s.target[copyIndex], node)
 			return
 		}
 	}

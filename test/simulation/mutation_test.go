@@ -40,7 +40,7 @@ var mutations = []mutation{
 	{"read_barrier", "log/lognode/reads.go", []string{"if !needsBarrier {", "if true {"}},
 	{"retry_deduplication", "log/lognode/deduplication.go", []string{"position, isFound := bucket.positions[id]; isFound", "position := 0; false"}},
 	{"tombstone_rule", "engine/table/compact.go", []string{"if startOffset == 0 {", "if true {"}},
-	{"truncation_bound", "log/multiraft/checkpoint.go", []string{"r.application.GetRetainedIndex(); ok", "r.application.GetRetainedIndex(); ok && false"}},
+	{"truncation_bound", "log/multiraft/snapshot_flush.go", []string{"if !isRetained {", "if !isRetained || true {"}},
 
 	{"sync_before_acknowledgment", "log/multiraft/replica_raft.go", []string{"r.sendAfterSync(response)", "if response.GetTo() == r.id { r.sendAfterSync(response) } else { r.sendMessage(response) }"}},
 	{"sync_before_checkpoint", "log/multiraft/checkpoint.go", []string{

@@ -3,6 +3,7 @@ package lognode
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -59,6 +60,21 @@ func (n *Node) runMembership() {
 	// The client closes first, because that is what interrupts an ambiguous proposal.
 	client.Close()
 	member.Close()
+}
+
+// shutdownAnnouncementTimeout exceeds an election of the system shard.
+const shutdownAnnouncementTimeout = time.Second
+
+func (n *Node) announceShutdown(ctx context.Context) {
+	member := n.member.Load()
+	if member == nil || errors.Is(ctx.Err(), context.Canceled) || !member.HasRecentHeartbeat() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownAnnouncementTimeout)
+	defer cancel()
+	if err := member.AnnounceShutdown(ctx); err != nil {
+		n.config.Logger.Info("the system shard did not receive the announcement of the shutdown", "error", err)
+	}
 }
 
 func listDesiredNodes(current *placement.Map) map[statemachine.ShardID][]multiraft.Node {

@@ -41,6 +41,9 @@ import (
 // handoverTimeout bounds the transfer of leaderships in Shutdown.
 const handoverTimeout = 3 * time.Second
 
+// snapshotFlushTimeout exceeds a compactor's poll and the upload of one pack.
+const snapshotFlushTimeout = 3 * time.Second
+
 // DefaultBatchInterval trades latency for fewer entries, frames and syncs. A node's batches reach it at 4,000 requests per
 // second (journal/decisions/rounds.md).
 const DefaultBatchInterval = 8 * time.Millisecond
@@ -73,7 +76,7 @@ type Config struct {
 	// WALBytes, CacheBytes, CheckpointInterval, RetentionPeriod and PurgeInterval are passed to multiraft.Config.
 	WALBytes, CacheBytes                               int64
 	CheckpointInterval, RetentionPeriod, PurgeInterval time.Duration
-	// ReplacementDelay is the silence after which a log node's replicas move. The default is 5 minutes.
+	// ReplacementDelay is the silence after which a log node's replicas move. With 0 it depends on the fault.
 	ReplacementDelay time.Duration
 	// FinalizationDelay is that of membership.ServiceConfig.
 	FinalizationDelay time.Duration
@@ -168,7 +171,8 @@ func Start(config Config) (*Node, error) {
 		WALBytes:       config.WALBytes, CacheBytes: config.CacheBytes,
 		CheckpointInterval: config.CheckpointInterval, RetentionPeriod: config.RetentionPeriod, PurgeInterval: config.PurgeInterval,
 		BatchInterval: cmp.Or(config.BatchInterval, DefaultBatchInterval), SyncsCommitRecords: config.SyncsCommitRecords,
-		OnFatal: node.setFailure, OnDelay: node.reportHighDelay, Logger: config.Logger, Registerer: config.Registerer,
+		SnapshotFlushTimeout: snapshotFlushTimeout,
+		OnFatal:              node.setFailure, OnDelay: node.reportHighDelay, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if err != nil {
 		node.cancel()
@@ -251,6 +255,7 @@ func (n *Node) Shutdown(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
 	n.host.TransferLeaderships(ctx)
+	n.announceShutdown(ctx)
 	return n.Close()
 }
 

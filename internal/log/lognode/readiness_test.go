@@ -6,13 +6,16 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/lognode/lognodetest"
 	"github.com/nerola/logvec/internal/placement/membership"
 )
 
 func TestRolledBackNodeIsNotReadyWhileAShardWithADeadTargetLacksItsVoter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := startCluster(t, lognodetest.Options{ShardCount: 3})
+		cluster := startCluster(t, lognodetest.Options{ShardCount: 3, Configure: func(config *lognode.Config) {
+			config.ReplacementDelay = 5 * time.Minute // log-3 must stay a target.
+		}})
 		client := membership.NewClient(cluster.Client)
 		hasShard := func(isExpected func(membership.ShardStatus) bool) bool {
 			status, err := client.GetStatus(t.Context())

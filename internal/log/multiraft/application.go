@@ -77,7 +77,7 @@ type Application interface {
 	WriteChanges(writer statemachine.ChangeWriter)
 	// MarkAllKeysChanged makes the next WriteChanges write every key. It precedes a rebuild of the checkpoint store.
 	MarkAllKeysChanged()
-	// GetRetainedIndex follows WriteChanges, and returns the oldest entry that the written state needs,
+	// GetRetainedIndex returns the oldest entry that the applied state needs,
 	// or false if it needs none.
 	GetRetainedIndex() (statemachine.RaftIndex, bool)
 	// Stop reports that a snapshot replaces this state, the replica was removed, or the host stops. A

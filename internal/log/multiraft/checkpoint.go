@@ -169,11 +169,7 @@ func (r *Replica) captureState(batch *raftstore.Batch) replicaState {
 	}
 	r.writeChanges(batch)
 	state.AppliedIndex, state.AppliedTerm, state.Config = r.appliedIndex, r.appliedTerm, r.config
-	state.RetainedIndex, state.TermChanges = r.appliedIndex+1, *r.termChanges.Load()
-	if index, ok := r.application.GetRetainedIndex(); ok {
-		// What an earlier checkpoint has released may be deleted already.
-		state.RetainedIndex = max(r.checkpoint.RetainedIndex, min(state.RetainedIndex, uint64(index)))
-	}
+	state.RetainedIndex, state.TermChanges = r.getRetainedIndex(), *r.termChanges.Load()
 	return state
 }
 

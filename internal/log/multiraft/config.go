@@ -77,6 +77,8 @@ type Config struct {
 	BatchInterval time.Duration
 	// SyncsCommitRecords says that the Applications call Replica.WaitUntilRecorded before they acknowledge a command.
 	SyncsCommitRecords bool
+	// SnapshotFlushTimeout is how long a snapshot waits for a flush that makes no progress. With 0 it requests none.
+	SnapshotFlushTimeout time.Duration
 	// OnDelay, if not nil, receives each new value of Host.GetDelay. It must not block.
 	OnDelay func(time.Duration)
 	// OnFatal reports that the host has stopped, for example after a failed fsync, and that the process

@@ -28,6 +28,8 @@ type remoteReplica struct {
 	report                        replicaReport
 	lastHeardTick, lastAppendTick int64
 	isReceivingSnapshot           bool
+	// snapshotFlushIndex, if not 0, asks the Application to release the entries below it, so that the snapshot omits them.
+	snapshotFlushIndex uint64
 	// hasChunkFailed describes the last chunk of a snapshot. Its sender sets it without the loopLock.
 	hasChunkFailed atomic.Bool
 	// isMissing is set if the node lacks the replica, and may not create it.

@@ -246,7 +246,12 @@ func (r *Replica) publishLogStatus() {
 			if !m.IsLearner {
 				voterCount++
 			}
-			if remote := r.remotes[m.ReplicaID]; remote != nil && s.isRecent(remote.lastHeardTick) {
+			remote := r.remotes[m.ReplicaID]
+			if remote == nil {
+				continue
+			}
+			reclaimIndex = max(reclaimIndex, remote.snapshotFlushIndex)
+			if s.isRecent(remote.lastHeardTick) {
 				reclaimIndex = max(reclaimIndex, remote.report.reclaimIndex)
 				if !m.IsLearner {
 					usages = append(usages, remote.peer.diskUsage)

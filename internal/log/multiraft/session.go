@@ -82,6 +82,9 @@ type session struct {
 
 	loopLock semaphore // guards the fields below, and the Raft state of every Replica
 	loopState
+	// snapshotFlushProgressTime is when a flush last released entries for which a snapshot waits.
+	snapshotFlushProgressTime time.Time
+
 	incarnation       incarnation // 0 until the node has one
 	replicas          map[statemachine.ShardID]*Replica
 	destroyedReplicas map[statemachine.ShardID]uint64 // the highest replica ID that this node has destroyed

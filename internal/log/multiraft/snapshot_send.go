@@ -63,9 +63,11 @@ func (r *Replica) startSnapshotSend(id uint64, remote *remoteReplica) {
 		return
 	}
 	remote.isReceivingSnapshot = true
+	r.requestSnapshotFlush(remote)
 	s := r.session
 	sender, term := r.newSnapshotSender(remote), r.term
 	s.startTask(func() error {
+		sender.waitForFlush(term)
 		result := raft.SnapshotFinish
 		if err := sender.sendSnapshot(id, term); err == nil {
 			s.host.metrics.snapshotsSent.Inc()
@@ -74,7 +76,7 @@ func (r *Replica) startSnapshotSend(id uint64, remote *remoteReplica) {
 			s.logger.Warn("sending a snapshot failed", "group", r.group, "target", sender.target, "error", err)
 		}
 		s.runLocked(func() {
-			remote.isReceivingSnapshot = false
+			remote.isReceivingSnapshot, remote.snapshotFlushIndex = false, 0
 			r.node.ReportSnapshot(id, result)
 		})
 		return nil

@@ -36,7 +36,7 @@ func (m *machine) planCollectionsLocked(now statemachine.Time) pool.Table {
 				if !wasAbsent {
 					absenceTime = now
 				}
-				absenceTimes[name], restartingNames[name] = absenceTime, time.Duration(now-absenceTime) < m.replacementDelay
+				absenceTimes[name], restartingNames[name] = absenceTime, time.Duration(now-absenceTime) < m.delays.permanent
 			}
 		}
 	}

@@ -26,15 +26,13 @@ const (
 	layoutInterval = 500 * time.Millisecond
 	// retirementTimeout keeps a plan within maxObservationGap while the object store stalls.
 	retirementTimeout = time.Second
-	// downtimeStepCount bounds the commands that store one node's downtime. A leader change loses at most one step.
-	downtimeStepCount = 20
 )
 
 // ServiceConfig configures the membership service. The zero value describes a cluster of one log node, for unit tests.
 type ServiceConfig struct {
 	// InitialCluster is created if the system shard is empty.
 	InitialCluster InitialCluster
-	// ReplacementDelay is the silence after which a log node's replicas move. The default is DefaultReplacementDelay.
+	// ReplacementDelay is the silence after which a log node's replicas move. With 0 it depends on the fault.
 	ReplacementDelay time.Duration
 	// FinalizationDelay is the time from the upgrade of the last node until its version is activated, or
 	// ManualFinalization. The default is DefaultFinalizationDelay.
@@ -51,7 +49,6 @@ type ServiceConfig struct {
 // NewService returns the membership service. Its leader task creates the cluster, expires silent nodes, runs the
 // planner and activates versions.
 func NewService(config ServiceConfig) statemachine.Service {
-	config.ReplacementDelay = cmp.Or(config.ReplacementDelay, DefaultReplacementDelay)
 	config.Build = cmp.Or(config.Build, version.GetBuild())
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	return statemachine.Service{
@@ -205,32 +202,16 @@ func (m *machine) planNodesLocked(plan *plan, now statemachine.Time) {
 			plan.MinMapVersion = max(plan.MinMapVersion, received.MapVersion)
 		}
 	}
+	isDead := m.collectDeadNamesLocked(now)
 	for name, registered := range m.state.Nodes {
 		switch {
 		case !m.observations.isDownLocked(registered, now):
 		case registered.Node.Role != RoleLog:
 			plan.ExpiredNames = append(plan.ExpiredNames, name)
-		case registered.State == StateActive && m.isDeadLocked(registered, now):
+		case registered.State == StateActive && isDead[name]:
 			plan.DeadNames = append(plan.DeadNames, name)
 		}
 	}
-}
-
-// isDeadLocked is also true for a draining node, whose stored state never becomes StateDead.
-func (m *machine) isDeadLocked(node registeredNode, now statemachine.Time) bool {
-	return node.State == StateDead || (m.observations.isDownLocked(node, now) && m.observations.getDowntimeLocked(node, now) >= m.replacementDelay)
-}
-
-// collectDowntimesLocked returns the next value of Layout.Downtimes.
-func (m *machine) collectDowntimesLocked(now statemachine.Time) map[string]time.Duration {
-	downtimes, step := map[string]time.Duration{}, max(LivenessTimeout, m.replacementDelay/downtimeStepCount)
-	for name, registered := range m.state.Nodes {
-		downtime := min(m.observations.getDowntimeLocked(registered, now), m.replacementDelay).Truncate(step)
-		if downtime > 0 && registered.Node.Role == RoleLog && registered.State != StateDead {
-			downtimes[name] = downtime
-		}
-	}
-	return downtimes
 }
 
 // mayBeSuccessorLocked reports whether a log node that still counts as live may have failed before node joined its zone.
@@ -250,12 +231,14 @@ func (m *machine) mayBeSuccessorLocked(node registeredNode, now statemachine.Tim
 
 func (m *machine) buildObservationLocked(reports []leaderReport, now statemachine.Time) *placement.Observation {
 	observed := &placement.Observation{Time: now, CellSize: m.state.CellSize}
+	isDead := m.collectDeadNamesLocked(now)
 	for name, registered := range m.state.Nodes {
 		if registered.Node.Role == RoleLog {
 			observed.Nodes = append(observed.Nodes, placement.NodeObservation{
 				Node: registered.Node, IsActive: registered.State == StateActive, IsLive: m.observations.isLiveLocked(name, now),
-				IsDead: m.isDeadLocked(registered, now), MayBeSuccessor: m.mayBeSuccessorLocked(registered, now),
-				Silence: m.observations.getSilenceLocked(registered, now), Delay: m.observations.heartbeats[name].Delay,
+				IsDead: isDead[name], MayReturn: m.mayReturnLocked(registered, now),
+				MayBeSuccessor: m.mayBeSuccessorLocked(registered, now),
+				Silence:        m.observations.getSilenceLocked(registered, now), Delay: m.observations.heartbeats[name].Delay,
 				LateShare: m.observations.heartbeats[name].LateShare, WriteRate: m.observations.heartbeats[name].WriteRate,
 			})
 		}

@@ -58,8 +58,9 @@ func newReplicatedState() replicatedState {
 
 type machine struct {
 	statemachine.Registry
-	replacementDelay, finalizationDelay time.Duration
-	isDirty                             bool
+	delays            replacementDelays
+	finalizationDelay time.Duration
+	isDirty           bool
 
 	mutex        sync.Mutex // guards the fields below; reads run concurrently, and a readMap outlasts the host's lock
 	state        replicatedState
@@ -69,10 +70,10 @@ type machine struct {
 
 func newMachine(replacementDelay time.Duration) *machine {
 	m := &machine{
-		replacementDelay: replacementDelay,
-		isDirty:          true, // Every checkpoint has the key, as a rebuilt one does.
-		state:            newReplicatedState(),
-		observations:     observations{heartbeats: map[string]receivedHeartbeat{}},
+		delays:       getReplacementDelays(replacementDelay),
+		isDirty:      true, // Every checkpoint has the key, as a rebuilt one does.
+		state:        newReplicatedState(),
+		observations: observations{heartbeats: map[string]receivedHeartbeat{}},
 	}
 	s := &m.state
 	m.AddCommand(commandCreate, version.Base, handleCommand(s.createCluster))

@@ -56,8 +56,9 @@ type Member struct {
 	uplink     *uplink.Client
 	// heartbeatTime is that of the last successful heartbeat, or nil.
 	heartbeatTime atomic.Pointer[time.Time]
-	// sequence is that of the last heartbeat. It belongs to the goroutine that sends one.
+	// sequence is that of the last heartbeat. It and isStopping belong to the goroutine that sends one.
 	sequence   uint64
+	isStopping bool
 	joined     chan struct{}
 	lastError  atomic.Pointer[error]
 	cancel     context.CancelFunc
@@ -109,6 +110,14 @@ func (m *Member) GetUplink() *uplink.Client { return m.uplink }
 func (m *Member) Leave(ctx context.Context) error {
 	m.Close()
 	return proposeCommand(ctx, m.config.Client, commandLeave, m.config.Node)
+}
+
+// AnnounceShutdown stops the heartbeats of a log node, with a last one that postpones its replacement.
+func (m *Member) AnnounceShutdown(ctx context.Context) error {
+	m.Close()
+	m.isStopping = true
+	_, err := m.exchangeHeartbeat(ctx, m.config.Client.ReadHint)
+	return err
 }
 
 // Close stops the heartbeats.
@@ -217,6 +226,7 @@ func (m *Member) sendHeartbeat(ctx context.Context, read statemachine.ReadFunc) 
 func (m *Member) exchangeHeartbeat(ctx context.Context, read statemachine.ReadFunc) (heartbeatReply, error) {
 	m.sequence++
 	message := heartbeat{Node: m.config.Node, Sequence: m.sequence, MapVersion: m.GetMap().Version, Build: m.config.Build}
+	message.IsStopping = m.isStopping
 	if m.config.GetStatistics != nil {
 		message.Statistics = m.config.GetStatistics()
 	}

@@ -17,8 +17,14 @@ import (
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
 
+// silentLogNodeDelay is the replacement delay of the log nodes of startService, which never start.
+const silentLogNodeDelay = 5 * time.Minute
+
 func startService(t *testing.T) *statemachinetest.Cluster {
-	cluster := statemachinetest.NewCluster(2, NewService(ServiceConfig{InitialCluster: InitialCluster{LogNodes: createLogNodes(3, 3), ShardCount: 2}}))
+	cluster := statemachinetest.NewCluster(2, NewService(ServiceConfig{
+		InitialCluster:   InitialCluster{LogNodes: createLogNodes(3, 3), ShardCount: 2},
+		ReplacementDelay: silentLogNodeDelay,
+	}))
 	t.Cleanup(cluster.Close)
 	return cluster
 }
@@ -83,7 +89,7 @@ func TestOutageOfSystemShardExpiresNoNode(t *testing.T) {
 		cluster.SetInterceptor(func(context.Context, statemachine.Address, bool, func() ([]byte, error)) ([]byte, error) {
 			return nil, errcode.Errorf(errcode.Unavailable, "injected outage")
 		})
-		time.Sleep(2 * DefaultReplacementDelay)
+		time.Sleep(2 * silentLogNodeDelay)
 		checkQueryNodes(t, observer, "query-a", "query-b")
 		cluster.SetInterceptor(nil)
 		time.Sleep(2 * LivenessTimeout)

@@ -19,8 +19,6 @@ const (
 	HeartbeatInterval = time.Second
 	// LivenessTimeout is the silence after which a node is not live, and a query node or compactor is removed.
 	LivenessTimeout = 5 * time.Second
-	// DefaultReplacementDelay outlasts a reboot, so that a restart copies no replica.
-	DefaultReplacementDelay = 5 * time.Minute
 	// MaxShardCount bounds the Raft groups of a cluster, each of which costs heartbeats.
 	MaxShardCount = 1024
 

@@ -73,6 +73,8 @@ type heartbeat struct {
 	Statistics map[string]float64 `cbor:",omitempty"`
 	LogReport
 	Pool *pool.Report `cbor:",omitempty"`
+	// IsStopping announces a graceful shutdown.
+	IsStopping bool `cbor:",omitempty"`
 }
 
 type heartbeatReply struct {

@@ -26,6 +26,8 @@ type observations struct {
 	startTime, lastPlanTime statemachine.Time
 	planner                 placement.Planner
 	nextLayoutTime          statemachine.Time
+	// nextReplacementTime follows a widespread outage.
+	nextReplacementTime statemachine.Time
 	// inheritedDowntimes is the value of Layout.Downtimes at startTime.
 	inheritedDowntimes map[string]time.Duration
 	// absenceTimes holds since when each node of a large collection has been absent.
@@ -129,15 +131,6 @@ func (o *observations) getSilenceLocked(node registeredNode, now statemachine.Ti
 // before the first plan of a leadership, which restarts the measurement of silence.
 func (o *observations) isDownLocked(node registeredNode, now statemachine.Time) bool {
 	return time.Duration(now-o.lastPlanTime) <= maxObservationGap && o.getSilenceLocked(node, now) >= LivenessTimeout
-}
-
-// getDowntimeLocked returns the silence of node, including that which earlier leaders stored.
-func (o *observations) getDowntimeLocked(node registeredNode, now statemachine.Time) time.Duration {
-	downtime := o.getSilenceLocked(node, now)
-	if _, hasHeartbeat := o.heartbeats[node.Node.Name]; !hasHeartbeat && node.JoinTime <= o.startTime {
-		downtime += o.inheritedDowntimes[node.Node.Name]
-	}
-	return downtime
 }
 
 // leaderReport is the ShardReport with the highest term among live nodes. Its leader is empty if there is none.

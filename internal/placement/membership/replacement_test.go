@@ -28,10 +28,14 @@ type modelCluster struct {
 }
 
 func runModelCluster(t *testing.T, nodeCount, shardCount int, test func(c *modelCluster)) {
+	runModelClusterWithDelay(t, nodeCount, shardCount, testReplacementDelay, test)
+}
+
+func runModelClusterWithDelay(t *testing.T, nodeCount, shardCount int, delay time.Duration, test func(c *modelCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &modelCluster{t: t, nodes: createLogNodes(nodeCount+3, 3), members: make([]*Member, nodeCount+3), isRunning: map[string]*atomic.Bool{}}
 		c.service = statemachinetest.NewCluster(shardCount, append(uplink.NewServices(func() *placement.Map { return &placement.Map{} }), NewService(ServiceConfig{
-			InitialCluster: InitialCluster{LogNodes: slices.Clone(c.nodes[:nodeCount]), ShardCount: shardCount}, ReplacementDelay: testReplacementDelay,
+			InitialCluster: InitialCluster{LogNodes: slices.Clone(c.nodes[:nodeCount]), ShardCount: shardCount}, ReplacementDelay: delay,
 		}))...)
 		t.Cleanup(c.service.Close)
 		c.Client = NewClient(c.service)
@@ -187,5 +191,87 @@ func TestReplacementDelayContinuesAfterLeaderChanges(t *testing.T) {
 		c.stopNode(0)
 		c.changeLeaders(4, StateActive)
 		c.changeLeaders(3, StateDead)
+	})
+}
+
+// checkDeadNodes sleeps for duration, and then compares the indexes of the dead nodes with expected.
+func (c *modelCluster) checkDeadNodes(duration time.Duration, expected ...int) {
+	c.t.Helper()
+	time.Sleep(duration)
+	var deadIndexes []int
+	for index, node := range c.getStatus().Nodes {
+		if node.State == StateDead {
+			deadIndexes = append(deadIndexes, index)
+		}
+	}
+	if !slices.Equal(deadIndexes, expected) {
+		c.t.Fatalf("dead_indexes=%v, expected %v", deadIndexes, expected)
+	}
+}
+
+func (c *modelCluster) listCells() (cells []placement.CellID) {
+	for _, node := range c.getStatus().Nodes {
+		cells = append(cells, node.Cell)
+	}
+	return cells
+}
+
+func TestByDefaultReplicasMoveAfterSecondsAndCellsChangeAfterMinutes(t *testing.T) {
+	runModelClusterWithDelay(t, 9, 18, 0, func(c *modelCluster) {
+		initialCells := c.listCells()
+		c.stopNode(4)
+		c.checkDeadNodes(14*time.Second - c.getStatus().Nodes[4].HeartbeatAge)
+		c.checkDeadNodes(2*time.Second, 4)
+		for range 4 {
+			if shards, cells := c.listShards(4), c.listCells(); len(shards) > 0 || !slices.Equal(cells, initialCells) {
+				c.t.Fatalf("shards=%v cells=%v, expected no shard and cells=%v", shards, cells, initialCells)
+			}
+			c.service.Restart()
+			time.Sleep(85 * time.Second)
+		}
+		if cells := c.listCells(); cells[4] != placement.NoCell {
+			c.t.Errorf("cells=%v, expected node=4 to have none", cells)
+		}
+	})
+}
+
+func TestAnnouncedShutdownPostponesTheReplacement(t *testing.T) {
+	runModelClusterWithDelay(t, 4, 8, 0, func(c *modelCluster) {
+		shutDownNode := func() {
+			c.requireCode(c.members[0].AnnounceShutdown(c.t.Context()), errcode.OK)
+			c.stopNode(0)
+			time.Sleep(time.Second)
+			c.service.Restart()
+			c.checkDeadNodes(110 * time.Second)
+		}
+		shutDownNode()
+		c.checkDeadNodes(15*time.Second, 0)
+		c.startNode(0)
+		c.checkDeadNodes(2 * time.Second)
+		shutDownNode()
+		c.startNode(0)
+		c.checkDeadNodes(2 * time.Second)
+		c.stopNode(0)
+		c.checkDeadNodes(17*time.Second, 0)
+	})
+}
+
+func TestWidespreadOutagePostponesAllReplacements(t *testing.T) {
+	runModelClusterWithDelay(t, 9, 18, 0, func(c *modelCluster) {
+		zoneIndexes := []int{0, 3, 6}
+		stopZone := func() {
+			for _, index := range zoneIndexes {
+				c.stopNode(index)
+				time.Sleep(3 * time.Second)
+			}
+			c.checkDeadNodes(4 * time.Minute)
+		}
+		stopZone()
+		for _, index := range zoneIndexes {
+			c.startNode(index)
+			c.checkDeadNodes(10 * time.Second)
+		}
+		stopZone()
+		c.checkDeadNodes(80*time.Second, zoneIndexes...)
 	})
 }
