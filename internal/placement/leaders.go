@@ -32,7 +32,9 @@ const (
 	minRateMargin      = 300
 	// uncongestedMarginFactor widens that margin for a leader whose requests are fast, because a handover causes cold loads.
 	uncongestedMarginFactor = 4
-	loadRoundingError       = 1e-6
+	// The margin is not widened for refillPeriod after a node of the cell had no leadership, as after a replacement.
+	refillPeriod      = time.Minute
+	loadRoundingError = 1e-6
 )
 
 // shardHistory is what a Planner remembers of one shard.
@@ -65,6 +67,8 @@ type leaderBalancer struct {
 	cell   *draftCell
 	now    statemachine.Time
 	margin float64
+	// isRefilling is set during refillPeriod.
+	isRefilling bool
 	// leaders holds the node that is charged with each shard's load, parallel to cell.shards.
 	leaders []*draftNode
 }
@@ -106,7 +110,9 @@ func (c *draftCell) chargeExcessReplicas() {
 func (d *draft) moveLeaders() {
 	var balancers []*leaderBalancer
 	for _, cell := range d.cells {
-		balancers = append(balancers, newLeaderBalancer(cell, d.now))
+		b := newLeaderBalancer(cell, d.now)
+		b.isRefilling = d.updateRefillPeriod(cell)
+		balancers = append(balancers, b)
 	}
 	for _, b := range balancers {
 		b.continueHandovers()
@@ -117,6 +123,20 @@ func (d *draft) moveLeaders() {
 			b.updateTarget(shard, b.leaders[index])
 		}
 	}
+}
+
+// updateRefillPeriod reports whether cell is within refillPeriod.
+func (d *draft) updateRefillPeriod(cell *draftCell) bool {
+	endTime := d.previous.refillEndTimes[cell.id]
+	for _, node := range cell.nodes {
+		isLed := func(shard *draftShard) bool { return shard.target[0] == node && shard.getWeight() > 0 }
+		isEligible := node.isAvailable() && node.isFullyLoaded() && len(cell.shards) > len(cell.nodes)
+		if isEligible && !slices.ContainsFunc(cell.shards, isLed) {
+			endTime = d.now + statemachine.Time(refillPeriod)
+		}
+	}
+	d.next.refillEndTimes[cell.id] = endTime
+	return d.now < endTime
 }
 
 // getUtilization returns the node's load, with addedLoad, relative to its share.
@@ -285,7 +305,7 @@ func (b *leaderBalancer) hasNodeOnTrial() bool {
 }
 
 func (b *leaderBalancer) getMargin(leader *draftNode) float64 {
-	if leader.isCongested() || leader.backoff.Level > 0 || b.hasNodeOnTrial() {
+	if leader.isCongested() || leader.backoff.Level > 0 || b.hasNodeOnTrial() || b.isRefilling {
 		return b.margin
 	}
 	return uncongestedMarginFactor * b.margin

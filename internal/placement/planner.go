@@ -103,6 +103,8 @@ type histories struct {
 	cellDelays          map[CellID]delayHistory
 	imbalanceStartTimes map[CellID]statemachine.Time
 	writeRates          map[CellID]float64
+	// refillEndTimes holds when refillPeriod ends.
+	refillEndTimes map[CellID]statemachine.Time
 }
 
 // PlanLayout returns the next layout. In order of priority it keeps replicas on active nodes, in distinct zones,
@@ -197,7 +199,11 @@ type draftShard struct {
 func newDraft(current *Layout, observed *Observation, shardHistories []shardHistory) *draft {
 	d := &draft{now: observed.Time, replicationFactor: len(current.Targets[statemachine.SystemShard])}
 	d.followsLoad = current.FollowsLoad
-	d.next = histories{make(map[string]delayHistory, len(observed.Nodes)), map[CellID]delayHistory{}, map[CellID]statemachine.Time{}, map[CellID]float64{}}
+	d.next = histories{
+		nodeDelays: make(map[string]delayHistory, len(observed.Nodes)), cellDelays: map[CellID]delayHistory{},
+		imbalanceStartTimes: map[CellID]statemachine.Time{}, writeRates: map[CellID]float64{},
+		refillEndTimes: map[CellID]statemachine.Time{},
+	}
 	nodesByName := make(map[string]*draftNode, len(observed.Nodes))
 	for _, observation := range observed.Nodes {
 		name := observation.Name

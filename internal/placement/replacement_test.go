@@ -136,3 +136,23 @@ func TestReturnOfANodeCancelsItsUnfinishedCopies(t *testing.T) {
 		t.Errorf("shards=%v, expected %v", shards, expected)
 	}
 }
+
+func TestNodeWithoutLeadershipsGetsItsShareUnderLoad(t *testing.T) {
+	for name, hasSuccessor := range map[string]bool{"successor": true, "reboot": false} {
+		t.Run(name, func(t *testing.T) {
+			c, index := newLoadedCluster(t, 6, 3, func(*modelCluster) {}), 0
+			c.setRebooting(0, true)
+			if hasSuccessor {
+				c.addNodes(1)
+				index = 6
+			} else {
+				c.runPlans(time.Minute)
+				c.setRebooting(0, false)
+			}
+			c.runPlans(time.Minute)
+			if c.countLeaders(index) < 8 || c.runPlans(5*time.Minute) {
+				t.Errorf("leader_count=%d, expected at least 8 and no later change", c.countLeaders(index))
+			}
+		})
+	}
+}

@@ -32,3 +32,21 @@ Only the last option was built. The costs of the others follow from the planner'
 
 A graceful shutdown sends a last heartbeat with a flag. The leader stores it as a negative value in `Downtimes`, so it survives a leader change
 without a new stored field. The price is that a machine that is terminated for good with SIGTERM is replaced after 2 minutes, unless it is drained.
+
+## Results
+
+Three servers of one core each, 21,000 collections and 1,000 steps per second, with a successor that starts 2 s after a kill:
+`logvec bench --rate 0.02 --scenario 0:load=1,5:kill=1,7:start=4,45:end`. The former binary had `--replacement-delay 15s`, and the kill 10 s later in a longer run.
+Each column is one run. The generator and other jobs shared the servers' cores, so latencies cannot be compared. No answer was wrong.
+
+| | Before | With the flush and the narrow margin |
+|---|---|---|
+| From the kill until the successor has all 31 snapshots | 22 s | 18 s |
+| From its first snapshots to its last | 6 s | 2 s |
+| Final leaderships of the survivors and the successor | 14, 12, 5 | 11, 11, 9 |
+
+The margin for handovers is four times wider for a leader that answers promptly, which left the successor half idle. It is now narrow for a minute
+after a node of the cell had no leadership.
+
+An earlier run with the flush collapsed when the replacement began: 8,430 queries got 429, and leaderships kept changing until its end. The machine's load average
+reached 230 on 32 cores during that run. Whether the unpaced flush contributed is not known, so it still needs a measurement near C on an idle machine.
