@@ -26,7 +26,8 @@ type lineageClient struct {
 	tenantName, databaseName string
 	copies                   []lineageCopy
 	// isStopped is set once the expected state is unknown: after a violation, or the expiry of a bin entry.
-	isStopped bool
+	isStopped  bool
+	isAuditing bool
 }
 
 // createName never repeats a name, so a delayed attempt cannot address a later resource.
@@ -51,6 +52,7 @@ func (l *lineageClient) settleRequest(kind, method, path string, body, response 
 			mayBeApplied = mayBeApplied || (o.isWrite() && o.isIndeterminate())
 		}
 		o = l.createOperation("lineage", "lineage", 0, kind, rand.IntN(len(l.endpoints)))
+		o.IsAudit = l.isAuditing
 		if kind == "drop_permanently" {
 			o.headers = permanentDeletionHeaders
 		}

@@ -365,6 +365,7 @@ func (w *workload) runAudit() {
 	w.clients.Go(func() { w.auditFamilies(deadline) })
 	if w.lineage != nil {
 		w.clients.Go(func() {
+			w.lineage.isAuditing = true
 			for _, audited := range w.lineage.copies {
 				w.lineage.verifyRows(audited)
 			}
