@@ -30,6 +30,7 @@ func TestCheckerClassifiesFamilyHistories(t *testing.T) {
 		{"empty fork", false, sequence{fork, buildRead(2)}},
 		{"fork has a later write", false, sequence{fork, upsert, buildRead(2, 4)}},
 		{"fork with 504 exists", true, sequence{buildRequest("fork", 504, 1, 1), listBoth, buildRead(2, 2)}},
+		{"fork with 504 has a later write", false, sequence{buildRequest("fork", 504, 1, 1), upsert, listBoth, buildRead(2, 4)}},
 		{"fork with 503 exists", false, sequence{buildRequest("fork", 503, 1, 1), listBoth}},
 		{"fork of a deleted collection", false, sequence{drop, fork}},
 		{"swap", true, sequence{fork, swap, listSwapped}},

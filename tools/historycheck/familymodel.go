@@ -85,6 +85,9 @@ func applyFamilyOperation(s familyState, o *Operation) (next familyState, isExpe
 	}
 	switch o.Kind {
 	case "fork":
+		if o.isIndeterminate() && target.writeStart > o.End {
+			return s, false
+		}
 		return s.addMember(o, target.version)
 	case "restore":
 		next, isExpected = s.addMember(o, target.version)
