@@ -17,7 +17,7 @@ const (
 	// tierRatio is how many times larger than its largest input a tiered merge's total input must be.
 	tierRatio = 6
 	// A segment with 1/finalDivisor of a partition's limit and finalBytesFactor * Config.LargeBytes bytes is
-	// final: its fixed cost per query is small beside its scan, so only a merge of the whole partition rewrites it.
+	// final: its fixed cost per query is small beside its scan, so no tiered merge rewrites it.
 	finalDivisor     = 20
 	finalBytesFactor = 4
 	// MaxFinalSegments exceeds what the live rows of a full partition need, so only dead rows reach it.
@@ -87,8 +87,8 @@ func (p mergePolicy) isFinal(entry *manifest.Entry) bool {
 	return entry.SharedBits == 0 && isLarge && entry.Length >= finalBytesFactor*uint64(p.config.LargeBytes)
 }
 
-// appendIndexedMerges plans a merge of the whole partition, and one merge in each run between final or claimed
-// segments.
+// appendIndexedMerges plans a merge of the whole partition, one merge in each run between final or claimed
+// segments, and a consolidation. That is last, so that the bounded merges of shared segments precede it.
 func (p mergePolicy) appendIndexedMerges(
 	merges []plannedMerge,
 	c *registry.Collection,
@@ -117,7 +117,7 @@ func (p mergePolicy) appendIndexedMerges(
 		}
 		end = start - 1
 	}
-	return merges
+	return p.appendConsolidation(merges, c, indexed, isLoading)
 }
 
 // isLoadMergeDue reports whether run crosses the end of one of its partition's merge intervals. The intervals of the
