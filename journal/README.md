@@ -37,6 +37,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [Where compaction runs](decisions/compaction-placement.md)
 - Decision: [Removing deleted data and its tombstones](decisions/deleted-data.md)
 - Decision: [When to merge](decisions/merge-policy.md)
+- Decision: [When to merge a partition into one segment](decisions/consolidation.md)
 - Decision: [Packs against one object per collection](decisions/packs.md)
 - Decision: [Records that grow, and merges that copy](decisions/record-growth.md)
 - Decision: [One segment format from 1 row to millions](decisions/segment-format.md)

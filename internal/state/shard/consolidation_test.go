@@ -79,19 +79,6 @@ func simulateOverwritesAfterLoad(rowCount, rowsPerSecond int, duration time.Dura
 	return s.overwriteRows(rowCount, rowsPerSecond, duration)
 }
 
-func TestPartitionsWithFewWritesKeepThreeSegments(t *testing.T) {
-	result := simulateOverwritesAfterLoad(3_200_000, 13, 12*time.Hour)
-	if result.maxSegmentCount > 3 || result.writeAmplification > 11 {
-		t.Errorf("result=%+v, expected at most 3 segments and a write amplification of 11", result)
-	}
-}
-
-func TestConsolidationAddsLittleToManyWrites(t *testing.T) {
-	if result := simulateOverwritesAfterLoad(3_200_000, 1600, time.Hour); result.writeAmplification > 5 {
-		t.Errorf("result=%+v, expected a write amplification of at most 5", result)
-	}
-}
-
 // BenchmarkOverwritesAfterLoad simulates 20 million rows. Run it with -benchtime 1x.
 func BenchmarkOverwritesAfterLoad(b *testing.B) {
 	for _, test := range []struct{ rowsPerSecond, hourCount int }{{13, 36}, {200, 36}, {1600, 8}, {4500, 3}} {

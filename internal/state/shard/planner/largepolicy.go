@@ -17,11 +17,14 @@ const (
 	// tierRatio is how many times larger than its largest input a tiered merge's total input must be.
 	tierRatio = 6
 	// A segment with 1/finalDivisor of a partition's limit and finalBytesFactor * Config.LargeBytes bytes is
-	// final: its fixed cost per query is small beside its scan, so no tiered merge rewrites it.
+	// final: its fixed cost per query is small beside its scan, so only a merge of the whole partition rewrites it.
 	finalDivisor     = 20
 	finalBytesFactor = 4
 	// MaxFinalSegments exceeds what the live rows of a full partition need, so only dead rows reach it.
 	MaxFinalSegments = 48
+	// A partition that has grown waits one Config.FlushAge per consolidationRateFactor * Config.LargeBytes of its size
+	// before it is merged: a minute per 64 MiB by default (journal/decisions/consolidation.md).
+	consolidationRateFactor = 4
 
 	// A collection is loading while it gets loadRecordRate records or loadByteRate bytes per second, measured
 	// over as many as it gets in loadWindowSeconds at that rate.
@@ -87,8 +90,8 @@ func (p mergePolicy) isFinal(entry *manifest.Entry) bool {
 	return entry.SharedBits == 0 && isLarge && entry.Length >= finalBytesFactor*uint64(p.config.LargeBytes)
 }
 
-// appendIndexedMerges plans a merge of the whole partition, one merge in each run between final or claimed
-// segments, and a consolidation. That is last, so that the bounded merges of shared segments precede it.
+// appendIndexedMerges plans a merge of the whole partition, and one merge in each run between final or claimed
+// segments.
 func (p mergePolicy) appendIndexedMerges(
 	merges []plannedMerge,
 	c *registry.Collection,
@@ -117,7 +120,7 @@ func (p mergePolicy) appendIndexedMerges(
 		}
 		end = start - 1
 	}
-	return p.appendConsolidation(merges, c, indexed, isLoading)
+	return merges
 }
 
 // isLoadMergeDue reports whether run crosses the end of one of its partition's merge intervals. The intervals of the
@@ -182,11 +185,26 @@ func (p mergePolicy) getFullMergeTime(
 	case 2*deadRows >= oldestRows+newerRows:
 	case c.Stored.PartitionBits > 0 && finalCount > 0:
 		// The partition has grown, unless IDs were deleted and inserted again, which the counts do not show.
-		return changeTime + statemachine.Time(p.config.PurgeAge/8)
+		return p.getConsolidationTime(c, indexed, isLoading)
 	case isLoading:
 		changeTime = c.Stored.LastFlushTime
 	}
 	return min(purgeTime, changeTime+p.config.GetIdleDelay())
+}
+
+// getConsolidationTime returns when to merge all segments of a partition that has at least doubled. That makes
+// queries cheaper, but is not urgent, so the delay bounds the rate of these merges, and a load postpones them.
+func (p mergePolicy) getConsolidationTime(
+	c *registry.Collection, indexed []manifest.Entry, isLoading bool,
+) statemachine.Time {
+	changeTime := indexed[1].WriteTime
+	flushAgeCount := float64(manifest.SumByteShares(indexed)) / float64(consolidationRateFactor*p.config.LargeBytes)
+	dueTime := changeTime + max(p.config.GetIdleDelay(), statemachine.Time(flushAgeCount*float64(p.config.FlushAge)))
+	if isLoading {
+		loadEndDelay := max(p.config.GetIdleDelay(), statemachine.Time(loadWindowSeconds*time.Second))
+		dueTime = max(dueTime, c.Stored.LastFlushTime+loadEndDelay)
+	}
+	return min(dueTime, changeTime+statemachine.Time(p.config.PurgeAge/8))
 }
 
 // selectTier returns the longest run of entries whose total size is tierRatio times its largest member.
