@@ -6,12 +6,29 @@ A step, a write of 4 records and a filtered top-10 query, cost 0.48 ms of CPU an
 [roofline](hot-path.md#roofline) is 0.185 ms. The targets were 55% of that CPU, 40 allocations and 27 KB of disk writes. A prototype with
 one loop per server, and without Raft, timeouts, tenants, standbys or a disk cache, had taken 0.24 ms.
 
-**All three targets are missed.**
+**All three targets are missed:** a step takes 88% of that CPU, 117 allocations and 40 KB.
 
 ## Method
 
 `tools/peerbench/step_cost.py` at 10,000 steps/s, with three servers and the object store on 8 cores of an otherwise idle 32-vCPU AMD EPYC VM
 with one disk. The versions alternate. Equal work differs by about 5%. † marks a run in which the virtual CPUs waited more than 10 s for their host.
+
+## Result
+
+4,000 collections, `--flush-age 10s --warmup-seconds 14`. PostgreSQL 18 with pgvector is unreplicated, and ran 5,000 filtered steps/s for 15 s. No run had a wrong answer.
+
+| Version | CPU µs | Allocations | KB sent; written | Query p50; p99 ms | Write p99 ms | Creations/s, 64 clients |
+|---|---|---|---|---|---|---|
+| `52382ff` | 484, 497, 506 | 187, 188, 186 | 34 to 35; 48 to 54 | 7; 27, 17, 18 | 50, 19, 20 | 5,400 to 6,500 |
+| **With these changes** | **431, 437, 449** | 117, 115, 117 | 33 to 34; 39 to 40 | 12 to 13; 33, 40, 31 | **169, 139, 78** | 4,000 to 4,400 |
+| PostgreSQL | 1,141, 1,310, 1,189 | | | 1 to 2; 6, 9, 7 | 10, 16, 10 | |
+| On another VM: `c3dac70`, before these changes | 537, 559†, 531 | 184, 182, 184 | 33 to 36; 46 to 56 | 8 to 9; 23, 32†, 29 | 29, 38†, 34 | 4,800 to 5,300 |
+| There, with them, but without the wait for receipts (unsafe) | 480†, 436, 438 | 116, 117, 119 | 34 to 35; 40 to 41 | 11 to 14; 40†, 25, 33 | 43†, 24, 24 | 4,300 to 4,400 |
+
+That is 2.7 times PostgreSQL's steps per CPU second. The highest passing rate was not measured.
+
+**The write p99 of the second row is not explained.** Only writes were slow, and the tail is absent without the wait for the receipts file, which lasts up to 0.5 s on
+a stalled disk. But `c3dac70` has that wait and no such tail, so the VM's disk may be the cause instead. Three runs of 18 s with the wait had 41†, 23 and 24 ms.
 
 ## Design
 
@@ -47,7 +64,7 @@ The rate counts only the requests that arrive between the start of a batch and i
 On virtual time, 32 such readers with a round trip of 0.5 ms complete one read per 1.5 ms each, and one per 4.0 ms, the test's limit, if all arrivals count.
 
 That does not protect a sequence of commands on several nodes. In the first version, 64 clients created 3,400 to 3,800 collections per second instead of
-4,500 to 6,200. So commands of the catalog and of the system shard do not count.
+4,500 to 6,200. So commands of the catalog and of the system shard do not count, which recovers a part of that.
 
 ## Each change by itself
 
