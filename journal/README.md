@@ -43,6 +43,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [One segment format from 1 row to millions](decisions/segment-format.md)
 - Decision: [Record and segment format 2](decisions/segment-format-2.md)
 - Decision: [Copy, then verify: one reader for stored values](decisions/verified-reads.md)
+- Measurement: [Mixed traffic on partitioned collections](measurements/mixed-traffic.md)
 - Decision: [Immutable table versions](decisions/table-versions.md)
 - Measurement: [Query latency during a bulk load, and at 20 million rows](measurements/bulk-load-latency.md)
 - Measurement: [A bulk load on slow links](measurements/bulk-load-links.md)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs `logvec bench mixed` on a cluster that is kept in DIRECTORY, so that only the first run loads the data.
-# The default size needs about 50 GB of disk.
+# The default size needs an estimated 50 GB of disk.
 #
 # Usage: tools/large/mixed.sh DIRECTORY [BENCH_FLAG...]
 # LOGVEC is the generator (default bin/logvec), and SERVER_LOGVEC the cluster's binary. PORT is its first port.

@@ -77,9 +77,10 @@ func (b *Buffer) AddMessage(message Message) {
 		b.streams[message.Collection] = received
 	}
 	switch index := slices.IndexFunc(received.entries, func(e *entry) bool { return e.Token == message.Token && e.Hashes == message.Hashes }); {
-	case index < 0 && len(received.entries) == maxEntryCount:
-		return
 	case index < 0:
+		if len(received.entries) == maxEntryCount {
+			b.removeOldestLocked(received)
+		}
 		received.entries = append(received.entries, &entry{message, time.Now()})
 	case len(message.Batch) == 0:
 		received.entries[index].Offsets = message.Offsets

@@ -24,3 +24,20 @@ func TestFullBufferKeepsTheNewestBatches(t *testing.T) {
 		}
 	}
 }
+
+// A view waits for a batch that follows a buffered one, so dropping the newest would delay its queries.
+func TestEntryLimitKeepsTheNewestBatches(t *testing.T) {
+	const excessCount = 10
+	var buffer Buffer
+	for offset := range collection.Offset(maxEntryCount + excessCount) {
+		buffer.AddMessage(Message{Token: uint64(offset), Batch: []byte{1}})
+		buffer.AddMessage(Message{Token: uint64(offset), Offsets: collection.OffsetRange{Start: offset, End: offset + 1}})
+		if batch, _ := buffer.findBatch(collection.Reference{}, collection.HashRange{}, offset); batch == nil {
+			t.Fatalf("the newest batch, at offset=%d, is missing", offset)
+		}
+	}
+	batch, changed := buffer.findBatch(collection.Reference{}, collection.HashRange{}, excessCount-1)
+	if batch != nil || changed != nil {
+		t.Errorf("evicted batch: is_kept=%t is_awaited=%t", batch != nil, changed != nil)
+	}
+}
