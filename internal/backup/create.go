@@ -20,6 +20,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -56,10 +57,10 @@ func (c Cluster) createBackup(ctx context.Context, retention time.Duration, isSc
 		return Manifest{}, errcode.Errorf(errcode.Overloaded, "the cluster has %d backups and exports; delete a backup first", entryCount)
 	}
 	base := state.Registry.getNewest(false)
-	manifest, err := c.commitBackupBetweenRestores(ctx, base, retention, isScheduled)
+	manifest, err := c.commitBackupBetweenReplacements(ctx, base, retention, isScheduled)
 	if base != nil && errcode.GetCode(err) == errcode.Fenced {
 		// The base has expired or was deleted meanwhile.
-		manifest, err = c.commitBackupBetweenRestores(ctx, nil, retention, isScheduled)
+		manifest, err = c.commitBackupBetweenReplacements(ctx, nil, retention, isScheduled)
 	}
 	if err != nil {
 		return Manifest{}, err
@@ -75,7 +76,7 @@ func (c Cluster) createBackup(ctx context.Context, retention time.Duration, isSc
 
 // commitBackup performs steps 1 to 4. Unchanged shards share the checkpoints of base, which may be nil.
 func (c Cluster) commitBackup(
-	ctx context.Context, base *Manifest, retention time.Duration, isScheduled bool, restorePause time.Duration,
+	ctx context.Context, base *Manifest, retention time.Duration, isScheduled bool, pause catalog.ForkPause,
 ) (Manifest, error) {
 	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
 	defer cancel()
@@ -90,7 +91,7 @@ func (c Cluster) commitBackup(
 		baseID = base.ID
 		copy(manifest.Checkpoints, base.Checkpoints)
 	}
-	if err = c.writeCheckpointsBetweenRestores(ctx, &manifest, restorePause); err == nil {
+	if err = c.writeCheckpointsBetweenReplacements(ctx, &manifest, pause); err == nil {
 		manifest.EndTime = time.Now().UTC()
 		manifest.ExpireTime = manifest.EndTime.Add(retention)
 		committed := registryEntry{ID: manifest.ID, ExpireTime: manifest.ExpireTime, IsScheduled: isScheduled, Manifest: &manifest}

@@ -1,9 +1,11 @@
 package backup_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -152,48 +154,91 @@ func TestForkDuringABackupIsNeverRestoredEmpty(t *testing.T) {
 	})
 }
 
-// restoreRepeatedly deletes and restores one of binPaths until isStopped is set, and ends with it restored.
-func (c *testCluster) restoreRepeatedly(paths [2]string, isStopped *atomic.Bool) {
-	for !isStopped.Load() {
-		c.api.RequireSuccess(c.t, http.MethodDelete, paths[0], nil, nil)
-		for ids := c.listIDs(paths[1]); len(ids) > 0; ids = c.listIDs(paths[1]) {
-			// A backup may pause restores.
-			_, _ = c.api.SendRequest(c.t.Context(), http.MethodPost, paths[1]+"/"+ids[0]+"/restore", nil, nil)
-			time.Sleep(500 * time.Millisecond)
-		}
+// retryWhilePaused repeats a POST until isDone, because a backup may pause forks and restores.
+func (c *testCluster) retryWhilePaused(path string, body any, isDone func() bool) {
+	for !isDone() {
+		_, _ = c.api.SendRequest(c.t.Context(), http.MethodPost, path, body, nil)
+		time.Sleep(200 * time.Millisecond)
+	}
+}
+
+// requireCompleteBackups repeats replaceCollections during concurrent backups, in which each shard in turn is early.
+func requireCompleteBackups(t *testing.T, replaceCollections func(source *testCluster)) {
+	for _, earlyShard := range []statemachine.ShardID{1, 2, 3} {
+		synctest.Test(t, func(t *testing.T) {
+			source := startCluster(t, nil, backup.Policy{})
+			source.fillAcmeTenant()
+			source.backups.Log = interceptedLog{source.backups.Log, func(address statemachine.Address) {
+				if address.Shard != earlyShard && address.Shard != statemachine.SystemShard {
+					time.Sleep(3 * time.Second)
+				}
+			}}
+			var isStopped atomic.Bool
+			var replacements, backups sync.WaitGroup
+			replacements.Go(func() {
+				for !isStopped.Load() {
+					replaceCollections(source)
+				}
+			})
+			var manifests [3]backup.Manifest
+			var errs [len(manifests)]error
+			for index := range manifests {
+				backups.Go(func() { manifests[index], errs[index] = source.backups.CreateBackup(t.Context(), time.Hour) })
+				time.Sleep(2 * time.Second)
+			}
+			backups.Wait()
+			isStopped.Store(true)
+			endTime := time.Now()
+			replacements.Wait()
+			requireNoError(t, errors.Join(errs[:]...))
+			if elapsed := time.Since(endTime); elapsed > 5*time.Second {
+				t.Errorf("the last replacement ended elapsed=%v after the backups", elapsed)
+			}
+			restored := source.restoreBackup(manifests[0].ID)
+			restored.restoreAllBinEntries()
+			restored.requireAcmeRecords()
+		})
+	}
+}
+
+// requireAcmeRecords requires the record of each collection of fillAcmeTenant, in it or in its only fork.
+func (c *testCluster) requireAcmeRecords() {
+	var collections []struct{ Name string }
+	c.api.RequireSuccess(c.t, http.MethodGet, acmeDatabasePath+"/collections", nil, &collections)
+	names := map[string]bool{}
+	for _, listed := range collections {
+		names[strings.TrimSuffix(listed.Name, "-fork")] = true
+	}
+	if c.countAcmeRecords() < acmeRecordCount || len(names) != acmeRecordCount {
+		c.t.Errorf("collections=%v, expected name_count=%d", collections, acmeRecordCount)
 	}
 }
 
 func TestBackupBesideRestoresFromTheBinHasEveryRecord(t *testing.T) {
 	for _, paths := range binPaths {
-		for _, earlyShard := range []statemachine.ShardID{1, 2, 3} {
-			synctest.Test(t, func(t *testing.T) {
-				source := startCluster(t, nil, backup.Policy{})
-				source.fillAcmeTenant()
-				source.backups.Log = interceptedLog{source.backups.Log, func(address statemachine.Address) {
-					if address.Shard != earlyShard && address.Shard != statemachine.SystemShard {
-						time.Sleep(time.Second)
-					}
-				}}
-				var isStopped atomic.Bool
-				var restores sync.WaitGroup
-				restores.Go(func() { source.restoreRepeatedly(paths, &isStopped) })
-				manifest, err := source.backups.CreateBackup(t.Context(), time.Hour)
-				isStopped.Store(true)
-				endTime := time.Now()
-				restores.Wait()
-				requireNoError(t, err)
-				if elapsed := time.Since(endTime); elapsed > 5*time.Second {
-					t.Errorf("path=%s: the last restore ended elapsed=%v after the backup", paths[0], elapsed)
-				}
-				restored := source.restoreBackup(manifest.ID)
-				restored.restoreAllBinEntries()
-				if recordCount := restored.countAcmeRecords(); recordCount != acmeRecordCount {
-					t.Errorf("path=%s early_shard=%d: record_count=%d", paths[0], earlyShard, recordCount)
-				}
-			})
-		}
+		requireCompleteBackups(t, func(c *testCluster) {
+			c.api.RequireSuccess(c.t, http.MethodDelete, paths[0], nil, nil)
+			restorePath := paths[1] + "/" + c.listIDs(paths[1])[0] + "/restore"
+			c.retryWhilePaused(restorePath, nil, func() bool { return len(c.listIDs(paths[1])) == 0 })
+		})
 	}
+}
+
+func TestBackupHasEachCollectionThatItsForkReplaces(t *testing.T) {
+	const path = acmeDatabasePath + "/collections"
+	requireCompleteBackups(t, func(c *testCluster) {
+		var collections []struct{ ID, Name string }
+		c.api.RequireSuccess(c.t, http.MethodGet, path, nil, &collections)
+		for _, source := range collections {
+			forkName := source.Name + "-fork"
+			c.retryWhilePaused(path+"/"+source.ID+"/fork", object{"new_name": forkName}, func() bool {
+				return len(c.listIDs(path)) > acmeRecordCount
+			})
+			names := object{"names": []string{source.Name, forkName}}
+			c.api.RequireSuccess(c.t, http.MethodPost, acmeDatabasePath+"/swap_collections", names, nil)
+			c.api.DeletePermanently(c.t, path+"/"+forkName)
+		}
+	})
 }
 
 func TestVerificationNamesEveryCollectionOfADamagedSegment(t *testing.T) {

@@ -60,6 +60,9 @@ A backup whose catalog preceded a restore, and whose data shard followed it, had
 | Count restores, and repeat a backup that overlaps one | One tenant that restores in a loop would stop all backups |
 | **Count them, and pause them for the repetition** | Chosen. The stored count gives safety, and the pause, in the leaders' memory, gives progress |
 
+The count missed a fork whose source was then purged: a backup lacked 2 and 5 of 9 such collections. Counting all forks would repeat nearly every backup. So the catalog stores the
+sequence of the latest fork whose source is gone, and a restore is one case of that. At first all backups shared one pause and ended each other's: 11 of 16 concurrent ones failed. Each now has its own.
+
 ## Open
 
 - A revoked key has no bin. With the admin key, an unescaped name can still reach `DELETE T/keys/{id}`.

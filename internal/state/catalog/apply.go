@@ -32,7 +32,7 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	default:
 		return statemachine.Admission{}, nil
 	}
-	if err := m.checkRestorePause(command); err != nil {
+	if err := m.forkPauses.checkCommand(command); err != nil {
 		return statemachine.Admission{}, err
 	}
 	var arguments request

@@ -19,7 +19,7 @@ import (
 // in the last eight bytes. Kinds are ordered so that a record loads after those it refers to.
 //
 //	1 header         0                   -> format version (1 byte), next intent sequence (uvarint),
-//	                                        restore count (uvarint) unless it is 0
+//	                                        latest replacement (uvarint) unless it is 0
 //	2 configuration  hash                -> configuration (string)
 //	3 database       database ID         -> tenant (string), incarnation (uvarint), name (string), is deleted (1 byte),
 //	                                        bin ID (16 bytes) unless that is the database ID
@@ -33,7 +33,7 @@ import (
 //	10 fork tree     collection ID       -> fork count (uvarint)
 //	11 lineage       collection ID       -> lineage (CBOR)
 //
-// Kinds 9 to 11, the bin ID and the restore count need version.RecycleBin.
+// Kinds 9 to 11, the bin ID and the latest replacement need version.RecycleBin.
 const formatVersion = 1
 
 const (
@@ -119,8 +119,8 @@ func (m *machine) appendValue(value []byte, kind byte, identifier [identifierLen
 	switch kind {
 	case keyHeader:
 		value = wire.AppendUvarint(append(value, formatVersion), uint64(m.nextIntent))
-		if m.restoreCount > 0 {
-			value = wire.AppendUvarint(value, m.restoreCount)
+		if m.latestReplacement > 0 {
+			value = wire.AppendUvarint(value, uint64(m.latestReplacement))
 		}
 	case keyConfiguration:
 		if shared := m.configurations[identifier]; shared != nil {
@@ -177,7 +177,7 @@ func (m *machine) loadKey(key, value []byte) error {
 		}
 		m.nextIntent = intentSequence(reader.ReadUvarint())
 		if reader.Len() > 0 {
-			m.restoreCount = reader.ReadUvarint()
+			m.latestReplacement = intentSequence(reader.ReadUvarint())
 		}
 	} else {
 		m.loadValue(&reader, key[0], [identifierLength]byte(key[1:]))

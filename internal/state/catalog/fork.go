@@ -34,6 +34,8 @@ type lineage struct {
 	IsRestored bool `cbor:"2,keyasint,omitempty"`
 	// Tree is the first ID of the root of the collection's fork tree, or zero if it is in none.
 	Tree collection.ID `cbor:"3,keyasint,omitzero"`
+	// LatestFork is the sequence of the last fork of this collection, or 0.
+	LatestFork intentSequence `cbor:"4,keyasint,omitempty"`
 }
 
 // forkTree exists while it has a member. Only forkCount is stored.
@@ -77,6 +79,7 @@ func (m *machine) removeLineage(id collection.ID) {
 		return
 	}
 	delete(m.lineages, id)
+	m.latestReplacement = max(m.latestReplacement, removed.LatestFork)
 	m.markDirty(keyLineage, id)
 	if tree, isInTree := m.forkTrees[removed.Tree]; tree.memberCount > 1 {
 		tree.memberCount--
@@ -123,6 +126,7 @@ func (m *machine) forkCollection(arguments *request, result *reply, _ *statemach
 	if err := m.checkBinAllowance(arguments); err != nil {
 		return err
 	}
+	sequence := m.nextIntent
 	if err := m.addFork(arguments, result); err != nil {
 		return err
 	}
@@ -131,6 +135,10 @@ func (m *machine) forkCollection(arguments *request, result *reply, _ *statemach
 		tree.Root = arguments.Source
 		m.setLineage(arguments.Source, m.lineages[arguments.Source], tree)
 	}
+	forked := m.lineages[arguments.Source]
+	forked.LatestFork = sequence
+	m.lineages[arguments.Source] = forked
+	m.markDirty(keyLineage, arguments.Source)
 	m.setLineage(arguments.Collection.ID, lineage{Source: arguments.Source}, tree)
 	return nil
 }
@@ -144,7 +152,7 @@ func (m *machine) restoreCollection(arguments *request, result *reply, _ *statem
 	if err := m.addFork(arguments, result); err != nil {
 		return err
 	}
-	m.restoreCount++
+	m.recordRestore()
 	origin := lineage{Source: arguments.Source, IsRestored: true}
 	m.setLineage(arguments.Collection.ID, origin, m.getForkTree(arguments.Source))
 	result.Intents = []*intent{m.purgeBinEntry(restored)}

@@ -47,7 +47,7 @@ const (
 	readRecycledCollection
 	readRecycledPage
 	readForkCount
-	readRestoreCount
+	readReplacementMark
 )
 
 func getCommandVersion(kind statemachine.Kind) version.Version {
@@ -110,8 +110,8 @@ type request struct {
 	IsSourceMissing bool                 `cbor:"28,keyasint,omitempty"`
 	// OtherName is exchanged with Collection.Name by commandSwapCollections.
 	OtherName string `cbor:"29,keyasint,omitempty"`
-	// PauseDuration belongs to readRestoreCount.
-	PauseDuration time.Duration `cbor:"30,keyasint,omitempty"`
+	// Pause belongs to readReplacementMark.
+	Pause ForkPause `cbor:"30,keyasint,omitzero"`
 }
 
 // reply holds the results of every command and read. An error is part of it, because an answer such as
@@ -149,7 +149,8 @@ type reply struct {
 	IsBinCommandDue bool        `cbor:"20,keyasint,omitempty"`
 	Restore         *restoreJob `cbor:"21,keyasint,omitempty"`
 	// ForkTrees has an element for each of the Collections of readRecycledPage.
-	ForkTrees []forkTreeState `cbor:"22,keyasint,omitempty"`
+	ForkTrees       []forkTreeState `cbor:"22,keyasint,omitempty"`
+	ReplacementMark replacementMark `cbor:"23,keyasint,omitzero"`
 }
 
 func (r *reply) setError(err error) {

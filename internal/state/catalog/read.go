@@ -56,12 +56,9 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		_, err := m.findEntry(&arguments)
 		result.setError(err)
 		result.Count = m.getForkTree(arguments.Collection.ID).ForkCount
-	case readRestoreCount:
-		result.Count = int(m.restoreCount)
-		m.restorePauseEndTime.Store(int64(query.Time) + int64(arguments.PauseDuration))
-		if arguments.PauseDuration == 0 {
-			m.restorePauseEndTime.Store(0) // A later leadership can start below query.Time.
-		}
+	case readReplacementMark:
+		m.forkPauses.setPause(arguments.Pause, query.Time)
+		result.ReplacementMark = m.getReplacementMark()
 	case readBinPage:
 		result.RecycleAge = m.recycleAge
 		result.setError(m.listBinEntries(&arguments, &result))

@@ -167,7 +167,7 @@ func (m *machine) restorePage(arguments *request, result *reply, _ *statemachine
 }
 
 func (m *machine) finishRestore(finished *intent) (deletions []*intent) {
-	m.restoreCount++
+	m.recordRestore()
 	m.removeIntent(finished)
 	source, target := finished.Restore.Source, m.databases[finished.Database.ID]
 	if source.Incarnation == target.incarnation {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -36,10 +35,9 @@ type machine struct {
 	bin            binIndex
 	lineages       map[collection.ID]lineage
 	forkTrees      map[collection.ID]forkTree
-	// restoreCount is the number of completed restores from the bin.
-	restoreCount uint64
-	// restorePauseEndTime is a statemachine.Time. It is not stored, and only admission uses it.
-	restorePauseEndTime atomic.Int64
+	// latestReplacement is the highest sequence of a restore, or of a fork whose source has been removed.
+	latestReplacement intentSequence
+	forkPauses        forkPauses
 	// recycleAge is this node's policy, so only reads use it.
 	recycleAge time.Duration
 	// nextIntent is zero only before the load.

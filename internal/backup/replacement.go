@@ -1,0 +1,58 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/catalog"
+)
+
+const (
+	// maxForkPauseCount allows for leader changes, each of which ends a pause on its shard.
+	maxForkPauseCount = 3
+	// minForkPause plus twice the duration of the previous attempt bounds the pause of a caller that crashes.
+	minForkPause = 10 * time.Second
+)
+
+var errConcurrentReplacement = errcode.Errorf(errcode.Unavailable,
+	"a fork or a restore from the recycle bin replaced a collection during the checkpoints")
+
+// commitBackupBetweenReplacements repeats commitBackup after errConcurrentReplacement, with forks and restores paused.
+func (c Cluster) commitBackupBetweenReplacements(
+	ctx context.Context, base *Manifest, retention time.Duration, isScheduled bool,
+) (manifest Manifest, err error) {
+	pause := catalog.ForkPause{ID: rand.Uint64()}
+	for range 1 + maxForkPauseCount {
+		startTime := time.Now()
+		manifest, err = c.commitBackup(ctx, base, retention, isScheduled, pause)
+		if !errors.Is(err, errConcurrentReplacement) {
+			break
+		}
+		pause.Duration = minForkPause + 2*time.Since(startTime)
+	}
+	if pause.Duration > 0 {
+		pause.Duration = 0
+		_, _ = catalog.ReadReplacementMarks(context.WithoutCancel(ctx), c.Log, pause) // Otherwise the pause expires.
+	}
+	return manifest, err
+}
+
+// writeCheckpointsBetweenReplacements is writeCheckpoints that returns errConcurrentReplacement if the checkpoints may
+// lack both a fork and its source.
+func (c Cluster) writeCheckpointsBetweenReplacements(ctx context.Context, manifest *Manifest, pause catalog.ForkPause) error {
+	initialMarks, err := catalog.ReadReplacementMarks(ctx, c.Log, pause)
+	if err != nil {
+		return err
+	}
+	if err := c.writeCheckpoints(ctx, manifest); err != nil {
+		return err
+	}
+	finalMarks, err := catalog.ReadReplacementMarks(ctx, c.Log, pause)
+	if err == nil && finalMarks.HasReplacementSince(initialMarks) {
+		return errConcurrentReplacement
+	}
+	return err
+}
