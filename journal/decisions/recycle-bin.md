@@ -66,3 +66,4 @@ sequence of the latest fork whose source is gone, and a restore is one case of t
 ## Open
 
 - A revoked key has no bin. With the admin key, an unescaped name can still reach `DELETE T/keys/{id}`.
+- A waiting write has no priority over new fork locks. Beside 32 clients that forked one source, its writes took up to 2.0 and 4.3 s instead of 0.12 s. None failed.
