@@ -117,7 +117,7 @@ func (m *machine) startRestore(arguments *request) (*BinEntry, error) {
 	restored := *found
 	restored.Successor, restored.Seed = &successor, arguments.Seed
 	m.storeBinEntry(restored)
-	m.recordChange(successor.Name)
+	m.recordChange(successor.Name, nil, nil)
 	return &restored, nil
 }
 

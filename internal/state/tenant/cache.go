@@ -38,11 +38,12 @@ type cache struct {
 	creationTime time.Time
 	limiter      *rate.Limiter
 
-	writeMutex sync.Mutex // orders the changes of the next four fields
+	writeMutex sync.Mutex // orders the changes of the next five fields
 	// refreshTime is when the latest successful refresh was sent, in nanoseconds since creationTime.
 	refreshTime atomic.Int64
 
 	version    atomic.Uint64
+	checksum   uint64   // of the last applied changeSet; read under writeMutex
 	tenants    sync.Map // name -> *Tenant
 	principals sync.Map // KeyHash -> *Principal
 
@@ -158,23 +159,39 @@ func (c *cache) runPeriodicRefreshes(ctx context.Context, read statemachine.Read
 }
 
 func (c *cache) fetchChanges(ctx context.Context, read statemachine.ReadFunc) error {
-	version, startTime := c.version.Load(), time.Since(c.creationTime)
+	for {
+		isCurrent, err := c.tryFetchChanges(ctx, read)
+		if isCurrent || err != nil {
+			return err
+		}
+		read = c.client.Read // A second batch would delay a revocation beyond uplink.BatchInterval.
+	}
+}
+
+// tryFetchChanges returns false if a concurrent refresh has replaced the requested state, but not with a later one
+// than the reply's. The reply applies only to the requested state, because a rollback may separate the two refreshes.
+func (c *cache) tryFetchChanges(ctx context.Context, read statemachine.ReadFunc) (isCurrent bool, _ error) {
+	c.writeMutex.Lock()
+	version, checksum, startTime := c.version.Load(), c.checksum, time.Since(c.creationTime)
+	c.writeMutex.Unlock()
 	if version == 0 {
 		read = c.client.ReadBulk
 	}
-	body, err := read(ctx, getAddress(readChanges), wire.Marshal(request{Version: version}))
+	body, err := read(ctx, getAddress(readChanges), wire.Marshal(request{Version: version, Checksum: &checksum}))
 	if err != nil {
-		return err
+		return false, err
 	}
 	var changes changeSet
 	if err := wire.Unmarshal(body, &changes); err != nil {
-		return err
+		return false, err
 	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	// A concurrent refresh may have applied these changes, and later ones.
-	if current := c.version.Load(); current == version || current < changes.Version {
+	switch current := c.version.Load(); {
+	case current == version && c.checksum == checksum:
 		c.applyChangesLocked(&changes)
+	case current < changes.Version || current == changes.Version && c.checksum != changes.Checksum:
+		return false, nil
 	}
 	c.refreshTime.Store(max(c.refreshTime.Load(), int64(startTime)))
 	c.isUnreachable.Store(false)
@@ -182,7 +199,7 @@ func (c *cache) fetchChanges(ctx context.Context, read statemachine.ReadFunc) er
 		c.gapTimer = time.AfterFunc(maxRefreshGap, c.requestRefresh)
 	}
 	c.gapTimer.Reset(maxRefreshGap)
-	return nil
+	return true, nil
 }
 
 func (c *cache) applyChangesLocked(changes *changeSet) {
@@ -197,6 +214,7 @@ func (c *cache) applyChangesLocked(changes *changeSet) {
 		c.storeTenant(tenant)
 	}
 	c.version.Store(changes.Version)
+	c.checksum = changes.Checksum
 }
 
 // findAbsentNames returns the cached names that are not in tenants.

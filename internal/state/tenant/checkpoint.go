@@ -80,6 +80,7 @@ func (m *machine) loadKey(key, value []byte) error {
 			m.deleting[tenant.Name] = tenant
 		default:
 			m.live.Set(tenant.Name, tenant)
+			m.checksum += hashTenant(tenant)
 		}
 	default:
 		reader.Fail()

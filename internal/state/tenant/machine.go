@@ -15,9 +15,6 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// maxRecentChanges bounds the change history. A cache that is further behind loads all tenants.
-const maxRecentChanges = 1 << 16
-
 // machine is the replicated state. A *Tenant is never modified once it is stored, so a Reply may
 // encode it after the lock is released.
 type machine struct {
@@ -30,8 +27,10 @@ type machine struct {
 	// A name is in at most one of live and deleting.
 	live     btree.Map[string, *Tenant]
 	deleting map[string]*Tenant
-	// recentChanges has the name that each of the latest versions changed. It is not stored.
-	recentChanges []string
+	// checksum is the sum of hashTenant over live. It distinguishes the equal versions before and after a rollback.
+	checksum uint64
+	// recentChanges has one element for each of the latest versions. Neither it nor checksum is stored.
+	recentChanges []recentChange
 	dirtyNames    map[string]struct{}
 	ledger        debtLedger
 
@@ -60,18 +59,9 @@ func newMachine() *machine {
 	return m
 }
 
-func (m *machine) recordChange(name string) {
-	m.version++
-	m.dirtyNames[name] = struct{}{}
-	if len(m.recentChanges) == maxRecentChanges {
-		m.recentChanges = slices.Delete(m.recentChanges, 0, maxRecentChanges/2)
-	}
-	m.recentChanges = append(m.recentChanges, name)
-}
-
 func (m *machine) storeTenant(tenant *Tenant) {
-	m.live.Set(tenant.Name, tenant)
-	m.recordChange(tenant.Name)
+	previous, _ := m.live.Set(tenant.Name, tenant)
+	m.recordChange(tenant.Name, previous, tenant)
 }
 
 func (m *machine) applyCommand(command *statemachine.Command) ([]byte, error) {
@@ -89,7 +79,7 @@ func (m *machine) applyCommand(command *statemachine.Command) ([]byte, error) {
 	case commandFinishDeletion:
 		if tenant := m.deleting[arguments.Name]; tenant != nil && tenant.Incarnation == arguments.Incarnation {
 			delete(m.deleting, tenant.Name)
-			m.recordChange(tenant.Name)
+			m.recordChange(tenant.Name, nil, nil)
 		}
 		return nil, nil
 	case commandStartRestore:
@@ -155,7 +145,7 @@ func (m *machine) startDeletion(arguments *request, command *statemachine.Comman
 	m.deleting[name] = &Tenant{
 		Name: name, Incarnation: tenant.Incarnation, AbortVersion: tenant.AbortVersion, IsRecycled: isRecycled,
 	}
-	m.recordChange(name)
+	m.recordChange(name, tenant, nil)
 	if isRecycled {
 		m.storeBinEntry(BinEntry{
 			Tenant: tenant, Version: m.version, DeletedAt: arguments.DeletedAt, DeleteTime: command.Time,
@@ -248,7 +238,7 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		if arguments.IsVersionOnly {
 			return createReply(&changeSet{Version: m.version}, 0), nil
 		}
-		changes := m.collectChanges(arguments.Version)
+		changes := m.collectChanges(&arguments)
 		return createReply(changes, len(changes.Tenants)), nil
 	case readPage:
 		page := m.collectPage(arguments.Offset, arguments.Limit)
@@ -276,24 +266,6 @@ func createReply(message any, tenantCount int) statemachine.Reply {
 		Complete:     func([]byte, statemachine.PayloadReader) ([]byte, error) { return wire.Marshal(message), nil },
 		PayloadBytes: tenantCount * estimatedTenantBytes,
 	}
-}
-
-func (m *machine) collectChanges(sinceVersion uint64) *changeSet {
-	changes := &changeSet{Version: m.version}
-	if sinceVersion == 0 || sinceVersion > m.version || m.version-sinceVersion > uint64(len(m.recentChanges)) {
-		changes.IsComplete, changes.Tenants = true, m.live.Values()
-		return changes
-	}
-	names := slices.Clone(m.recentChanges[len(m.recentChanges)-int(m.version-sinceVersion):])
-	slices.Sort(names)
-	for _, name := range slices.Compact(names) {
-		if tenant, exists := m.live.Get(name); exists {
-			changes.Tenants = append(changes.Tenants, tenant)
-		} else {
-			changes.DeletedNames = append(changes.DeletedNames, name)
-		}
-	}
-	return changes
 }
 
 func (m *machine) collectPage(offset, limit int) (page []*Tenant) {

@@ -63,6 +63,8 @@ type request struct {
 	RestoresKeys       bool          `cbor:"14,keyasint,omitempty"`
 	Seed               [16]byte      `cbor:"15,keyasint,omitzero"`
 	RecycleAge         time.Duration `cbor:"16,keyasint,omitempty"`
+	// Checksum is that of the changeSet with Version. Release 52382ff neither sends nor compares it.
+	Checksum *uint64 `cbor:"17,keyasint,omitempty"`
 }
 
 // changeSet brings a cache from the requested version to Version.
@@ -72,6 +74,8 @@ type changeSet struct {
 	IsComplete   bool      `cbor:"2,keyasint,omitempty"`
 	Tenants      []*Tenant `cbor:"3,keyasint,omitempty"`
 	DeletedNames []string  `cbor:"4,keyasint,omitempty"`
+	// Checksum is machine.checksum. A cache only returns it, so releases need not compute it alike.
+	Checksum uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 func getAddress(kind statemachine.Kind) statemachine.Address {
