@@ -6,6 +6,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -53,16 +54,19 @@ func appendNode(destination []byte, node *Filter) []byte {
 	return destination
 }
 
-// Decode returns the filter that AppendFilter encoded, or a Corruption error. The result does not alias data.
+// Decode returns the filter that AppendFilter encoded, or a Corruption or NewerFormat error.
+// The result does not alias data.
 func Decode(data []byte) (*Filter, error) {
 	if len(data) == 0 {
 		return nil, nil
 	}
+	if err := version.CheckFormat("a filter", data[0], formatVersion); err != nil {
+		return nil, err
+	}
 	reader := wire.NewReader(data[1:])
-	if data[0] == formatVersion {
-		if root := readNode(&reader, 1); root != nil && reader.Err() == nil && reader.Len() == 0 {
-			return root, nil
-		}
+	root := readNode(&reader, 1)
+	if root != nil && reader.Err() == nil && reader.Len() == 0 {
+		return root, nil
 	}
 	return nil, errcode.Errorf(errcode.Corruption, "malformed filter: version=%d, length=%d", data[0], len(data))
 }

@@ -246,3 +246,13 @@ func TestInspectEncodingCountsLeavesAndFindsARegex(t *testing.T) {
 		}
 	}
 }
+
+func TestDecodeDistinguishesANewerFormatFromAnInvalidOne(t *testing.T) {
+	encoded := AppendFilter(nil, createAllKindsFilter(t))
+	for format, expected := range map[byte]errcode.Code{0: errcode.Corruption, formatVersion + 1: errcode.NewerFormat} {
+		encoded[0] = format
+		if _, err := Decode(encoded); errcode.GetCode(err) != expected {
+			t.Errorf("format=%d: err=%v, expected code=%d", format, err, expected)
+		}
+	}
+}
