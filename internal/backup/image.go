@@ -62,7 +62,8 @@ func loadShardImage(
 			return image.versions.LoadKey(key[1:], value)
 		}
 		if len(key) == 0 || image.machines[statemachine.ServiceID(key[0])] == nil {
-			return errcode.Errorf(errcode.NewerFormat, "key=%x belongs to no known service; use a newer release", key)
+			return errcode.Errorf(errcode.NewerFormat,
+				"%s belongs to no known service; use a newer release", statemachine.DescribeKey(key))
 		}
 		return image.machines[statemachine.ServiceID(key[0])].LoadKey(key[1:], value)
 	})

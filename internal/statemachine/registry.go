@@ -77,7 +77,12 @@ func (r *Registry) LoadKey(key, value []byte) error {
 	if load := r.keyTypes[key[0]].load; load != nil {
 		return load(key, value)
 	}
-	return errcode.Errorf(errcode.NewerFormat, "checkpoint key=%x has an unknown type; use a newer release", key)
+	return errcode.Errorf(errcode.NewerFormat, "checkpoint %s is unknown; use a newer release", DescribeKey(key))
+}
+
+// DescribeKey returns the type and length of a checkpoint key. Errors omit the rest, which can be a tenant's name.
+func DescribeKey(key []byte) string {
+	return fmt.Sprintf("key with type=%#x and length=%d", key[:min(len(key), 1)], len(key))
 }
 
 func (r *Registry) getRegistry() *Registry { return r }
@@ -107,7 +112,7 @@ type checkedWriter struct {
 
 func (w *checkedWriter) SetKey(key, value []byte) {
 	if registered := &w.registry.keyTypes[key[0]]; registered.load == nil || registered.minVersion > w.active {
-		panic(fmt.Sprintf("the type of checkpoint key=%x is not registered for shard_version=%d", key, w.active))
+		panic(fmt.Sprintf("checkpoint %s is not registered for shard_version=%d", DescribeKey(key), w.active))
 	}
 	w.ChangeWriter.SetKey(key, value)
 }

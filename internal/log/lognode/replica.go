@@ -288,8 +288,8 @@ func (r *replica) LoadKey(key, value []byte) error {
 	case len(key) > 0 && r.getMachine(statemachine.ServiceID(key[0])) != nil:
 		return r.machines[key[0]].LoadKey(key[1:], value)
 	}
-	return errcode.Errorf(errcode.NewerFormat,
-		"checkpoint key=%x of shard=%d belongs to no known service; use a newer release", key, r.handle.GetGroup())
+	return errcode.Errorf(errcode.NewerFormat, "checkpoint %s of shard=%d has no known service; use a newer release",
+		statemachine.DescribeKey(key), r.handle.GetGroup())
 }
 
 func (r *replica) FinishLoad() error {

@@ -36,7 +36,7 @@ func (m *Machine) loadHeader(_, value []byte) error {
 // LoadKey implements statemachine.Machine.
 func (m *Machine) LoadKey(key, value []byte) error {
 	if err := m.handlers.LoadKey(key, value); err != nil {
-		return fmt.Errorf("load shard=%d key=%x: %w", m.shardID, key, err)
+		return fmt.Errorf("load %s of shard=%d: %w", statemachine.DescribeKey(key), m.shardID, err)
 	}
 	return nil
 }

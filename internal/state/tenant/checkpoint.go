@@ -57,7 +57,7 @@ func (m *machine) writeBinEntries(writer statemachine.ChangeWriter) {
 func (m *machine) loadBinEntry(key, value []byte) error {
 	loaded := &BinEntry{}
 	if wire.Unmarshal(value, loaded) != nil || loaded.Tenant == nil {
-		return errcode.Errorf(errcode.Corruption, "tenant checkpoint entry is malformed: key=%q", key)
+		return errcode.Errorf(errcode.Corruption, "tenant checkpoint entry is malformed: %s", statemachine.DescribeKey(key))
 	}
 	m.insertBinEntry(loaded)
 	return nil
@@ -86,7 +86,7 @@ func (m *machine) loadKey(key, value []byte) error {
 		reader.Fail()
 	}
 	if reader.Err() != nil {
-		return errcode.Errorf(errcode.Corruption, "tenant checkpoint entry is malformed: key=%q", key)
+		return errcode.Errorf(errcode.Corruption, "tenant checkpoint entry is malformed: %s", statemachine.DescribeKey(key))
 	}
 	return nil
 }
