@@ -7,7 +7,8 @@ import (
 )
 
 func TestFaultyLeaderDelaysAlignedPeersByHalfAnIntervalAtMost(t *testing.T) {
-	const delay = time.Millisecond
+	// A batch arrives up to two delays after the start of its epoch. That must precede the syncDeadline, not equal it.
+	const delay = testBatchInterval/4 - time.Microsecond
 	for name, injectFault := range map[string]func(*testCluster, *testNode){
 		"late frames": func(c *testCluster, faulty *testNode) {
 			c.network.SetDelay(func(from, _ string) time.Duration {
