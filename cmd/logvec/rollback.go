@@ -17,9 +17,7 @@ import (
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/log/rollback"
-	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/rpc"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/tools/localcluster"
 )
@@ -134,7 +132,7 @@ func (a lossAcceptance) acceptAllLosses(ctx context.Context, data dataFlags) (er
 	}
 	history, err := rollback.StartHistory(ctx, store.Store, a.logger, rollback.AcceptAllLosses)
 	if err == nil {
-		a.printLine("Started history %d. Start the nodes, then run 'logvec cluster finalize' and 'logvec verify'.", history)
+		a.printLine("Started history %d. Start the nodes, then run 'logvec verify'.", history)
 	}
 	return errors.Join(err, store.Close())
 }
@@ -180,17 +178,11 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 	return nil
 }
 
-// finishRecovery finalizes the cluster, because no shard runs a job before it has started the history.
+// finishRecovery waits until the system shard serves, and then verifies the collections.
 func (a lossAcceptance) finishRecovery(ctx context.Context, cluster backup.Cluster) error {
-	active, err := statemachine.ReadVersion(ctx, cluster.Log, statemachine.SystemShard)
+	_, err := statemachine.ReadVersion(ctx, cluster.Log, statemachine.SystemShard)
 	if err != nil {
 		return fmt.Errorf("the cluster still waits; see 'logvec cluster status': %w", err)
-	}
-	if active < version.Histories {
-		a.printLine("Finalizing the upgrade, because a history needs cluster version %d.", version.Histories)
-		if _, err := membership.NewClient(cluster.Log).Finalize(ctx); err != nil {
-			return fmt.Errorf("compaction and backups wait for 'logvec cluster finalize': %w", err)
-		}
 	}
 	if a.skipsVerification {
 		return nil

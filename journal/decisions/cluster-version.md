@@ -21,6 +21,7 @@ The code had avoided new fields instead: a backup's timeout is stored in a times
 | Where is an older binary refused? | At its heartbeat, which precedes every join, and at its request for a data shard's route | At the join: a restarted node with an unchanged address does not join again. At the heartbeat alone: a query node or compactor of `52382ff` keeps working after that error |
 | How is a cluster founded? | The first leader raises every shard through the logs, and then creates the cluster. It waits 5 s at most for a data shard | The version among the initial keys: a founder whose first start follows the others' upgrade would begin with a different state at the same index |
 | An unknown command in the log? | The node stops, except at version 0, where every replica records an error | Always stopping: a leader of `52382ff` logs any kind, so one newer client could stop all upgraded replicas |
+| After an accepted loss? | The leader activates the version of histories at once, also beside older or stopped nodes | A finalization by the command: after `--offline` the upgrade stayed undoable, and a downgrade overwrote a backup's segments in 3 of 3 runs |
 | A restore? | Keeps the backup's version | The newest version: a backup from before an upgrade is the only way back after finalization |
 
 ## The automatic delay

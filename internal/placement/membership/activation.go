@@ -109,9 +109,13 @@ func (m *machine) getTimeUntilFinalizationLocked(query *statemachine.Query) (tim
 // encodeActivationLocked returns the encoded activation, or nil if no shard is due.
 func (m *machine) encodeActivationLocked(query *statemachine.Query) []byte {
 	m.observeUpgradeLocked(query)
+	systemShard := []statemachine.ShardID{statemachine.SystemShard}
+	if query.Log.History > 0 && query.Version < version.Histories && m.binaryVersion >= version.Histories {
+		// An older binary would reuse the object keys of the lost history, so this waits for no node and no delay.
+		return wire.Marshal(activation{Target: version.Histories, Shards: systemShard})
+	}
 	if m.isFinalizationDueLocked(query) {
-		shards := []statemachine.ShardID{statemachine.SystemShard}
-		return wire.Marshal(activation{Target: m.observations.upgrade.target, Shards: shards})
+		return wire.Marshal(activation{Target: m.observations.upgrade.target, Shards: systemShard})
 	}
 	due := activation{Target: query.Version}
 	for _, report := range m.collectReportsLocked(query.Time) {
