@@ -39,17 +39,14 @@ func (g *Gateway) setQuota(ctx context.Context, e *exchange) error {
 	return e.setJSONResponse(map[string]any{"removed_limits": removedLimits})
 }
 
-// updateQuota changes only the limits in the request. Its read and its write are separate operations.
+// updateQuota changes only the limits in the request.
 func (g *Gateway) updateQuota(ctx context.Context, e *exchange) error {
-	owner, err := g.config.Tenants.ReadLatestVersion(ctx, e.owner)
+	changes, err := e.parser.ParseQuota(e.requestBody, tenant.NewQuotaChanges())
 	if err != nil {
 		return err
 	}
-	quota, err := e.parser.ParseQuota(e.requestBody, owner.Quota)
+	quota, err := g.config.Tenants.UpdateQuota(ctx, e.owner, changes)
 	if err != nil {
-		return err
-	}
-	if err := g.config.Tenants.SetQuota(ctx, owner, quota); err != nil {
 		return err
 	}
 	return e.setJSONResponse(quota)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -113,4 +114,20 @@ func TestQuotaChangeRemovesNoLimitSilently(t *testing.T) {
 	s.requireResponse(testAdminKey, "GET", path, "", 200,
 		`"max_collections":5`, `"max_stored_bytes":7`, `"requests_per_second":0`)
 	s.requireResponse(testAdminKey, "PUT", path, `{"max_collections":6}`, 200, `{"removed_limits":{"max_stored_bytes":7}}`)
+}
+
+func TestConcurrentQuotaPatchesKeepEveryLimit(t *testing.T) {
+	s := startServer(t, Config{})
+	path := s.createTenant("acme").path + "/quota"
+	for limit := 1000; limit < 1020; limit++ {
+		var patches sync.WaitGroup
+		var fields []string
+		for _, name := range []string{"requests_per_second", "max_collections", "max_stored_bytes"} {
+			field := fmt.Sprintf("%q:%d", name, limit)
+			fields = append(fields, field)
+			patches.Go(func() { s.requireResponse(testAdminKey, "PATCH", path, "{"+field+"}", 200, field) })
+		}
+		patches.Wait()
+		s.requireResponse(testAdminKey, "GET", path, "", 200, fields...)
+	}
 }

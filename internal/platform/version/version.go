@@ -21,6 +21,8 @@ const (
 	RecycleBin
 	// SegmentSections makes compactors write indexed segments in format 2, which has typed sections.
 	SegmentSections
+	// QuotaUpdates changes single limits of a tenant's quota atomically.
+	QuotaUpdates
 
 	endOfList
 )

@@ -53,6 +53,7 @@ func newMachine() *machine {
 	for kind := commandStartRestore; kind <= commandExpireBinEntries; kind++ {
 		m.AddCommand(kind, version.RecycleBin, m.applyCommand)
 	}
+	m.AddCommand(commandUpdateQuota, version.QuotaUpdates, m.applyCommand)
 	m.AddKeyType(headerKey[0], version.Base, nil, m.loadKey)
 	m.AddKeyType(tenantKeyPrefix, version.Base, m.writeTenants, m.loadKey)
 	m.AddKeyType(binKeyPrefix, version.RecycleBin, m.writeBinEntries, m.loadBinEntry)
@@ -167,7 +168,7 @@ func (m *machine) abortDeletion(name string, epoch deletelock.Epoch) error {
 	return nil
 }
 
-// updateTenant replaces a live tenant with a modified copy. For commandRotateKey it returns the new key.
+// updateTenant replaces a live tenant with a modified copy. It returns a rotated key or an updated quota.
 func (m *machine) updateTenant(kind statemachine.Kind, arguments *request) (result []byte, err error) {
 	current, exists := m.live.Get(arguments.Name)
 	if !exists {
@@ -184,6 +185,9 @@ func (m *machine) updateTenant(kind statemachine.Kind, arguments *request) (resu
 		updated.ResourceName = arguments.ResourceName
 	case commandSetQuota:
 		updated.Quota = arguments.Quota
+	case commandUpdateQuota:
+		updated.Quota = current.Quota.applyChanges(arguments.Quota)
+		result = wire.Marshal(updated.Quota)
 	case commandCreateKey:
 		if len(updated.Keys) >= MaxKeyCount {
 			return nil, errcode.Errorf(errcode.InvalidArgument,

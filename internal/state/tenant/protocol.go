@@ -24,6 +24,8 @@ const (
 	commandFinishRestore
 	commandFinishPurge
 	commandExpireBinEntries
+	// commandUpdateQuota needs version.QuotaUpdates. It returns the new Quota.
+	commandUpdateQuota
 )
 
 // Reads. Each body is a CBOR request.
