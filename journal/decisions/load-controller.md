@@ -12,7 +12,7 @@ every request that has started, and behind each 10 ms time slice of a flush.
 ## Interface
 
 The controller is `overload.Scheduler`. Its unit of time is the **poll cycle**: the time until a processor has no runnable goroutine and polls the
-network. Raft, RPC replies and admitted requests never call the controller, and so come first. Everything else gets a bounded amount per cycle.
+network. Raft, RPC replies and admitted requests never call the controller, and so come first. New requests get a budget per cycle: 12 per processor.
 
 | Caller | Call | Contract |
 |---|---|---|
@@ -21,7 +21,6 @@ network. Raft, RPC replies and admitted requests never call the controller, and 
 | A round of admitted requests | None | A round never waits for admission, and has no queue or refusal of its own. Its CPU time lengthens the poll cycle, which slows admission |
 | Work above 0.25 ms | `Meter.Charge`, `Request.ReserveMemory` | [As before](tenant-scheduling.md). It belongs on the request's goroutine, not on a round's |
 | Any other queue | `QueueMonitor.ObserveQueue(now, delay, length)` | Returns short, draining, growing or standing. It replaces a queue's own timeouts |
-| Background CPU work | `TimeSlice.YieldIfDue()` | Runs for 0.5 ms per cycle, and for at least a third of a processor |
 
 A poll cycle does not see a single goroutine or a link that is saturated while a processor is idle. These calls are designed for that, and not built:
 
@@ -30,4 +29,40 @@ A poll cycle does not see a single goroutine or a link that is saturated while a
 | `ReportDelay(resource, delay)` | Once per round, sync or transfer: the wait of the oldest unserved element. Resources are the round loop, the link to a quorum, the WAL and the object store. A shard without a quorum reports nothing |
 | `AdmitWrite(ctx, tenant, contentLength)` | Also takes byte tokens. Their rate is unlimited until the link or the WAL reports a delay, and then follows the committed bytes. Reads pass waiting writes |
 | `AcquireTokens(ctx, class, byteCount)` | Classes in order: flush, catch-up, merge, cache fill, scrub, backup. Above their minimum rates they share one rate, which halves while a resource reports a delay |
+| `TimeSlice.YieldIfDue()` | Background CPU work runs for 0.5 ms per cycle, and for at least a third of a processor. Its prototype showed no gain; see below |
 | `SetBacklog(class, byteCount, deadline)` | Sets the class's minimum rate |
+
+## Measurements
+
+[Performance](../../docs/performance.md#overload) has the method and the result. Goodput and recovery meet their targets; the p99 of accepted requests met 150 ms in only two of seven runs.
+A p99 that includes the start of an overload cannot meet it while a burst may wait for 1 s. Below, goodput is in requests/s at 3C, with that p99 in ms, and each figure is one run.
+
+| Change, alone | Without | With | Verdict |
+|---|---|---|---|
+| Budget of 12 instead of 24, contended host | 1,700 (549) | 9,600 (301) | Chosen. A budget of 6 gave 9,200 (676), and refused a quarter more |
+| The budget grows with cycles above 6 ms | 18,100 (150) | 17,700 (219) | Kept, although it may cost tail latency. Otherwise cycles of 20 ms admit only 600 requests/s per processor, a third of C |
+| `TimeSlice` in pack builds and Pebble compactions | 17,400 (196); 17,700 (219); contended: 10,600 (185) | 19,200 (129); 13,000 (225); contended: 9,600 (301) | No gain shown; not kept |
+| Routing | 10,600 (287) | 17,400 (196) | Forwarded requests need no budget at their owner |
+| A standing queue outlasts a quiet second, busy machine | p99 of 120 to 575 per second | 109 to 135 | 3C is barely above saturation, so the queue empties between flushes |
+
+The gate did not change C: the search gave 5,290 steps/s with and without its first version, at 48 to 50% of the CPU.
+
+Beside the loads of `tools/isolation`, the other tenant had no error. On a busy machine, ten loads exceeded its p99 of 50 ms. Eight of those, all but `results` and `integer-arrays`,
+ran again on an idle one: 19 to 37 ms, against 16 to 36 ms for `52382ff`. `burst` gave 37 and 28 ms (one run of 5 s each).
+
+## What failed
+
+- **A standing state that any delay of 50 ms prolonged by 5 s.** On a contended host it refused 0.2 to 5% of the requests at 1.15C and 65% of the CPU. It now needs such a delay for a fifth of the time.
+- **Ending a burst whenever the queue had shrunk by a quarter.** Each pause of the clients did that, and nothing was refused for 8 s. The monitor now compares peaks.
+- **Blaming the gate for the first results.** The generator stalled for seconds while it opened connections and mapped memory, which takes 0.7 to 2.8 s per GiB on these virtual machines.
+- **Ranking tenants by requests in progress**, as the old gate did, was dropped on paper: a flood of short requests has few in progress. The rank is now the admissions in the current cycle.
+
+## Open
+
+- **Saturated links.** With 12 MB/s per log port and 4,400 steps/s, writes had a p99 of up to 8.5 s, and under 7% of the requests were refused. The leader's `maxQueueDelay` and
+  `maxStagingQueueDelay` remain. `QueueMonitor` cannot simply replace them: a bulk loader with 16 writers has a standing queue by design, and would be refused. That needs `AdmitWrite`.
+- **What ends C** is not isolated. In three traces at 1.15C on a contended host, a collection's mark phase took 116 to 178 ms, once or twice in 5 s, which is 2 to 7% of the time.
+  Most runs of over 2 ms were on request goroutines, and none of the eight largest groups was a flush. Page faults of a growing heap are a guess.
+- **A hot tenant.** With 3C on one tenant, the others' goodput was 13% at `52382ff`, 64% with the new gate, and **12%** at `53a585b` (one run each). In the last, 11% of their requests failed, and their p99 was 3 s.
+  The cause is unknown. A guess is that the hot tenant's paced writes held all of the generator's connections. The first two figures include that tenant's ordinary requests.
+- The seven pacers are unchanged.
