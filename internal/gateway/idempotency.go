@@ -24,6 +24,11 @@ func (e *exchange) parseIdempotencyHeaders() error {
 	switch {
 	case keyCount+issueTimeCount == 0:
 		return nil
+	case e.route.name == "swap_collections":
+		return errcode.Errorf(errcode.InvalidArgument,
+			"a swap accepts no %s, and a repetition undoes it: get a name's ID before a retry", idempotencyKeyHeader)
+	case !e.route.hasCollectionID:
+		return nil
 	case keyCount != 1 || issueTimeCount > 1:
 		return errcode.Errorf(errcode.InvalidArgument, "expected one %s header and at most one %s header, got %d and %d",
 			idempotencyKeyHeader, issueTimeHeader, keyCount, issueTimeCount)

@@ -167,6 +167,20 @@ class TestRecycleBin:
         assert parse_response(http_client.get(f"/tenants/{tenant}/keys")) == []
         parse_response(http_client.delete(f"/tenants/{tenant}"))
 
+    def test_swap_refuses_an_idempotency_key(
+        self, http_client: httpx.Client, database: Database
+    ) -> None:
+        active = database.create_collection({"a": None}, name="active")
+        database.create_collection({"b": None}, name="staged")
+        response = http_client.post(
+            database.build_path("swap_collections"),
+            json={"names": ["active", "staged"]},
+            headers={"Idempotency-Key": "swap-1"},
+        )
+        assert_error(response, 400)
+        assert "Idempotency-Key" in response.text
+        assert database.get_collection("active").id == active.id
+
     def test_swap_exchanges_names_and_keeps_ids(self, database: Database) -> None:
         active = database.create_collection({"a": None}, name="active")
         staged = database.create_collection({"b": None}, name="staged")
