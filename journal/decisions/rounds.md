@@ -27,8 +27,8 @@ with one disk. The versions alternate. Equal work differs by about 5%. † marks
 
 That is 2.7 times PostgreSQL's steps per CPU second. The highest passing rate was not measured.
 
-**The write p99 of the second row is not explained.** Only writes were slow, and the tail is absent without the wait for the receipts file, which lasts up to 0.5 s on
-a stalled disk. But `c3dac70` has that wait and no such tail, so the VM's disk may be the cause instead. Three runs of 18 s with the wait had 41†, 23 and 24 ms.
+The write p99 of the second row is not reproducible as a difference between the versions: it [follows the WAL's syncs](../measurements/write-tail-latency.md), and `52382ff` has such runs too.
+The first guess, the wait for the receipts file, was wrong. Three runs of 18 s with the wait had 41†, 23 and 24 ms.
 
 ## Design
 

@@ -1,0 +1,35 @@
+# The write p99 at 10,000 steps/s follows the WAL's syncs
+
+## Problem
+
+`23b8b16` had a write p99 of 169, 139 and 78 ms, against 50, 19 and 20 ms for `52382ff` ([rounds](../decisions/rounds.md#result)).
+The suspects were the wait for the receipts file, longer Raft batches, the two syncs of `state/node-state` per checkpoint, and admission.
+
+## Method
+
+`tools/peerbench/step_cost.py BINARY --flush-age 10s --warmup-seconds 14` on an idle 32-vCPU AMD EPYC VM. The three servers and the object store share one virtual disk
+(ext4 without a journal, mounted with `discard`), whose host has other tenants. A temporary patch of `ba39b13` selected each variant by an environment variable.
+It logged every `stat` or `pwrite` of the receipts file over 10 ms, and every `fdatasync` of a WAL over 20 ms. No run had an error or a wrong answer.
+
+## Variants
+
+Each row is one run, in the order of execution. The counts cover all three servers, from their start.
+
+| Version | CPU µs | Query p50; p99 ms | Write p50; p99 ms | Slow WAL syncs: count; total ms | Slow receipt calls |
+|---|---|---|---|---|---|
+| `ba39b13` | 500 | 15; 98 | 14; 157 | 86; 2,256 | 2, of 10 and 11 ms |
+| No wait for receipts (unsafe) | 417 | 10; 23 | 10; 21 | 0 | 0 |
+| **`52382ff`** | 516 | 7; 73 | 7; **440** | Not logged | Not logged |
+| `ba39b13` | 393 | 11; 25 | 11; 25 | 17; 451 | 0 |
+| Batches of four round trips, up to 4 ms | 462 | 7; 28 | 6; 47 | 42; 1,415 | 0 |
+| No copy of the node state (unsafe) | 414 | 11; 29 | 11; 41 | 41; 1,031 | 0 |
+| No sync of receipts (unsafe) | 401 | 11; 24 | 11; 23 | 0 | 0 |
+
+## Conclusion
+
+- **The tail is not specific to the new code.** `52382ff` had the worst run, and one binary had both 25 and 157 ms. No code was changed.
+- The six instrumented runs have the same order by write p99 as by the total of their slow WAL syncs.
+- The wait for receipts was the wrong guess: no call took over 11 ms, even in the run with 157 ms. A file system with a journal was not measured.
+- Slow syncs also occur with short batches, and without the copy of the node state. Admission was not varied.
+- Longer batches do cost 4 ms at the median, and save about an eighth of the CPU time.
+- One run per variant cannot show a smaller effect, such as one of the receipts' sync on the WAL's.
