@@ -336,4 +336,4 @@ Each file records one design decision, bug or measurement, with the options that
 - Measurement: [The full data set on cells](measurements/full-size-runs.md)
 - Measurement: [Large collections before the pool](measurements/large-collection-baseline.md)
 - Measurement: [Separate machines at `49a45f1`](measurements/separate-machines-baseline.md)
-- [Write tail latency](measurements/write-tail-latency.md): the write p99 at 10,000 steps/s follows the WAL's syncs, not the wait for receipts.
+- Measurement: [The write p99 follows the WAL's syncs](measurements/write-tail-latency.md)

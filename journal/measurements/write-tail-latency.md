@@ -25,10 +25,25 @@ Each row is one run, in the order of execution. The counts cover all three serve
 | No copy of the node state (unsafe) | 414 | 11; 29 | 11; 41 | 41; 1,031 | 0 |
 | No sync of receipts (unsafe) | 401 | 11; 24 | 11; 23 | 0 | 0 |
 
+## Disk and tmpfs
+
+On a second VM, a separate process overwrote and synced 4 KiB on the disk every 20 ms. `TMPDIR=/dev/shm` moved the cluster's data to tmpfs. Each row is one run.
+
+| Data on | Version | CPU µs | Query p50; p99 ms | Write p50; p99 ms | Slowest sync of the probe under load, ms |
+|---|---|---|---|---|---|
+| tmpfs | `52382ff` | 531 | 7; 135 | 6; 132 | 5 |
+| tmpfs | `ba39b13` | 441 | 9; 21 | 9; 19 | 2 |
+| Disk | `52382ff` | 555 | 9; 28 | 9; 47 | 49 |
+| Disk | `ba39b13` | 458 | 12; 28 | 12; 34 | 61 |
+
+With either version on the disk, the probe's syncs took at most 10 ms until about 11 GiB had been written, after 23 and 26 s. They then slowed down, at an unchanged write rate.
+In the last run, the slowest syncs of the probe and of the WALs both came after about 29 s. Writeback on the host would explain that, but the host was not observed.
+The tail of the first row, which includes the queries, is not explained.
+
 ## Conclusion
 
 - **The tail is not specific to the new code.** `52382ff` had the worst run, and one binary had both 25 and 157 ms. No code was changed.
-- The six instrumented runs have the same order by write p99 as by the total of their slow WAL syncs.
+- The six instrumented runs have the same order by write p99 as by the total of their slow WAL syncs. Another process's syncs on that disk are slow too.
 - The wait for receipts was the wrong guess: no call took over 11 ms, even in the run with 157 ms. A file system with a journal was not measured.
 - Slow syncs also occur with short batches, and without the copy of the node state. Admission was not varied.
 - Longer batches do cost 4 ms at the median, and save about an eighth of the CPU time.
