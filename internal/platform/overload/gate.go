@@ -39,6 +39,8 @@ type gate struct {
 	cycleStartTime                time.Time
 	// isCycling is set while runCycles runs, which it does at least while a request waits.
 	isCycling bool
+	// budgetExhausted ends a blockedCycleInterval, which would otherwise limit the rate of all other tenants.
+	budgetExhausted chan struct{}
 	// arrivals holds the waiters in order of arrival, and some that have left the queue.
 	arrivals        []*arrival
 	chargedAccounts []*account
@@ -56,7 +58,7 @@ type arrival struct {
 func (g *gate) initialize(waitForPoll func(), processorCount, maxRequestCount int) {
 	g.fairQueue.initialize(g.tryAdmitWaiterLocked)
 	g.waitForPoll, g.maxRequestCount = waitForPoll, maxRequestCount
-	g.cycleBudget = cycleRequestsPerProcessor * processorCount
+	g.cycleBudget, g.budgetExhausted = cycleRequestsPerProcessor*processorCount, make(chan struct{}, 1)
 	g.remainingBudget, g.minRankedUsage = g.cycleBudget, int64(g.cycleBudget/tenantShareDivisor)
 }
 
@@ -117,6 +119,12 @@ func (g *gate) admitRequest(ctx context.Context, tenant string, isForwarded bool
 // spendBudgetLocked asks for the next poll at half of the budget, so that no request waits while a processor is idle.
 func (g *gate) spendBudgetLocked() {
 	g.remainingBudget--
+	if g.remainingBudget == 0 {
+		select {
+		case g.budgetExhausted <- struct{}{}:
+		default:
+		}
+	}
 	if g.isCycling || g.remainingBudget > g.cycleBudget/2 {
 		return
 	}
@@ -164,7 +172,10 @@ func (g *gate) requestCyclesLocked() {
 func (g *gate) runCycles() {
 	for hasWaiters, isBlocked := true, false; hasWaiters; {
 		if isBlocked {
-			time.Sleep(blockedCycleInterval)
+			select {
+			case <-time.After(blockedCycleInterval):
+			case <-g.budgetExhausted:
+			}
 		}
 		startTime := time.Now()
 		g.waitForPoll()

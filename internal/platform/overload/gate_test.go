@@ -207,3 +207,59 @@ func TestWaitForAdmissionEndsWithItsContext(t *testing.T) {
 		}
 	})
 }
+
+// measureBurstDelay returns the time in which the gate admits requestCount concurrent requests of tenant.
+func measureBurstDelay(t *testing.T, s *Scheduler, tenant string, requestCount int) time.Duration {
+	startTime := time.Now()
+	var requests sync.WaitGroup
+	for range requestCount {
+		requests.Go(func() {
+			request, err := s.AdmitRequest(t.Context(), tenant)
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			request.Close()
+		})
+	}
+	requests.Wait()
+	return time.Since(startTime)
+}
+
+func TestAdmissionIsImmediateAfterSaturationEnds(t *testing.T) {
+	var pollDelay atomic.Int64
+	pollDelay.Store(int64(saturatedCycle))
+	config := Config{ProcessorCount: 2, WaitForPoll: func() { time.Sleep(time.Duration(pollDelay.Load())) }}
+	runWithScheduler(t, config, func(t *testing.T, s *Scheduler) {
+		counts, stop := runClients(t, s, "tenant", 2000)
+		time.Sleep(1500 * time.Millisecond)
+		stop()
+		if counts[1].Load() == 0 {
+			t.Error("refusal_count=0, expected a standing queue")
+		}
+		pollDelay.Store(0)
+		time.Sleep(2 * blockedCycleInterval)
+		if delay := measureBurstDelay(t, s, "tenant", 1000); delay > 0 {
+			t.Errorf("delay=%v, expected immediate admissions", delay)
+		}
+	})
+}
+
+func TestSlowRequestsOfOneTenantDoNotDelayTheAdmissionOfAnother(t *testing.T) {
+	runWithScheduler(t, Config{ProcessorCount: 2, MaxRequestCount: 2000}, func(t *testing.T, s *Scheduler) {
+		defer runWorkers(t, 1500, func(ctx context.Context, _ int) {
+			request, err := s.AdmitRequest(ctx, "slow")
+			if err == nil {
+				time.Sleep(time.Second)
+				request.Close()
+			}
+		})()
+		for range 30 {
+			time.Sleep(103 * time.Millisecond)
+			if delay := measureBurstDelay(t, s, "other", 200); delay > 0 {
+				t.Errorf("delay=%v with idle processors, expected immediate admissions", delay)
+				return
+			}
+		}
+	})
+}

@@ -29,8 +29,8 @@ func runWithScheduler(t *testing.T, config Config, test func(*testing.T, *Schedu
 	synctest.Test(t, func(t *testing.T) {
 		s := NewScheduler(config, nil)
 		test(t, s)
-		time.Sleep(time.Second) // The gate's last poll cycle ends.
 		requireIdle(t, &s.gate.fairQueue, &s.memory.fairQueue, &s.processors.fairQueue)
+		time.Sleep(time.Second) // The gate's last poll cycle ends.
 	})
 }
 
