@@ -20,6 +20,8 @@ const (
 	blockedCycleInterval = 10 * time.Millisecond
 	// A tenant keeps its position in the order of arrival until it has a tenantShareDivisor-th of a cycle's budget.
 	tenantShareDivisor = 8
+	// A tenant with dominantBudgetCount budgets of requests in progress is dominant; see isDominantLocked.
+	dominantBudgetCount = 2
 )
 
 // gate starts requests no faster than the processors finish the work that has already started.
@@ -39,6 +41,8 @@ type gate struct {
 	cycleStartTime                time.Time
 	// isCycling is set while runCycles runs, which it does at least while a request waits.
 	isCycling bool
+	// hasDeferredTenant is set if a dominant tenant waits only for the next cycle.
+	hasDeferredTenant bool
 	// budgetExhausted ends a blockedCycleInterval, which would otherwise limit the rate of all other tenants.
 	budgetExhausted chan struct{}
 	// arrivals holds the waiters in order of arrival, and some that have left the queue.
@@ -72,9 +76,21 @@ func (g *gate) tryStartLocked(owner *account) bool {
 	return true
 }
 
+// isDominantLocked reports whether owner has many requests in progress beside those of another tenant, in a standing
+// queue. It then gets one admission per processor and cycle, because the unused budget of the others would lengthen
+// their cycles. An idle processor ends a cycle at once, so owner still gets the spare CPU time.
+func (g *gate) isDominantLocked(owner *account) bool {
+	return g.monitor.state == QueueStanding && owner.requestCount >= dominantBudgetCount*g.cycleBudget &&
+		owner.requestCount < g.requestCount
+}
+
 func (g *gate) tryAdmitWaiterLocked(owner *account, _ *waiter) decision {
 	if g.remainingBudget <= 0 {
 		return decisionStop
+	}
+	if g.isDominantLocked(owner) && owner.usage >= int64(g.cycleBudget/cycleRequestsPerProcessor) {
+		g.hasDeferredTenant = true
+		return decisionSkip
 	}
 	if !g.tryStartLocked(owner) {
 		return decisionSkip
@@ -96,7 +112,7 @@ func (g *gate) admitRequest(ctx context.Context, tenant string, isForwarded bool
 		if g.tryStartLocked(owner) {
 			err = nil
 		}
-	case g.remainingBudget > 0 && g.tryStartLocked(owner):
+	case g.remainingBudget > 0 && !g.isDominantLocked(owner) && g.tryStartLocked(owner):
 		g.spendBudgetLocked()
 		err = nil
 	default:
@@ -182,7 +198,7 @@ func (g *gate) runCycles() {
 		g.mutex.Lock()
 		now := time.Now()
 		g.startCycleLocked(now, now.Sub(startTime))
-		hasWaiters, isBlocked = g.waiterCount > 0, g.remainingBudget > 0
+		hasWaiters, isBlocked = g.waiterCount > 0, g.remainingBudget > 0 && !g.hasDeferredTenant
 		g.isCycling = hasWaiters
 		g.mutex.Unlock()
 	}
@@ -192,6 +208,7 @@ func (g *gate) runCycles() {
 func (g *gate) startCycleLocked(now time.Time, pollDelay time.Duration) {
 	factor := min(max(1, float64(pollDelay)/float64(maxRequestCycle)), maxBudgetFactor)
 	g.remainingBudget, g.cycleStartTime = int(factor*float64(g.cycleBudget)), now
+	g.hasDeferredTenant = false
 	g.dispatchLocked()
 	for _, owner := range g.chargedAccounts {
 		g.addUsageLocked(owner, -owner.usage)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -261,5 +262,39 @@ func TestSlowRequestsOfOneTenantDoNotDelayTheAdmissionOfAnother(t *testing.T) {
 				return
 			}
 		}
+	})
+}
+
+func TestDominantTenantIsLimitedOnlyBesideAnotherOnSaturatedProcessors(t *testing.T) {
+	var pollDelay, inProgressCount atomic.Int64
+	config := Config{ProcessorCount: 2, WaitForPoll: func() { time.Sleep(time.Duration(pollDelay.Load())) }}
+	runWithScheduler(t, config, func(t *testing.T, s *Scheduler) {
+		const clientCount = 2000
+		pollDelay.Store(int64(saturatedCycle))
+		defer runWorkers(t, clientCount, func(ctx context.Context, _ int) {
+			request, err := s.AdmitRequest(ctx, "dominant")
+			if err == nil {
+				inProgressCount.Add(1)
+				time.Sleep(100 * time.Millisecond)
+				inProgressCount.Add(-1)
+				request.Close()
+			}
+		})()
+		checkInProgressCount := func(phase string, minCount, maxCount int64) {
+			time.Sleep(1500 * time.Millisecond)
+			synctest.Wait()
+			if count := inProgressCount.Load(); count < minCount || count > maxCount {
+				t.Errorf("%s: in_progress_count=%d, expected %d to %d", phase, count, minCount, maxCount)
+			}
+		}
+		checkInProgressCount("one tenant", 900, 1000)
+		other, err := s.AdmitRequest(t.Context(), "other")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer other.Close()
+		checkInProgressCount("two tenants", 48, 100)
+		pollDelay.Store(0)
+		checkInProgressCount("idle processors", clientCount, clientCount)
 	})
 }
