@@ -50,6 +50,39 @@ The gate did not change C: the search gave 5,290 steps/s with and without its fi
 Beside the loads of `tools/isolation`, the other tenant had no error. On a busy machine, ten loads exceeded its p99 of 50 ms. Eight of those, all but `results` and `integer-arrays`,
 ran again on an idle one: 19 to 37 ms, against 16 to 36 ms for `52382ff`. `burst` gave 37 and 28 ms (one run of 5 s each).
 
+## A hot tenant
+
+With 3C on one tenant, single runs gave the others a goodput of 13% at `52382ff`, 64% with the new gate, and 12% at `53a585b`. The first two include that tenant's ordinary requests.
+That suggested a regression from lazy timers or from Raft batches of 8 ms. Repeated runs show none: `e92d60d`, which has neither, is no better.
+
+```sh
+TMPDIR=/dev/shm taskset -c 6-18 logvec bench --server-cores 0-1/2-3/4-5 --rate 0.1058 --scale 0.002 --warmup 3s --audit-share 0.02 \
+    --scenario 0:load=0.6,1:hot-tenant=3,4:mark,14:end --server-binary FILE
+```
+
+Each figure is the last phase of one run, with the same generator. Builds and tests kept the machine's load average between 19 and 47, so the figures are below those of an idle one.
+
+| Servers | Others' goodput, % | p99 of their answered requests, ms | Hot tenant's successes, 1,000/s |
+|---|---|---|---|
+| `e92d60d` | 26; 27 | 929; 516 | 11.2; 11.2 |
+| `1e97f9e` | 22; 39; 31; 49 | 1,163; 692; 827; 407 | 10.8; 14.1; 13.1; 13.9 |
+| With `--batch-interval=4ms` | 40 | 565 | 13.4 |
+| In a standing queue, a tenant gets a quarter of the budget | 61 | 409 | 13.9 |
+| **There, a dominant tenant gets one admission per processor and cycle** | 58; 68; 58; 54 | 790; 280; 1,335; 557 | 14.0; 13.0; 12.5; 11.1 |
+| There, a tenant has at most 96 requests in progress | 84; 80 | 160; 156 | 10.5; 9.8 |
+
+The gate ordered tenants fairly, but gave the hot one all of the remaining budget, and the others' admitted requests waited behind that work. A tenant is now dominant
+while it has two budgets of requests in progress and another tenant has any. That raises the goodput, but shows no gain in the p99.
+
+The fixed limit isolates best, and leaves 13 to 17% of the CPU idle. It was rejected on paper: a tenant whose requests wait for a slow log or object store would keep its own queue standing,
+and get 429 from an idle node. It needs a release that follows the CPU's use. A quarter of the budget would also apply to a tenant that is alone.
+
+The p99 of 504 ms at 3C on all tenants does not follow the batch interval either. On the same busy machine, one run each of 15 s gave this goodput and p99:
+11,000 (339) at `e92d60d`; 11,600 (346) at `1e97f9e`; 13,900 (532) with batches of 4 ms; 12,100 (462) with the limit on a dominant tenant.
+
+A restored test found another fault. While all waiters were at their limit of requests in progress, a cycle lasted 10 ms, which held the other tenants of an idle node
+to 1,200 requests/s per processor. An exhausted budget now ends such a cycle.
+
 ## What failed
 
 - **A standing state that any delay of 50 ms prolonged by 5 s.** On a contended host it refused 0.2 to 5% of the requests at 1.15C and 65% of the CPU. It now needs such a delay for a fifth of the time.
@@ -63,6 +96,6 @@ ran again on an idle one: 19 to 37 ms, against 16 to 36 ms for `52382ff`. `burst
   `maxStagingQueueDelay` remain. `QueueMonitor` cannot simply replace them: a bulk loader with 16 writers has a standing queue by design, and would be refused. That needs `AdmitWrite`.
 - **What ends C** is not isolated. In three traces at 1.15C on a contended host, a collection's mark phase took 116 to 178 ms, once or twice in 5 s, which is 2 to 7% of the time.
   Most runs of over 2 ms were on request goroutines, and none of the eight largest groups was a flush. Page faults of a growing heap are a guess.
-- **A hot tenant.** With 3C on one tenant, the others' goodput was 13% at `52382ff`, 64% with the new gate, and **12%** at `53a585b` (one run each). In the last, 11% of their requests failed, and their p99 was 3 s.
-  The cause is unknown. A guess is that the hot tenant's paced writes held all of the generator's connections. The first two figures include that tenant's ordinary requests.
+- **A hot tenant** still makes the others miss their target; see [above](#a-hot-tenant). Its requests that wait for admission, a CPU slot or pacing each hold a connection,
+  and only 16,384 in progress bound them. The limit on a dominant tenant starts after 1 s, with the standing queue. `tools/isolation` was not repeated with it.
 - The seven pacers are unchanged.
