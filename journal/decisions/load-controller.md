@@ -81,7 +81,7 @@ The p99 of 504 ms at 3C on all tenants does not follow the batch interval either
 11,000 (339) at `e92d60d`; 11,600 (346) at `1e97f9e`; 13,900 (532) with batches of 4 ms; 12,100 (462) with the limit on a dominant tenant.
 
 A restored test found another fault. While all waiters were at their limit of requests in progress, a cycle lasted 10 ms, which held the other tenants of an idle node
-to 1,200 requests/s per processor. An exhausted budget now ends such a cycle.
+to 1,200 requests/s per processor. A request that waits only for budget now ends such a cycle.
 
 ## What failed
 

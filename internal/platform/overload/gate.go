@@ -43,8 +43,8 @@ type gate struct {
 	isCycling bool
 	// hasDeferredTenant is set if a dominant tenant waits only for the next cycle.
 	hasDeferredTenant bool
-	// budgetExhausted ends a blockedCycleInterval, which would otherwise limit the rate of all other tenants.
-	budgetExhausted chan struct{}
+	// budgetRequested ends a blockedCycleInterval, which would otherwise limit the rate of all other tenants.
+	budgetRequested chan struct{}
 	// arrivals holds the waiters in order of arrival, and some that have left the queue.
 	arrivals        []*arrival
 	chargedAccounts []*account
@@ -62,13 +62,17 @@ type arrival struct {
 func (g *gate) initialize(waitForPoll func(), processorCount, maxRequestCount int) {
 	g.fairQueue.initialize(g.tryAdmitWaiterLocked)
 	g.waitForPoll, g.maxRequestCount = waitForPoll, maxRequestCount
-	g.cycleBudget, g.budgetExhausted = cycleRequestsPerProcessor*processorCount, make(chan struct{}, 1)
+	g.cycleBudget, g.budgetRequested = cycleRequestsPerProcessor*processorCount, make(chan struct{}, 1)
 	g.remainingBudget, g.minRankedUsage = g.cycleBudget, int64(g.cycleBudget/tenantShareDivisor)
 }
 
-// tryStartLocked applies the limit on requests in progress. A tenant may have no more than remain free.
+// isAtRequestLimitLocked applies the limit on requests in progress. A tenant may have no more than remain free.
+func (g *gate) isAtRequestLimitLocked(owner *account) bool {
+	return owner.requestCount >= g.maxRequestCount-g.requestCount
+}
+
 func (g *gate) tryStartLocked(owner *account) bool {
-	if owner.requestCount >= g.maxRequestCount-g.requestCount {
+	if g.isAtRequestLimitLocked(owner) {
 		return false
 	}
 	owner.requestCount++
@@ -135,12 +139,6 @@ func (g *gate) admitRequest(ctx context.Context, tenant string, isForwarded bool
 // spendBudgetLocked asks for the next poll at half of the budget, so that no request waits while a processor is idle.
 func (g *gate) spendBudgetLocked() {
 	g.remainingBudget--
-	if g.remainingBudget == 0 {
-		select {
-		case g.budgetExhausted <- struct{}{}:
-		default:
-		}
-	}
 	if g.isCycling || g.remainingBudget > g.cycleBudget/2 {
 		return
 	}
@@ -156,6 +154,12 @@ func (g *gate) waitForAdmissionLocked(ctx context.Context, owner *account) error
 	waiting.priority, waiting.granted = g.takeSequenceLocked(), make(chan struct{})
 	g.addWaiterLocked(owner, &waiting.waiter)
 	g.arrivals = append(g.arrivals, waiting)
+	if !g.isAtRequestLimitLocked(owner) {
+		select {
+		case g.budgetRequested <- struct{}{}:
+		default:
+		}
+	}
 	g.requestCyclesLocked()
 	g.mutex.Unlock()
 	err := waitForGrant(ctx, waiting.granted, time.Time{})
@@ -190,7 +194,7 @@ func (g *gate) runCycles() {
 		if isBlocked {
 			select {
 			case <-time.After(blockedCycleInterval):
-			case <-g.budgetExhausted:
+			case <-g.budgetRequested:
 			}
 		}
 		startTime := time.Now()
