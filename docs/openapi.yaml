@@ -472,6 +472,40 @@ paths:
           headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}}
           content: {application/json: {schema: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: countMatches
+      summary: Count the records that match a filter, optionally by a metadata value
+      x-access: read
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                ids: {type: array, items: {type: string}}
+                where: {type: object, description: See "Filters" in api.md}
+                where_document: {type: object, description: See "Filters" in api.md}
+                group_by: {type: string, minLength: 1, description: A metadata key}
+      responses:
+        "200":
+          description: Success
+          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [count]
+                properties:
+                  count: {type: integer}
+                  groups:
+                    type: array
+                    description: Only with group_by
+                    items:
+                      type: object
+                      required: [value, count]
+                      properties: {value: {description: A scalar or null}, count: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/indexing_status:
     parameters:
       - $ref: "#/components/parameters/tenant"

@@ -334,6 +334,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Measurement: [What the correctness fixes cost together](measurements/cost-of-the-fixes.md)
 - Measurement: [The full load on separate machines](measurements/full-load.md)
 - Measurement: [The full data set on cells](measurements/full-size-runs.md)
+- Measurement: [Filtered and grouped counts](measurements/grouped-counts.md)
 - Measurement: [Large collections before the pool](measurements/large-collection-baseline.md)
 - Measurement: [Separate machines at `49a45f1`](measurements/separate-machines-baseline.md)
 - Measurement: [The write p99 follows the WAL's syncs](measurements/write-tail-latency.md)

@@ -18,6 +18,7 @@ var validBodies = map[string][]string{
 	"delete": {`{"ids":["secret-other"]}`, `{"where":{"k":1}}`, `{"where":{"k":1},"limit":0}`, `{}`},
 
 	"fork":              {`{"new_name":"forked"}`},
+	"count_matches":     {`{}`, `{"ids":[]}`, `{"where":{"k":1},"group_by":"k"}`},
 	"update_collection": {`{"new_name":"renamed"}`, `{}`},
 	"create_collection": {`{"name":"created"}`, `{"name":"created","get_or_create":true}`, `{"name":"notes"}`},
 }
@@ -83,7 +84,7 @@ func TestReadOnlyKeyChangesNothing(t *testing.T) {
 	forEachRequest(s, owner, owner, func(r *route, method, path, body string) {
 		switch {
 		case r.method == anyMethod:
-		case r.name == "query" || r.name == "get" ||
+		case r.name == "query" || r.name == "get" || r.name == "count_matches" ||
 			(method == "GET" && !strings.HasSuffix(r.name, "_tenants") && r.name != "list_keys" && r.name != "routes"):
 			s.requireResponse(owner.readOnlyKey, method, path, body, 200)
 		default:

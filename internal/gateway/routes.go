@@ -69,6 +69,7 @@ func (g *Gateway) createRoutes() []route {
 	addRoute("POST", collectionPath+"/delete", "delete", accessWrite, g.deleteRecords)
 	addRoute("POST", collectionPath+"/get", "get", accessRead, g.getRecords)
 	addRoute("GET", collectionPath+"/count", "count", accessRead, g.countRecords)
+	addRoute("POST", collectionPath+"/count", "count_matches", accessRead, g.countMatches)
 	addRoute("GET", collectionPath+"/indexing_status", "indexing_status", accessRead, g.getIndexingStatus)
 	addRoute("POST", collectionPath+"/issue_time", "issue_time", accessWrite, g.createIssueTime)
 	addRoute("POST", collectionPath+"/cancel", "cancel", accessWrite, g.cancelWrite)

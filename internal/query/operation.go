@@ -30,6 +30,9 @@ const (
 	kindGet
 	kindCount
 	// The values 4 to 7 are retired.
+
+	// kindCountValues needs version.GroupedCounts. The one list of its answer is a result of table.Group.CountValues.
+	kindCountValues operationKind = 8
 )
 
 // operation is a read of a collection or of some of its partitions. It has no effect, so it may be repeated on any node.
@@ -48,6 +51,8 @@ type operation struct {
 	// limit is the result count of a search, or the limit of a get.
 	skipCount, limit int
 	mergeHints       index.MergeHints
+	// groupKey is the metadata key of kindCountValues.
+	groupKey []byte
 	// isHedge is transmitted as the RPC method.
 	isHedge bool
 	// isLimitShared makes a coordinator ask each node for its share of limit. It is not transmitted.
@@ -135,6 +140,7 @@ func readByteStrings[T ~[]byte](reader *wire.Reader) []T {
 //	bool has IDs, the IDs
 //	uvarint count, length-prefixed float32 vectors
 //	with partitions: float32 kept share and distance limit, bools has distance limit and has predecessors
+//	for kindCountValues: length-prefixed group key
 //	the lineage of the snapshot
 func appendOperation(destination []byte, op *operation) []byte {
 	destination = view.AppendKey(append(destination, byte(op.kind), byte(op.include)), &op.key)
@@ -154,6 +160,9 @@ func appendOperation(destination []byte, op *operation) []byte {
 	if hints := &op.mergeHints; len(op.snapshot.Partitions) > 0 {
 		destination = wire.AppendUint32(wire.AppendUint32(destination, math.Float32bits(hints.KeptShare)), math.Float32bits(hints.DistanceLimit))
 		destination = wire.AppendBool(wire.AppendBool(destination, hints.HasDistanceLimit), op.snapshot.HasPredecessors)
+	}
+	if op.kind == kindCountValues {
+		destination = wire.AppendBytes(destination, op.groupKey)
 	}
 	return appendLineage(destination, &op.snapshot.Snapshot)
 }
@@ -185,8 +194,12 @@ func decodeOperation(body []byte) (operation, error) {
 		}
 		op.snapshot.HasPredecessors = reader.ReadBool()
 	}
+	if op.kind == kindCountValues {
+		op.groupKey = reader.ReadBytes()
+	}
 	readLineage(&reader, &op.snapshot.Snapshot)
-	if reader.Err() != nil || reader.Len() > 0 || op.kind < kindSearch || op.kind > kindCount || op.snapshot.PartitionBits > view.MaxHashBits {
+	isKnownKind := (op.kind >= kindSearch && op.kind <= kindCount) || op.kind == kindCountValues
+	if reader.Err() != nil || reader.Len() > 0 || !isKnownKind || op.snapshot.PartitionBits > view.MaxHashBits {
 		return operation{}, errcode.Errorf(errcode.Internal, "malformed query operation: kind=%d, length=%d", op.kind, len(body))
 	}
 	return op, nil
@@ -218,7 +231,7 @@ func (a *answer) getSizeBytes() (sizeBytes int) {
 
 // getListCount returns the number of row or candidate lists in the operation's answer.
 func (op *operation) getListCount() int {
-	if op.kind == kindGet {
+	if op.kind == kindGet || op.kind == kindCountValues {
 		return 1
 	}
 	return len(op.vectors)

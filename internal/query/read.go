@@ -74,6 +74,12 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 			Selector: selector, SkipCount: op.skipCount, Limit: op.limit, Include: op.include,
 			MaxResultBytes: maxResultBytes, AdmitResult: metered.admitResult,
 		})
+	case kindCountValues:
+		answered.lists = make([]table.Rows, 1)
+		answered.lists[0], err = tables.CountValues(ctx, &table.CountValuesRequest{Selector: selector, Key: op.groupKey})
+		if err == nil {
+			err = metered.admitResult(len(answered.lists[0]))
+		}
 	case kindCount:
 		answered.count, err = tables.Count(ctx, &selector)
 	}

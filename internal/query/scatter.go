@@ -69,6 +69,9 @@ func (e *executor) coordinateOperation(ctx context.Context, op *operation, state
 		forwarder: e.forwarder, distances: &e.distances, state: state, partitionBits: state.PartitionBits, isHedge: op.isHedge,
 		routes: e.router.RoutePartitions(op.key.Collection.ID, state.PartitionBits), assignment: e.router.GetMap().Collections[op.key.Collection.ID],
 	}
+	if op.kind == kindCountValues {
+		return partitions.countValues(ctx, op)
+	}
 	if op.kind == kindCount {
 		answers, err := partitions.gatherAnswers(ctx, op)
 		return partitions.createAnswer(nil, sumCounts(answers), err)

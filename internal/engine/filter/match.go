@@ -142,3 +142,15 @@ func compareIntWithFloat(left int64, right float64) int {
 	integerPart := math.Trunc(right)
 	return cmp.Or(cmp.Compare(left, int64(integerPart)), cmp.Compare(integerPart, right))
 }
+
+// CompareScalars defines the order false, true, numbers, strings by their bytes, and last the empty value.
+func CompareScalars(left, right record.Value) int {
+	switch {
+	case len(left) == 0 || len(right) == 0:
+		return cmp.Compare(len(right), len(left))
+	case isNumber(left) && isNumber(right):
+		return CompareNumbers(left, right)
+	default:
+		return bytes.Compare(left, right) // The first byte is the record.Type, whose constants are in this order.
+	}
+}

@@ -23,6 +23,8 @@ const (
 	SegmentSections
 	// QuotaUpdates changes single limits of a tenant's quota atomically.
 	QuotaUpdates
+	// GroupedCounts adds the read between query nodes that counts records by a metadata value.
+	GroupedCounts
 
 	endOfList
 )

@@ -11,8 +11,14 @@ import (
 )
 
 func (c *Client) requireKeySupport(ctx context.Context, reference collection.Reference) error {
-	shardID := c.SelectShard(reference.ID)
-	return c.versions.RequireVersion(ctx, c.log, shardID, version.IdempotencyKeys, "the Idempotency-Key header")
+	return c.RequireVersion(ctx, reference, version.IdempotencyKeys, "the Idempotency-Key header")
+}
+
+// RequireVersion is version.CheckActive for the shard of reference.
+func (c *Client) RequireVersion(
+	ctx context.Context, reference collection.Reference, required version.Version, feature string,
+) error {
+	return c.versions.RequireVersion(ctx, c.log, c.SelectShard(reference.ID), required, feature)
 }
 
 func (c *Client) sendKeyRequest(
