@@ -327,6 +327,7 @@ Each file records one design decision, bug or measurement, with the options that
 
 ## Whole system
 
+- Measurement: [What the cluster version, the recycle bin and the rollback fixes cost together](measurements/cost-of-the-cluster-version.md)
 - Decision: [The packages of the collections service](decisions/shard-packages.md)
 - Decision: [The hot path: one write and one query](decisions/hot-path.md)
 - Decision: [Rounds: what a step pays per request and per Raft batch](decisions/rounds.md)
