@@ -430,7 +430,7 @@ paths:
       - $ref: "#/components/parameters/collection_id"
     post:
       operationId: getRecords
-      summary: Get records in insertion order
+      summary: Get a page of records
       x-access: read
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Get"}}}}
       responses:
@@ -881,6 +881,17 @@ components:
       properties:
         limit: {type: integer, minimum: 0}
         offset: {type: integer, minimum: 0}
+        order_by:
+          type: array
+          minItems: 1
+          maxItems: 8
+          items:
+            type: object
+            required: [key]
+            properties:
+              key: {type: string, description: "A metadata key, #id or #inserted"}
+              direction: {enum: [asc, desc], default: asc}
+        cursor: {type: string, description: "Empty for the first page, or a next_cursor. Requires limit"}
         include: {$ref: "#/components/schemas/Include"}
     Query:
       allOf: [{$ref: "#/components/schemas/Selector"}]
@@ -898,6 +909,7 @@ components:
         documents: {$ref: "#/components/schemas/Texts"}
         uris: {$ref: "#/components/schemas/Texts"}
         metadatas: {$ref: "#/components/schemas/Metadatas"}
+        next_cursor: {type: [string, "null"], description: Present if the request has a cursor}
         include: {$ref: "#/components/schemas/Include"}
     QueryResult:
       type: object

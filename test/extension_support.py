@@ -25,6 +25,14 @@ def generate_name() -> str:
     return f"conformance-{uuid.uuid4().hex}"
 
 
+def build_metadatas(**values: Any) -> Json:
+    """Return metadata with the key "value" for each id in values. None gives a record without metadata."""
+    return {
+        record_id: None if value is None else {"value": value}
+        for record_id, value in values.items()
+    }
+
+
 def format_response(response: httpx.Response) -> str:
     request = response.request
     route = request.url.path.rpartition("/")[2]

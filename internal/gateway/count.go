@@ -4,15 +4,10 @@ import (
 	"context"
 
 	"github.com/nerola/logvec/internal/gateway/payload"
-	"github.com/nerola/logvec/internal/platform/version"
 )
 
 func (g *Gateway) countMatches(ctx context.Context, e *exchange) error {
 	request, err := decodeBody(ctx, g, e, e.parser.ParseCount)
-	if err != nil {
-		return err
-	}
-	err = g.config.Shards.RequireVersion(ctx, e.reference, version.GroupedCounts, "a filtered or grouped count")
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -16,9 +17,18 @@ const (
 	maxUnqueuedBodyBytes = 16 << 10
 )
 
-// decodeBody calls parse, which uses e.parser, as a metered computation. A body of short IDs decodes to 60 times its
+// decodeBody calls parse, which uses e.parser, and refuses a request that needs a later cluster version.
+func decodeBody[T any](ctx context.Context, g *Gateway, e *exchange, parse func(body []byte) (T, error)) (T, error) {
+	decoded, err := parseMetered(ctx, g, e, parse)
+	if required, feature := e.parser.GetRequiredVersion(); err == nil && required > version.Base {
+		err = g.config.Shards.RequireVersion(ctx, e.reference, required, feature)
+	}
+	return decoded, err
+}
+
+// parseMetered calls parse as a metered computation. A body of short IDs decodes to 60 times its
 // size, so the worst case is reserved for the parse, and the actual size until the response.
-func decodeBody[T any](ctx context.Context, g *Gateway, e *exchange, parse func(body []byte) (T, error)) (decoded T, err error) {
+func parseMetered[T any](ctx context.Context, g *Gateway, e *exchange, parse func(body []byte) (T, error)) (decoded T, err error) {
 	bodyBytes := len(e.requestBody)
 	if bodyBytes > maxUnqueuedBodyBytes {
 		if err := e.admitted.ResizeMemory(ctx, bodyBytes+payload.GetMaxDecodedBytes(bodyBytes)); err != nil {

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/query"
@@ -134,21 +135,27 @@ func (g *Gateway) queryRecords(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
-	return g.renderResult(ctx, e, selection.Include, true)
+	return g.renderResult(ctx, e, resultFormat{render: payload.AppendQueryResponse, include: selection.Include})
 }
 
 func (g *Gateway) getRecords(ctx context.Context, e *exchange) error {
 	selection, err := decodeBody(ctx, g, e, e.parser.ParseGet)
+	if err != nil {
+		return err
+	}
+	order, err := selection.DecodeOrder(e.reference.ID)
 	if err == nil {
 		err = g.config.Queries.Get(ctx, &query.GetRequest{
-			Collection: e.reference, Selector: selection.Selector,
+			Collection: e.reference, Selector: selection.Selector, Order: order, NeedsLastSortKey: selection.Cursor != nil,
 			Offset: selection.Offset, Limit: selection.Limit, Include: selection.Include.GetStoredColumns(),
 		}, &e.result)
 	}
 	if err != nil {
 		return err
 	}
-	return g.renderResult(ctx, e, selection.Include, false)
+	return g.renderResult(ctx, e, resultFormat{
+		render: payload.AppendGetResponse, include: selection.Include, extraFields: selection.EncodeCursorField(e.reference.ID, e.result.LastSortKey),
+	})
 }
 
 func (g *Gateway) countRecords(ctx context.Context, e *exchange) error {

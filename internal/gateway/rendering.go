@@ -42,15 +42,30 @@ func (g *Gateway) renderResponse(ctx context.Context, e *exchange, estimatedByte
 	return nil
 }
 
+// resultRenderer appends the response that has lists.
+type resultRenderer func(destination []byte, lists [][]query.Row, include payload.Include, options payload.RenderOptions) []byte
+
+// resultFormat says how a result becomes a response.
+type resultFormat struct {
+	render      resultRenderer
+	include     payload.Include
+	extraFields []byte
+}
+
+func (f resultFormat) appendResult(destination []byte, lists [][]query.Row, options payload.RenderOptions) []byte {
+	options.ExtraFields = f.extraFields
+	return f.render(destination, lists, f.include, options)
+}
+
 // renderResult sets the cache header and the body for e.result.
-func (g *Gateway) renderResult(ctx context.Context, e *exchange, include payload.Include, isQuery bool) error {
+func (g *Gateway) renderResult(ctx context.Context, e *exchange, format resultFormat) error {
 	e.cacheTier = cacheTierNames[e.result.Tier]
 	sizeBytes, err := g.estimateResultBytes(ctx, e)
 	if err != nil {
 		return err
 	}
 	if sizeBytes > maxBufferedBytes {
-		e.bodyStream, e.result = g.streamResult(e.reference.Tenant, e.result.Lists, include, isQuery), query.Result{}
+		e.bodyStream, e.result = g.streamResult(e.reference.Tenant, e.result.Lists, format), query.Result{}
 		return nil
 	}
 	var partErr error
@@ -58,17 +73,10 @@ func (g *Gateway) renderResult(ctx context.Context, e *exchange, include payload
 		e.meter.Stop() // The renderers need its slot.
 		partErr = cmp.Or(partErr, g.renderParts(ctx, e.reference.Tenant, partCount, renderPart), e.meter.Charge(payload.PartCost))
 	}
-	err = g.renderResponse(ctx, e, sizeBytes, func(destination []byte) []byte {
-		return appendResult(destination, e.result.Lists, include, isQuery, payload.RenderOptions{RunParts: runParts})
+	err = g.renderResponse(ctx, e, sizeBytes+len(format.extraFields), func(destination []byte) []byte {
+		return format.appendResult(destination, e.result.Lists, payload.RenderOptions{RunParts: runParts})
 	})
 	return cmp.Or(err, partErr)
-}
-
-func appendResult(destination []byte, lists [][]query.Row, include payload.Include, isQuery bool, options payload.RenderOptions) []byte {
-	if isQuery {
-		return payload.AppendQueryResponse(destination, lists, include, options)
-	}
-	return payload.AppendGetResponse(destination, lists, include, options)
 }
 
 // estimateResultBytes counts escapes only where they can matter.
@@ -86,7 +94,7 @@ func (g *Gateway) estimateResultBytes(ctx context.Context, e *exchange) (int, er
 }
 
 // streamResult renders lists on a new goroutine, which ends when the returned body is read completely or closed.
-func (g *Gateway) streamResult(tenantName string, lists [][]query.Row, include payload.Include, isQuery bool) io.ReadCloser {
+func (g *Gateway) streamResult(tenantName string, lists [][]query.Row, format resultFormat) io.ReadCloser {
 	body, output := io.Pipe()
 	g.server.goroutines.Go(func() {
 		var err error
@@ -100,7 +108,7 @@ func (g *Gateway) streamResult(tenantName string, lists [][]query.Row, include p
 			_, err := output.Write(text)
 			return cmp.Or(err, meter.Charge(time.Duration(len(text))*responseByteCost))
 		}}
-		err = stream.WriteText(appendResult(nil, lists, include, isQuery, payload.RenderOptions{Stream: &stream}))
+		err = stream.WriteText(format.appendResult(nil, lists, payload.RenderOptions{Stream: &stream}))
 	})
 	return body
 }

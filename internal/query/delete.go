@@ -6,6 +6,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/query/deletion"
+	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/query/view"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -25,18 +26,18 @@ type matchReader struct{ *Service }
 // ListMatches implements deletion.Reader.
 func (r matchReader) ListMatches(ctx context.Context, reference collection.Reference, selector deletion.Selector, limit int) (table.Rows, error) {
 	answered, err := r.serveRead(ctx, &operation{
-		kind: kindGet, key: view.Key{Collection: reference}, Selector: convertSelector(selector), limit: limit, expectedBytes: selector.ExpectedBytes,
+		Plan: plan.Plan{Selector: convertSelector(selector), Limit: limit}, key: view.Key{Collection: reference}, expectedBytes: selector.ExpectedBytes,
 	})
 	if err != nil {
 		return nil, err
 	}
-	return answered.lists[0], nil
+	return answered.Lists[0], nil
 }
 
 // CountMatches implements deletion.Reader.
 func (r matchReader) CountMatches(ctx context.Context, reference collection.Reference, selector deletion.Selector) (int, error) {
-	answered, err := r.serveRead(ctx, &operation{kind: kindCount, key: view.Key{Collection: reference}, Selector: convertSelector(selector)})
-	return answered.count, err
+	answered, err := r.serveRead(ctx, &operation{Plan: plan.CountRows(convertSelector(selector)), key: view.Key{Collection: reference}})
+	return answered.RowCount, err
 }
 
 func convertSelector(selector deletion.Selector) Selector {

@@ -15,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/query/view"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -146,7 +147,7 @@ func TestReadEvictsAsManyIdleViewsAsItNeeds(t *testing.T) {
 		cluster.restartNodes()
 		selector := Selector{Filter: filter.AppendFilter(nil, filter.NewDocumentContains([]byte("absent")))}
 		for _, reference := range references {
-			_, err := cluster.nodes[0].executor.executeOperation(t.Context(), &operation{kind: kindCount, key: view.Key{Collection: reference}, Selector: selector})
+			_, err := cluster.nodes[0].executor.executeOperation(t.Context(), &operation{Plan: plan.CountRows(selector), key: view.Key{Collection: reference}})
 			requireNoError(t, err)
 			time.Sleep(time.Millisecond)
 		}

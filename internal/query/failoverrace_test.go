@@ -24,7 +24,7 @@ func TestFailoverReturnsTheLastErrorIfTheNextNodeBecomesUnreachable(t *testing.T
 			reachableCheckCount = 1
 			return answer{}, localErr
 		}}
-		op := &operation{kind: kindCount, key: view.Key{Collection: model.reference}}
+		op := &operation{Plan: countPlan, key: view.Key{Collection: model.reference}}
 		if _, err := f.forwardOperation(t.Context(), node.forwarder.hedges, route, route.SelectNode(), op); !errors.Is(err, localErr) {
 			t.Errorf("error=%v, expected %v", err, localErr)
 		}

@@ -95,7 +95,8 @@ func TestHedgeOfAPartitionedReadHasTheTimeLimit(t *testing.T) {
 		model.checkCount(coordinator)
 		key := view.Key{Collection: model.reference}
 		for isHedge, expectedCode := range map[bool]errcode.Code{false: errcode.OK, true: errcode.Overloaded} {
-			search := operation{kind: kindSearch, key: key, vectors: slices.Repeat([][]float32{model.createVector()}, 4096), limit: 100, isHedge: isHedge}
+			search := operation{key: key, isHedge: isHedge}
+			search.Vectors, search.Limit = slices.Repeat([][]float32{model.createVector()}, 4096), 100
 			_, err := coordinator.executor.executeOperation(t.Context(), &search)
 			requireCode(t, err, expectedCode)
 		}
@@ -108,9 +109,9 @@ func TestHedgeOfAPartitionedReadHasTheTimeLimit(t *testing.T) {
 			return 0
 		})
 		startTime := time.Now()
-		answered, err := coordinator.executor.executeOperation(t.Context(), &operation{kind: kindCount, key: key, isHedge: true})
-		if duration := time.Since(startTime); err != nil || answered.count != len(model.rows) || duration == 0 || duration > coordinator.config.HedgeDelay {
-			t.Errorf("count=%d error=%v duration=%v, expected count=%d from a standby within hedge_delay", answered.count, err, duration, len(model.rows))
+		answered, err := coordinator.executor.executeOperation(t.Context(), &operation{Plan: countPlan, key: key, isHedge: true})
+		if duration := time.Since(startTime); err != nil || answered.RowCount != len(model.rows) || duration == 0 || duration > coordinator.config.HedgeDelay {
+			t.Errorf("count=%d error=%v duration=%v, expected count=%d from a standby within hedge_delay", answered.RowCount, err, duration, len(model.rows))
 		}
 	})
 }

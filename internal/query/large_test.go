@@ -98,11 +98,11 @@ func TestHedgeDoesNotMakeACopyFollowABulkLoad(t *testing.T) {
 		model := cluster.createCollection("tenant", 2)
 		_, other := cluster.findOwner(model)
 		model.insertRows(5000)
-		hedge := operation{kind: kindCount, key: view.Key{Collection: model.reference}, isHedge: true}
+		hedge := operation{Plan: countPlan, key: view.Key{Collection: model.reference}, isHedge: true}
 		for range 2 {
 			model.insertRows(1000)
-			if answered, err := other.executor.executeOperation(t.Context(), &hedge); err != nil || answered.count != len(model.rows) {
-				t.Fatalf("count=%d, error=%v, expected count=%d", answered.count, err, len(model.rows))
+			if answered, err := other.executor.executeOperation(t.Context(), &hedge); err != nil || answered.RowCount != len(model.rows) {
+				t.Fatalf("count=%d, error=%v, expected count=%d", answered.RowCount, err, len(model.rows))
 			}
 		}
 		model.insertRows(9000)

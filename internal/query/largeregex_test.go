@@ -7,6 +7,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/query/plan"
 )
 
 // createLargeRegexSelector returns a selector of over instructionCount instructions that matches the text "doc".
@@ -22,7 +23,7 @@ func TestReadReservesTheMemoryOfALargeProgram(t *testing.T) {
 	request, err := e.scheduler.AdmitForwardedRequest(t.Context(), "")
 	requireNoError(t, err)
 	defer request.Close()
-	read := e.startMeteredRead(request.AttachTo(t.Context()), &operation{Selector: createLargeRegexSelector(t, instructionCount)})
+	read := e.startMeteredRead(request.AttachTo(t.Context()), &operation{Plan: plan.Plan{Selector: createLargeRegexSelector(t, instructionCount)}})
 	defer read.Stop()
 	_, err = read.prepareRead(1)
 	if reservedBytes := e.scheduler.GetReservedBytes(); err != nil || reservedBytes < instructionCount*minInstructionBytes {

@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/query/plan"
 )
 
 const (
@@ -83,6 +84,7 @@ func (e *executor) admitAndExecuteOperation(ctx context.Context, op *operation) 
 type meteredRead struct {
 	overload.Meter
 	op        *operation
+	input     plan.Input
 	startTime time.Time
 	// admissionErr is the last error of admitResult.
 	admissionErr error
@@ -111,7 +113,7 @@ func (r *meteredRead) finishRead() {
 // prepareRead charges what the operation itself determines, and decodes its filter. rowCount is that of the tables.
 func (r *meteredRead) prepareRead(rowCount int) (*filter.Filter, error) {
 	op := r.op
-	searchBytes := len(op.vectors) * min(op.limit, rowCount) * searchRowBytes
+	searchBytes := len(op.Vectors) * min(op.Limit, rowCount) * searchRowBytes
 	defer func() { r.patternBytes = max(0, r.GetReservedBytes()-searchBytes) }()
 	if err := r.ReserveMemory(searchBytes + filter.EstimateRegexBytes(op.Filter)); err != nil {
 		return nil, err

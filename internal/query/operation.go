@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/query/view"
 )
 
@@ -22,37 +23,15 @@ const (
 	methodProbe rpc.Method = 0x0405
 )
 
-// operationKind values are transmitted.
-type operationKind uint8
-
-const (
-	kindSearch operationKind = iota + 1
-	kindGet
-	kindCount
-	// The values 4 to 7 are retired.
-
-	// kindCountValues needs version.GroupedCounts. The one list of its answer is a result of table.Group.CountValues.
-	kindCountValues operationKind = 8
-)
-
 // operation is a read of a collection or of some of its partitions. It has no effect, so it may be repeated on any node.
 type operation struct {
-	kind operationKind
+	plan.Plan
 	// maxUnreservedBytes is the largest result that another node may send, or 0 once memory is reserved for it.
 	maxUnreservedBytes int
 	// key has the zero Hashes.
 	key view.Key
 	// snapshot has no partitions for the whole collection. Otherwise they answer together, at its HeadOffset.
 	snapshot view.PartialSnapshot
-	Selector
-	insertionOffsets collection.OffsetRange
-	vectors          [][]float32
-	include          Include
-	// limit is the result count of a search, or the limit of a get.
-	skipCount, limit int
-	mergeHints       index.MergeHints
-	// groupKey is the metadata key of kindCountValues.
-	groupKey []byte
 	// isHedge is transmitted as the RPC method.
 	isHedge bool
 	// isLimitShared makes a coordinator ask each node for its share of limit. It is not transmitted.
@@ -63,9 +42,8 @@ type operation struct {
 
 // answer is the result of an operation.
 type answer struct {
-	tier  Tier
-	count int
-	lists []table.Rows
+	plan.Output
+	tier Tier
 }
 
 // appendSnapshot appends: uvarint head offset, manifest version and batch offset; length-prefixed batches; uint8 partition
@@ -134,37 +112,34 @@ func readByteStrings[T ~[]byte](reader *wire.Reader) []T {
 
 // appendOperation appends:
 //
-//	uint8 kind, uint8 include, the view key, the snapshot
+//	uint8 plan.Encoding, uint8 include, the view key, the snapshot
 //	uvarints: insertion start and end, maxUnreservedBytes, skipCount, limit + 1
 //	length-prefixed filter
 //	bool has IDs, the IDs
 //	uvarint count, length-prefixed float32 vectors
 //	with partitions: float32 kept share and distance limit, bools has distance limit and has predecessors
-//	for kindCountValues: length-prefixed group key
+//	the plan's extension
 //	the lineage of the snapshot
 func appendOperation(destination []byte, op *operation) []byte {
-	destination = view.AppendKey(append(destination, byte(op.kind), byte(op.include)), &op.key)
+	destination = view.AppendKey(append(destination, byte(op.SelectEncoding()), byte(op.Include)), &op.key)
 	destination = appendSnapshot(destination, &op.snapshot)
 	for _, value := range [...]uint64{
-		uint64(op.insertionOffsets.Start), uint64(op.insertionOffsets.End), uint64(op.maxUnreservedBytes),
-		uint64(op.skipCount), uint64(op.limit + 1),
+		uint64(op.InsertionOffsets.Start), uint64(op.InsertionOffsets.End), uint64(op.maxUnreservedBytes),
+		uint64(op.SkipCount), uint64(op.Limit + 1),
 	} {
 		destination = wire.AppendUvarint(destination, value)
 	}
 	destination = wire.AppendBool(wire.AppendBytes(destination, op.Filter), op.IDs != nil)
 	destination = appendByteStrings(destination, op.IDs)
-	destination = wire.AppendUvarint(destination, uint64(len(op.vectors)))
-	for _, vector := range op.vectors {
+	destination = wire.AppendUvarint(destination, uint64(len(op.Vectors)))
+	for _, vector := range op.Vectors {
 		destination = wire.AppendBytes(destination, wire.CastToBytes(vector))
 	}
-	if hints := &op.mergeHints; len(op.snapshot.Partitions) > 0 {
+	if hints := &op.MergeHints; len(op.snapshot.Partitions) > 0 {
 		destination = wire.AppendUint32(wire.AppendUint32(destination, math.Float32bits(hints.KeptShare)), math.Float32bits(hints.DistanceLimit))
 		destination = wire.AppendBool(wire.AppendBool(destination, hints.HasDistanceLimit), op.snapshot.HasPredecessors)
 	}
-	if op.kind == kindCountValues {
-		destination = wire.AppendBytes(destination, op.groupKey)
-	}
-	return appendLineage(destination, &op.snapshot.Snapshot)
+	return appendLineage(op.AppendExtension(destination), &op.snapshot.Snapshot)
 }
 
 // maxRowCount caps skip counts and limits, so that their sum cannot overflow. No collection is that large.
@@ -173,68 +148,49 @@ const maxRowCount = math.MaxInt64 / 4
 // decodeOperation returns an operation that aliases body.
 func decodeOperation(body []byte) (operation, error) {
 	reader := wire.NewReader(body)
-	op := operation{
-		kind: operationKind(reader.ReadUint8()), include: Include(reader.ReadUint8()), key: view.ReadKey(&reader),
-		snapshot: readSnapshot(&reader),
-	}
-	op.insertionOffsets = collection.OffsetRange{Start: readOffset(&reader), End: readOffset(&reader)}
+	encoding := plan.Encoding(reader.ReadUint8())
+	op := operation{Plan: plan.Plan{Include: Include(reader.ReadUint8())}, key: view.ReadKey(&reader), snapshot: readSnapshot(&reader)}
+	op.InsertionOffsets = collection.OffsetRange{Start: readOffset(&reader), End: readOffset(&reader)}
 	op.maxUnreservedBytes = int(min(reader.ReadUvarint(), MaxResultBytes))
-	op.skipCount, op.limit = int(min(reader.ReadUvarint(), maxRowCount)), int(min(reader.ReadUvarint(), maxRowCount+1))-1
+	op.SkipCount, op.Limit = int(min(reader.ReadUvarint(), maxRowCount)), int(min(reader.ReadUvarint(), maxRowCount+1))-1
 	op.Filter = reader.ReadBytes()
 	if hasIDs, ids := reader.ReadBool(), readByteStrings[[]byte](&reader); hasIDs {
 		op.IDs = ids
 	}
-	op.vectors = make([][]float32, reader.ReadCount())
-	for index := range op.vectors {
-		op.vectors[index] = wire.CastFromBytes[float32](reader.ReadBytes())
+	op.Vectors = make([][]float32, reader.ReadCount())
+	for index := range op.Vectors {
+		op.Vectors[index] = wire.CastFromBytes[float32](reader.ReadBytes())
 	}
 	if len(op.snapshot.Partitions) > 0 {
-		op.mergeHints = index.MergeHints{
+		op.MergeHints = index.MergeHints{
 			KeptShare: math.Float32frombits(reader.ReadUint32()), DistanceLimit: math.Float32frombits(reader.ReadUint32()), HasDistanceLimit: reader.ReadBool(),
 		}
 		op.snapshot.HasPredecessors = reader.ReadBool()
 	}
-	if op.kind == kindCountValues {
-		op.groupKey = reader.ReadBytes()
-	}
+	op.ReadExtension(&reader, encoding)
 	readLineage(&reader, &op.snapshot.Snapshot)
-	isKnownKind := (op.kind >= kindSearch && op.kind <= kindCount) || op.kind == kindCountValues
-	if reader.Err() != nil || reader.Len() > 0 || !isKnownKind || op.snapshot.PartitionBits > view.MaxHashBits {
-		return operation{}, errcode.Errorf(errcode.Internal, "malformed query operation: kind=%d, length=%d", op.kind, len(body))
+	if reader.Err() != nil || reader.Len() > 0 || op.snapshot.PartitionBits > view.MaxHashBits {
+		return operation{}, errcode.Errorf(errcode.Internal, "malformed query operation: encoding=%d, length=%d", encoding, len(body))
 	}
 	return op, nil
 }
 
-// encodeAnswer returns: uint8 tier, uvarint count, the lists, and two reserved zero bytes.
+// encodeAnswer returns: uint8 tier, uvarint count, the lists, two reserved zero bytes, and the summary.
 func encodeAnswer(answered *answer) []byte {
-	body := make([]byte, 0, answered.getSizeBytes()+8*len(answered.lists)+16)
-	body = appendByteStrings(wire.AppendUvarint(append(body, byte(answered.tier)), uint64(answered.count)), answered.lists)
-	return append(body, 0, 0)
+	body := make([]byte, 0, answered.GetSizeBytes()+8*len(answered.Lists)+16)
+	body = appendByteStrings(wire.AppendUvarint(append(body, byte(answered.tier)), uint64(answered.RowCount)), answered.Lists)
+	return append(append(body, 0, 0), answered.Summary...)
 }
 
 // decodeAnswer returns an answer that aliases body.
 func decodeAnswer(body []byte) (answer, error) {
 	reader := wire.NewReader(body)
-	answered := answer{tier: Tier(reader.ReadUint8()), count: int(reader.ReadUvarint()), lists: readByteStrings[table.Rows](&reader)}
+	answered := answer{tier: Tier(reader.ReadUint8()), Output: plan.Output{RowCount: int(reader.ReadUvarint()), Lists: readByteStrings[table.Rows](&reader)}}
 	if reserved := string(reader.ReadFixed(2)); reader.Err() != nil || answered.tier >= view.TierCount || reserved != "\x00\x00" {
 		return answer{}, errcode.Errorf(errcode.Internal, "malformed query answer: tier=%d, length=%d", uint8(answered.tier), len(body))
 	}
+	answered.Summary = reader.PeekRemaining()
 	return answered, nil
-}
-
-func (a *answer) getSizeBytes() (sizeBytes int) {
-	for _, list := range a.lists {
-		sizeBytes += len(list)
-	}
-	return sizeBytes
-}
-
-// getListCount returns the number of row or candidate lists in the operation's answer.
-func (op *operation) getListCount() int {
-	if op.kind == kindGet || op.kind == kindCountValues {
-		return 1
-	}
-	return len(op.vectors)
 }
 
 // countFullScans returns how often the operation scans the codes of all rows.
@@ -242,5 +198,5 @@ func (op *operation) countFullScans() int {
 	if op.IDs != nil || len(op.Filter) > 0 {
 		return 0
 	}
-	return len(op.vectors)
+	return len(op.Vectors)
 }

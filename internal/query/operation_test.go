@@ -8,15 +8,19 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/query/view"
 )
 
 func FuzzDecodeOperation(f *testing.F) {
 	key := view.Key{Collection: collection.Reference{Tenant: "tenant", Database: "database"}}
-	f.Add(appendOperation(nil, &operation{kind: kindSearch, key: key, snapshot: view.PartialSnapshot{Snapshot: view.Snapshot{HeadOffset: 7}}, vectors: [][]float32{{1, 2}}, limit: 10}))
-	f.Add(appendOperation(nil, &operation{kind: kindGet, Selector: Selector{IDs: [][]byte{{1}}, Filter: createGroupFilter(1)}, limit: NoLimit}))
+	nearest := plan.Plan{Rank: plan.Rank{Vectors: [][]float32{{1, 2}}}, Limit: 10}
+	order := table.Order{Keys: []table.OrderKey{{MetadataKey: []byte("time"), IsDescending: true}}, After: []byte{3}}
+	f.Add(appendOperation(nil, &operation{Plan: plan.Plan{Rank: plan.Rank{Order: &order}}}))
+	f.Add(appendOperation(nil, &operation{Plan: nearest, key: key, snapshot: view.PartialSnapshot{Snapshot: view.Snapshot{HeadOffset: 7}}}))
+	f.Add(appendOperation(nil, &operation{Plan: plan.Plan{Selector: Selector{IDs: [][]byte{{1}}, Filter: createGroupFilter(1)}, Limit: NoLimit}}))
 	f.Add(appendOperation(nil, &operation{
-		kind: kindSearch, vectors: [][]float32{{1}},
+		Plan:     nearest,
 		snapshot: view.PartialSnapshot{Snapshot: view.Snapshot{InstanceID: 1}, PartitionBits: 2, Partitions: []view.SnapshotPartition{{Prefix: 3, QuietOffset: 5}}},
 	}))
 	f.Fuzz(func(t *testing.T, body []byte) {
@@ -32,15 +36,15 @@ func FuzzDecodeOperation(f *testing.F) {
 }
 
 func FuzzDecodeAnswer(f *testing.F) {
-	f.Add(encodeAnswer(&answer{tier: TierCold, count: 3, lists: []table.Rows{nil, table.AppendRow(nil, &Row{Distance: 1})}}))
+	f.Add(encodeAnswer(&answer{tier: TierCold, Output: plan.Output{RowCount: 3, Lists: []table.Rows{nil, table.AppendRow(nil, &Row{Distance: 1})}}}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		answered, err := decodeAnswer(body)
 		if err != nil {
 			return
 		}
 		var result Result
-		if result.setAnswer(&answered); len(result.Lists) != len(answered.lists) {
-			t.Errorf("%d lists became %d", len(answered.lists), len(result.Lists))
+		if result.setAnswer(&answered); len(result.Lists) != len(answered.Lists) {
+			t.Errorf("%d lists became %d", len(answered.Lists), len(result.Lists))
 		}
 	})
 }
@@ -55,3 +59,5 @@ func TestLargeResultThatMissesItsDeadlineIsRefusedAsOverloaded(t *testing.T) {
 	})
 	requireCode(t, err, errcode.Overloaded)
 }
+
+var countPlan = plan.CountRows(Selector{})

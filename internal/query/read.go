@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/query/view"
 )
 
@@ -35,13 +36,13 @@ func newScanLimiter(scheduler *overload.Scheduler) *overload.Limiter {
 // readTables answers op from tables, which belong to views.
 func (e *executor) readTables(ctx context.Context, views []*view.View, tables table.Group, op *operation) (answered answer, err error) {
 	selector := table.Selector{
-		IDs: op.IDs, InsertionOffsets: op.insertionOffsets, AtOffset: op.snapshot.HeadOffset, HasOffset: len(op.snapshot.Partitions) > 0,
+		IDs: op.IDs, InsertionOffsets: op.InsertionOffsets, AtOffset: op.snapshot.HeadOffset, HasOffset: len(op.snapshot.Partitions) > 0,
 	}
 	tableBytes, rowCount := int64(0), 0
 	for _, rows := range tables {
 		tableBytes, rowCount = tableBytes+rows.GetMemoryBytes(), rowCount+rows.GetRowCount()
 	}
-	if len(op.vectors) > 0 && op.IDs == nil && tableBytes >= minSharedScanBytes {
+	if len(op.Vectors) > 0 && op.IDs == nil && tableBytes >= minSharedScanBytes {
 		release, err := e.scanLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, 1)
 		if err != nil {
 			return answer{}, err
@@ -60,29 +61,10 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 	if len(op.snapshot.Partitions) > 0 && op.IDs == nil {
 		maxResultBytes = min(maxResultBytes, max(maxResultBytes/8, 4*maxResultBytes*len(op.snapshot.Partitions)>>op.snapshot.PartitionBits))
 	}
-	search := table.SearchRequest{
-		Selector: selector, Vectors: op.vectors, ResultCount: op.limit, Include: op.include,
-		MaxResultBytes: maxResultBytes, AdmitResult: metered.admitResult,
-		MergeHints: op.mergeHints, WorkerSlots: e.searchWorkerSlots,
+	metered.input = plan.Input{
+		Tables: tables, Selector: selector, MaxResultBytes: maxResultBytes, AdmitResult: metered.admitResult, WorkerSlots: e.searchWorkerSlots,
 	}
-	switch op.kind {
-	case kindSearch:
-		answered.lists, err = tables.Search(ctx, &search)
-	case kindGet:
-		answered.lists = make([]table.Rows, 1)
-		answered.lists[0], err = tables.Get(ctx, &table.GetRequest{
-			Selector: selector, SkipCount: op.skipCount, Limit: op.limit, Include: op.include,
-			MaxResultBytes: maxResultBytes, AdmitResult: metered.admitResult,
-		})
-	case kindCountValues:
-		answered.lists = make([]table.Rows, 1)
-		answered.lists[0], err = tables.CountValues(ctx, &table.CountValuesRequest{Selector: selector, Key: op.groupKey})
-		if err == nil {
-			err = metered.admitResult(len(answered.lists[0]))
-		}
-	case kindCount:
-		answered.count, err = tables.Count(ctx, &selector)
-	}
+	answered.Output, err = op.ReadTables(ctx, &metered.input)
 	if bypass.IsBypassing() {
 		views[0].FreeCacheSpace()
 	}
@@ -92,8 +74,8 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 	if err != nil {
 		return answer{}, convertTableError(views, err)
 	}
-	if op.kind == kindSearch {
-		e.sampleRecall(tables[rand.IntN(len(tables))], &search)
+	if len(op.Vectors) > 0 {
+		e.sampleRecall(tables[rand.IntN(len(tables))], &op.Plan, selector.Filter)
 	}
 	return answered, nil
 }

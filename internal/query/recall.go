@@ -6,9 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 )
@@ -30,14 +32,14 @@ type recallSampler struct {
 	sampleCount, foundCount, expectedCount atomic.Uint64
 }
 
-// sampleRecall repeats request in the background if the sampler is idle.
-func (e *executor) sampleRecall(rows *table.Table, request *table.SearchRequest) {
+// sampleRecall repeats the first search of request, whose decoded filter is node, in the background if the sampler is idle.
+func (e *executor) sampleRecall(rows *table.Table, request *plan.Plan, node *filter.Filter) {
 	sampler := &e.recall
-	if sampler.isBusy.Load() || len(request.Vectors) == 0 || request.IDs != nil || rows.GetRowCount() < minRecallRowCount ||
+	if sampler.isBusy.Load() || request.IDs != nil || rows.GetRowCount() < minRecallRowCount ||
 		!sampler.isBusy.CompareAndSwap(false, true) {
 		return
 	}
-	node, vector, resultCount := request.Filter, slices.Clone(request.Vectors[0]), request.ResultCount
+	vector, resultCount := slices.Clone(request.Vectors[0]), request.Limit
 	e.views.StartTask(func(ctx context.Context) {
 		defer sampler.isBusy.Store(false)
 		sampleContext, cancel := context.WithTimeout(ctx, statemachine.RequestTimeout)

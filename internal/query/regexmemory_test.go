@@ -7,6 +7,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/query/deletion"
+	"github.com/nerola/logvec/internal/query/plan"
 )
 
 func TestReadReservesTheMemoryOfItsPatterns(t *testing.T) {
@@ -18,7 +19,7 @@ func TestReadReservesTheMemoryOfItsPatterns(t *testing.T) {
 	requireNoError(t, err)
 	defer request.Close()
 	encoded := filter.AppendFilter(nil, filter.NewOr(slices.Repeat([]*filter.Filter{leaf}, patternCount)...))
-	read := e.startMeteredRead(request.AttachTo(t.Context()), &operation{Selector: Selector{Filter: encoded}})
+	read := e.startMeteredRead(request.AttachTo(t.Context()), &operation{Plan: plan.Plan{Selector: Selector{Filter: encoded}}})
 	defer read.Stop()
 	_, err = read.prepareRead(1)
 	if reservedBytes := e.scheduler.GetReservedBytes(); err != nil || reservedBytes < patternCount*minProgramBytes {

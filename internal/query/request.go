@@ -5,6 +5,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/query/view"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
@@ -40,12 +41,7 @@ const (
 )
 
 // Selector restricts a request to the records that match both fields.
-type Selector struct {
-	// IDs is nil for no restriction. An empty slice that is not nil selects no record.
-	IDs [][]byte
-	// Filter is the output of filter.AppendFilter, or empty for no restriction.
-	Filter []byte
-}
+type Selector = plan.Selector
 
 // SearchRequest asks for the ResultCount nearest records of each vector.
 type SearchRequest struct {
@@ -57,13 +53,17 @@ type SearchRequest struct {
 	Include     Include
 }
 
-// GetRequest asks for a page of records in insertion order.
+// GetRequest asks for a page of records.
 type GetRequest struct {
 	Collection collection.Reference
 	Selector
-	Offset  int
-	Limit   int
-	Include Include
+	// Order is nil for insertion order.
+	Order *table.Order
+	// NeedsLastSortKey sets Result.LastSortKey. It requires an Order and a positive Limit.
+	NeedsLastSortKey bool
+	Offset           int
+	Limit            int
+	Include          Include
 }
 
 // DeleteRequest removes the first Limit matches of a Selector that has a Filter.
@@ -83,8 +83,10 @@ type Result struct {
 	// Lists has one list per vector of a search, in ascending distance, or the one list of a get. It is
 	// valid until the next use of the Result.
 	Lists [][]Row
-	Tier  Tier
-	rows  []Row
+	// LastSortKey is the Order.After of the next page, or nil if no record follows.
+	LastSortKey []byte
+	Tier        Tier
+	rows        []Row
 }
 
 // Reset drops the rows, and any buffer too large to keep in a pool.
@@ -101,11 +103,11 @@ func (r *Result) Reset() {
 func (r *Result) setAnswer(answered *answer) {
 	r.Tier = answered.tier
 	rowCount := 0
-	for _, list := range answered.lists {
+	for _, list := range answered.Lists {
 		rowCount += list.CountRows()
 	}
 	r.rows = slices.Grow(r.rows, rowCount)
-	for _, list := range answered.lists {
+	for _, list := range answered.Lists {
 		startIndex := len(r.rows)
 		for row := range list.IterateRows() {
 			r.rows = append(r.rows, row)

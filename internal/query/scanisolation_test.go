@@ -10,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/query/view"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 )
@@ -22,9 +23,9 @@ func TestFullDiskCacheMakesNoReadWaitForAScan(t *testing.T) {
 		model, ids := cluster.createLargeRecords(rowCount)
 		node := cluster.nodes[0]
 		checkCount := func(ctx context.Context, where *filter.Filter, expectedCount int) {
-			op := operation{kind: kindCount, key: view.Key{Collection: model.reference}, Selector: Selector{Filter: filter.AppendFilter(nil, where)}}
-			if answered, err := node.executor.executeOperation(ctx, &op); err != nil || answered.count != expectedCount {
-				t.Errorf("count=%d error=%v, expected %d", answered.count, err, expectedCount)
+			op := operation{Plan: plan.CountRows(Selector{Filter: filter.AppendFilter(nil, where)}), key: view.Key{Collection: model.reference}}
+			if answered, err := node.executor.executeOperation(ctx, &op); err != nil || answered.RowCount != expectedCount {
+				t.Errorf("count=%d error=%v, expected %d", answered.RowCount, err, expectedCount)
 			}
 		}
 		_, _, err := node.Count(t.Context(), model.reference)

@@ -16,6 +16,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
 )
@@ -69,22 +70,14 @@ func (e *executor) coordinateOperation(ctx context.Context, op *operation, state
 		forwarder: e.forwarder, distances: &e.distances, state: state, partitionBits: state.PartitionBits, isHedge: op.isHedge,
 		routes: e.router.RoutePartitions(op.key.Collection.ID, state.PartitionBits), assignment: e.router.GetMap().Collections[op.key.Collection.ID],
 	}
-	if op.kind == kindCountValues {
-		return partitions.countValues(ctx, op)
-	}
-	if op.kind == kindCount {
-		answers, err := partitions.gatherAnswers(ctx, op)
-		return partitions.createAnswer(nil, sumCounts(answers), err)
-	}
-	if op.kind == kindSearch {
+	if op.Vectors != nil {
 		release, err := e.scatterLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, 1)
 		if err != nil {
 			return answer{}, err
 		}
 		defer release()
 	}
-	lists, err := partitions.readLists(ctx, op)
-	return partitions.createAnswer(lists, 0, err)
+	return partitions.createAnswer(partitions.runPlan(ctx, op))
 }
 
 // waitForAssignment keeps the first query of a collection that the placement map lacks from loading all partitions on
@@ -99,9 +92,9 @@ func (e *executor) waitForAssignment(ctx context.Context, key view.Key, partitio
 	}
 }
 
-func (s *scatter) createAnswer(lists []table.Rows, count int, err error) (answer, error) {
-	merged := answer{tier: s.tier, count: count, lists: lists}
-	if sizeBytes := merged.getSizeBytes(); err == nil && sizeBytes > MaxResultBytes {
+func (s *scatter) createAnswer(output plan.Output, err error) (answer, error) {
+	merged := answer{tier: s.tier, Output: output}
+	if sizeBytes := merged.GetSizeBytes(); err == nil && sizeBytes > MaxResultBytes {
 		err = errcode.Errorf(errcode.TooLarge, "result of %d bytes exceeds the limit of %d", sizeBytes, MaxResultBytes)
 	}
 	if err != nil {
@@ -110,40 +103,34 @@ func (s *scatter) createAnswer(lists []table.Rows, count int, err error) (answer
 	return merged, nil
 }
 
-// mergeAnswers is mergeLists as a metered step. It returns gatherErr, the error of answers, unless that is nil.
-func mergeAnswers(ctx context.Context, op *operation, answers []nodeAnswer, skipCount int, gatherErr error) (lists []table.Rows, _ error) {
-	err := overload.RunStep(ctx, time.Duration(sumAnswerBytes(answers))*resultByteCost, func() { lists = mergeLists(op, answers, skipCount) })
-	return lists, cmp.Or(gatherErr, err)
+// mergeOutputs is the merge of op as a metered step. It returns gatherErr, the error of answers, unless that is nil.
+func mergeOutputs(ctx context.Context, op *operation, answers []nodeAnswer, skipCount int, gatherErr error) (merged plan.Output, err error) {
+	if gatherErr != nil {
+		return plan.Output{}, gatherErr
+	}
+	outputs := make([]plan.Output, len(answers))
+	for index := range answers {
+		outputs[index] = answers[index].Output
+	}
+	duration, memoryBytes := plan.EstimateMergeCost(outputs)
+	if err := overload.GetRequest(ctx).ReserveMemory(ctx, memoryBytes); err != nil {
+		return plan.Output{}, err
+	}
+	stepErr := overload.RunStep(ctx, duration, func() { merged, err = op.MergeOutputs(outputs, skipCount) })
+	return merged, cmp.Or(stepErr, err)
+}
+
+// mergeAnswers returns the lists of mergeOutputs.
+func mergeAnswers(ctx context.Context, op *operation, answers []nodeAnswer, skipCount int, gatherErr error) ([]table.Rows, error) {
+	merged, err := mergeOutputs(ctx, op, answers, skipCount, gatherErr)
+	return merged.Lists, err
 }
 
 func sumAnswerBytes(answers []nodeAnswer) (sizeBytes int) {
 	for index := range answers {
-		sizeBytes += answers[index].getSizeBytes()
+		sizeBytes += answers[index].GetSizeBytes()
 	}
 	return sizeBytes
-}
-
-// mergeLists returns the lists of the search or get op.
-func mergeLists(op *operation, answers []nodeAnswer, skipCount int) []table.Rows {
-	merged, lists := make([]table.Rows, op.getListCount()), make([]table.Rows, len(answers))
-	for listIndex := range merged {
-		for index := range answers {
-			lists[index] = answers[index].lists[listIndex]
-		}
-		if op.kind == kindGet {
-			merged[listIndex] = table.MergeByInsertion(lists, skipCount, op.limit)
-		} else {
-			merged[listIndex] = table.MergeByDistance(lists, op.limit)
-		}
-	}
-	return merged
-}
-
-func sumCounts(answers []nodeAnswer) (count int) {
-	for index := range answers {
-		count += answers[index].count
-	}
-	return count
 }
 
 // gatherAnswers runs op on every partition that can have one of its rows, and fails if any of them fails.
@@ -166,11 +153,11 @@ func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]nodeAnswe
 	s.forwarder.metrics.partitionCallCount.Add(float64(len(answers)))
 	for index := range answers {
 		answered := &answers[index]
-		if listCount := len(answered.lists); listCount != op.getListCount() {
-			return nil, errcode.Errorf(errcode.Internal, "a node returned %d lists, expected %d", listCount, op.getListCount())
+		if listCount := len(answered.Lists); listCount != op.GetListCount() {
+			return nil, errcode.Errorf(errcode.Internal, "a node returned %d lists, expected %d", listCount, op.GetListCount())
 		}
 		s.tier = max(s.tier, answered.tier)
-		if op.kind == kindSearch && slices.ContainsFunc(answered.lists, lacksRankingDistances) {
+		if op.Vectors != nil && slices.ContainsFunc(answered.Lists, lacksRankingDistances) {
 			s.hasRoundedDistances = true
 		}
 	}

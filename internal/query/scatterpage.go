@@ -5,9 +5,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/query/plan"
 )
 
 // pageSlackRowCount is how many rows outside a page the partitions may send, per end of the page.
@@ -23,59 +23,52 @@ type rankedOffset struct {
 	rank   int
 }
 
-// getPage returns the one list of the get op.
-func (s *scatter) getPage(ctx context.Context, op *operation) ([]table.Rows, error) {
-	if len(op.Filter) > 0 && op.needsLocation() && op.limit != NoLimit && op.limit <= maxUnlocatedIDCount-op.skipCount {
+// getPage returns a page in insertion order for which needsLocation is true.
+func (s *scatter) getPage(ctx context.Context, op *operation) (_ plan.Output, err error) {
+	if len(op.Filter) > 0 && op.Limit != NoLimit && op.Limit <= maxUnlocatedIDCount-op.SkipCount {
 		// After errcode.TooLarge, a node's part of the located page may still fit.
-		if lists, err := s.getPageByIDs(ctx, op); errcode.GetCode(err) != errcode.TooLarge {
-			return lists, err
+		if output, err := s.getPageByIDs(ctx, op); errcode.GetCode(err) != errcode.TooLarge {
+			return output, err
 		}
 	}
-	offsets, skipCount, err := s.locatePage(ctx, op)
-	if err != nil {
-		return nil, err
-	}
 	located := *op
-	if located.insertionOffsets, located.skipCount = offsets, 0; op.limit != NoLimit {
-		located.limit += skipCount
+	if located.InsertionOffsets, located.SkipCount, err = s.locatePage(ctx, op); err != nil {
+		return plan.Output{}, err
 	}
-	answers, err := s.gatherAnswers(ctx, &located)
-	return mergeAnswers(ctx, op, answers, skipCount, err)
+	return s.runRound(ctx, located)
 }
 
 // needsLocation reports whether the nodes would send many rows outside the page of the get op.
 func (op *operation) needsLocation() bool {
-	return op.IDs == nil && max(op.skipCount, op.limit) > pageSlackRowCount
+	return op.IDs == nil && max(op.SkipCount, op.Limit) > pageSlackRowCount
 }
 
 // getPageByIDs evaluates the filter once, for the IDs up to the end of the page, and then reads the fields of the page.
-func (s *scatter) getPageByIDs(ctx context.Context, op *operation) ([]table.Rows, error) {
-	firstIDs := *op
-	firstIDs.include, firstIDs.skipCount, firstIDs.limit = 0, 0, op.skipCount+op.limit
-	answers, err := s.gatherAnswers(ctx, &firstIDs)
-	lists, err := mergeAnswers(ctx, op, answers, op.skipCount, err)
-	if err == nil && op.include != 0 && len(lists[0]) > 0 {
-		lists[0], err = s.readFields(ctx, op, lists[0])
+func (s *scatter) getPageByIDs(ctx context.Context, op *operation) (plan.Output, error) {
+	withoutFields := *op
+	withoutFields.Include = 0
+	output, err := s.runRound(ctx, withoutFields)
+	if err == nil && op.Include != 0 && len(output.Lists[0]) > 0 {
+		output.Lists[0], err = s.readFields(ctx, op, output.Lists[0])
 	}
-	return lists, err
+	return output, err
 }
 
 // locatePage returns a range of insertion offsets that holds the page of the get op and few other rows, and
 // the number of rows to skip within it. Only counts cross the network, however deep the page is.
 func (s *scatter) locatePage(ctx context.Context, op *operation) (offsets collection.OffsetRange, skipCount int, err error) {
-	if !op.needsLocation() || s.state.HeadOffset == 0 {
-		return collection.OffsetRange{}, op.skipCount, nil
+	if s.state.HeadOffset == 0 {
+		return collection.OffsetRange{}, op.SkipCount, nil
 	}
 	// Each count starts from the nearest known rank, so the probes of one search together cover at most all offsets.
 	knownRanks := []rankedOffset{{}}
 	countRows := func(end collection.Offset) (int, error) {
 		getDistance := func(known rankedOffset) collection.Offset { return max(known.offset, end) - min(known.offset, end) }
 		nearest := slices.MinFunc(knownRanks, func(left, right rankedOffset) int { return cmp.Compare(getDistance(left), getDistance(right)) })
-		answers, err := s.gatherAnswers(ctx, &operation{
-			kind: kindCount, key: op.key, Selector: op.Selector,
-			insertionOffsets: collection.OffsetRange{Start: min(nearest.offset, end), End: max(nearest.offset, end)},
-		})
-		rank := nearest.rank + cmp.Compare(end, nearest.offset)*sumCounts(answers)
+		count := operation{Plan: plan.CountRows(op.Selector), key: op.key}
+		count.InsertionOffsets = collection.OffsetRange{Start: min(nearest.offset, end), End: max(nearest.offset, end)}
+		counted, err := s.runRound(ctx, count)
+		rank := nearest.rank + cmp.Compare(end, nearest.offset)*counted.RowCount
 		knownRanks = append(knownRanks, rankedOffset{end, rank})
 		return rank, err
 	}
@@ -84,13 +77,13 @@ func (s *scatter) locatePage(ctx context.Context, op *operation) (offsets collec
 		return offsets, 0, err
 	}
 	var start rankedOffset
-	if start, err = findOffsetByRank(start, end, op.skipCount-pageSlackRowCount, countRows); err != nil {
+	if start, err = findOffsetByRank(start, end, op.SkipCount-pageSlackRowCount, countRows); err != nil {
 		return offsets, 0, err
 	}
-	if op.limit > pageSlackRowCount {
-		end, err = findOffsetByRank(start, end, op.skipCount+op.limit, countRows)
+	if op.Limit > pageSlackRowCount {
+		end, err = findOffsetByRank(start, end, op.SkipCount+op.Limit, countRows)
 	}
-	return collection.OffsetRange{Start: start.offset, End: end.offset}, op.skipCount - start.rank, err
+	return collection.OffsetRange{Start: start.offset, End: end.offset}, op.SkipCount - start.rank, err
 }
 
 // findOffsetByRank returns an offset between low and high whose rank is in [minRank, minRank +

@@ -87,11 +87,11 @@ func TestMergeRanksRowsOfANodeThatSendsNoRankingDistances(t *testing.T) {
 		coordinator, _ := cluster.findOwner(model)
 		coordinator.forwarder.executeLocally = func(ctx context.Context, op *operation) (answer, error) {
 			answered, err := coordinator.executor.executeOperation(ctx, op)
-			for index, rows := range answered.lists {
-				answered.lists[index] = nil
+			for index, rows := range answered.Lists {
+				answered.Lists[index] = nil
 				for row := range rows.IterateRows() {
 					row.HasRankingDistance = false
-					answered.lists[index] = table.AppendRow(answered.lists[index], &row)
+					answered.Lists[index] = table.AppendRow(answered.Lists[index], &row)
 				}
 			}
 			return answered, err

@@ -25,20 +25,20 @@ func (s *scatter) searchPartitions(ctx context.Context, op *operation) ([]table.
 	}
 	for len(listIndexes) > 0 && err == nil {
 		withVectors := *op
-		withVectors.include, withVectors.vectors = op.include|IncludeVector, nil
-		for vectorBytes := 0; len(withVectors.vectors) < len(listIndexes) && vectorBytes < rankingRoundBytes; {
-			listIndex := listIndexes[len(withVectors.vectors)]
-			withVectors.vectors = append(withVectors.vectors, op.vectors[listIndex])
-			vectorBytes += 4 * len(op.vectors[listIndex]) * lists[listIndex].CountRows()
+		withVectors.Include, withVectors.Vectors = op.Include|IncludeVector, nil
+		for vectorBytes := 0; len(withVectors.Vectors) < len(listIndexes) && vectorBytes < rankingRoundBytes; {
+			listIndex := listIndexes[len(withVectors.Vectors)]
+			withVectors.Vectors = append(withVectors.Vectors, op.Vectors[listIndex])
+			vectorBytes += 4 * len(op.Vectors[listIndex]) * lists[listIndex].CountRows()
 		}
 		var answers []nodeAnswer
 		answers, err = s.gatherAnswers(ctx, &withVectors)
-		for index := 0; index < len(withVectors.vectors) && err == nil; index++ {
-			err = overload.RunStep(ctx, time.Duration(sumAnswerBytes(answers)/len(withVectors.vectors))*resultByteCost, func() {
-				lists[listIndexes[index]] = s.mergeByVectors(op, withVectors.vectors[index], answers, index)
+		for index := 0; index < len(withVectors.Vectors) && err == nil; index++ {
+			err = overload.RunStep(ctx, time.Duration(sumAnswerBytes(answers)/len(withVectors.Vectors))*resultByteCost, func() {
+				lists[listIndexes[index]] = s.mergeByVectors(op, withVectors.Vectors[index], answers, index)
 			})
 		}
-		listIndexes = listIndexes[len(withVectors.vectors):]
+		listIndexes = listIndexes[len(withVectors.Vectors):]
 	}
 	return lists, err
 }
@@ -50,17 +50,17 @@ const rankingRoundBytes = 8 << 20
 func (s *scatter) mergeByVectors(op *operation, query []float32, answers []nodeAnswer, listIndex int) (merged table.Rows) {
 	var rows []*table.Row
 	for index := range answers {
-		for row := range answers[index].lists[listIndex].IterateRows() {
+		for row := range answers[index].Lists[listIndex].IterateRows() {
 			row.RankingDistance = vector.ComputeRankingDistance(s.state.Space, query, row.Vector)
 			row.Distance, row.HasRankingDistance = vector.RoundRankingDistance(s.state.Space, row.RankingDistance), true
-			if op.include&IncludeVector == 0 {
+			if op.Include&IncludeVector == 0 {
 				row.Vector = nil
 			}
 			rows = append(rows, &row)
 		}
 	}
 	slices.SortFunc(rows, table.CompareByDistance)
-	for _, row := range rows[:min(len(rows), op.limit)] {
+	for _, row := range rows[:min(len(rows), op.Limit)] {
 		merged = table.AppendRow(merged, row)
 	}
 	return merged

@@ -17,9 +17,9 @@ func computeNodeLimit(limit, partitionCount int, partitionBits uint8) int {
 
 // shareLimit reduces the search op to what partitionCount partitions contribute.
 func (op *operation) shareLimit(partitionCount int, partitionBits uint8) {
-	meanCount := computeMeanShare(op.limit, partitionCount, partitionBits)
-	op.limit = computeNodeLimit(op.limit, partitionCount, partitionBits)
-	op.mergeHints.KeptShare = float32(meanCount / float64(max(op.limit, 1)))
+	meanCount := computeMeanShare(op.Limit, partitionCount, partitionBits)
+	op.Limit = computeNodeLimit(op.Limit, partitionCount, partitionBits)
+	op.MergeHints.KeptShare = float32(meanCount / float64(max(op.Limit, 1)))
 }
 
 func computeMeanShare(limit, partitionCount int, partitionBits uint8) float64 {
@@ -44,10 +44,10 @@ func (s *scatter) searchByReportedDistances(ctx context.Context, op *operation) 
 		answers, err := s.gatherAnswers(ctx, op)
 		return mergeAnswers(ctx, op, answers, 0, err)
 	}
-	shared, class := *op, searchClass{op.key.Collection.ID, op.limit, len(op.Filter) > 0}
+	shared, class := *op, searchClass{op.key.Collection.ID, op.Limit, len(op.Filter) > 0}
 	shared.isLimitShared = true
-	if len(op.vectors) == 1 { // A prediction can be wrong for all vectors of a batch, whose repetition could miss the deadline.
-		shared.mergeHints.DistanceLimit, shared.mergeHints.HasDistanceLimit = s.distances.predictLimit(class)
+	if len(op.Vectors) == 1 { // A prediction can be wrong for all vectors of a batch, whose repetition could miss the deadline.
+		shared.MergeHints.DistanceLimit, shared.MergeHints.HasDistanceLimit = s.distances.predictLimit(class)
 	}
 	answers, err := s.gatherAnswers(ctx, &shared)
 	lists, err := mergeAnswers(ctx, op, answers, 0, err)
@@ -55,11 +55,11 @@ func (s *scatter) searchByReportedDistances(ctx context.Context, op *operation) 
 		return nil, err
 	}
 	repeated := *op
-	repeated.vectors = nil
+	repeated.Vectors = nil
 	var listIndexes []int
 	for listIndex, rows := range lists {
 		if !s.isComplete(rows, listIndex, answers, &shared) {
-			listIndexes, repeated.vectors = append(listIndexes, listIndex), append(repeated.vectors, op.vectors[listIndex])
+			listIndexes, repeated.Vectors = append(listIndexes, listIndex), append(repeated.Vectors, op.Vectors[listIndex])
 		}
 	}
 	if len(listIndexes) > 0 {
@@ -73,20 +73,20 @@ func (s *scatter) searchByReportedDistances(ctx context.Context, op *operation) 
 		}
 	}
 	for _, rows := range lists {
-		s.distances.recordDistance(class, getLastRow(rows, op.limit).Distance)
+		s.distances.recordDistance(class, getLastRow(rows, op.Limit).Distance)
 	}
 	return lists, nil
 }
 
 // isComplete reports whether no row that the nodes have omitted can precede the last of rows, the merged list at listIndex.
 func (s *scatter) isComplete(rows table.Rows, listIndex int, answers []nodeAnswer, op *operation) bool {
-	lastRow := getLastRow(rows, op.limit)
-	if op.mergeHints.HasDistanceLimit && !(lastRow.Distance < op.mergeHints.DistanceLimit) {
+	lastRow := getLastRow(rows, op.Limit)
+	if op.MergeHints.HasDistanceLimit && !(lastRow.Distance < op.MergeHints.DistanceLimit) {
 		return false
 	}
 	for index := range answers {
-		nodeLimit := computeNodeLimit(op.limit, answers[index].partitionCount, s.partitionBits)
-		nodeLastRow := getLastRow(answers[index].lists[listIndex], nodeLimit)
+		nodeLimit := computeNodeLimit(op.Limit, answers[index].partitionCount, s.partitionBits)
+		nodeLastRow := getLastRow(answers[index].Lists[listIndex], nodeLimit)
 		if table.CompareByDistance(&nodeLastRow, &lastRow) < 0 {
 			return false
 		}

@@ -129,7 +129,7 @@ func TestSecondRoundOfABatchSearchesOnlyTheIncompleteLists(t *testing.T) {
 		var vectorCount atomic.Int64
 		coordinator.forwarder.executeLocally = func(ctx context.Context, op *operation) (answer, error) {
 			if len(op.snapshot.Partitions) > 0 && !op.isHedge {
-				vectorCount.Add(int64(len(op.vectors)))
+				vectorCount.Add(int64(len(op.Vectors)))
 			}
 			return coordinator.executor.executeOperation(ctx, op)
 		}

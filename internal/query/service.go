@@ -28,6 +28,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query/cachesync"
 	"github.com/nerola/logvec/internal/query/deletion"
+	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/query/poolagent"
 	"github.com/nerola/logvec/internal/query/prefetch"
 	"github.com/nerola/logvec/internal/query/routing"
@@ -188,33 +189,45 @@ func (s *Service) NotifyLookup(reference collection.Reference) {
 
 // Search returns the nearest records of each vector.
 func (s *Service) Search(ctx context.Context, request *SearchRequest, result *Result) error {
-	return s.readRows(ctx, &operation{
-		kind: kindSearch, key: view.Key{Collection: request.Collection}, Selector: request.Selector,
-		vectors: request.Vectors, limit: min(request.ResultCount, maxRowCount), include: request.Include,
-	}, result)
+	op := operation{key: view.Key{Collection: request.Collection}, Plan: plan.Plan{
+		Selector: request.Selector, Rank: plan.Rank{Vectors: request.Vectors}, Limit: min(request.ResultCount, maxRowCount), Include: request.Include,
+	}}
+	if op.Vectors == nil {
+		op.Vectors = [][]float32{}
+	}
+	_, err := s.readRows(ctx, &op, result)
+	return err
 }
 
-// Get returns a page of records in insertion order.
+// Get returns a page of records.
 func (s *Service) Get(ctx context.Context, request *GetRequest, result *Result) error {
-	return s.readRows(ctx, &operation{
-		kind: kindGet, key: view.Key{Collection: request.Collection}, Selector: request.Selector,
-		skipCount: min(request.Offset, maxRowCount), limit: min(request.Limit, maxRowCount), include: request.Include,
-	}, result)
+	op := operation{key: view.Key{Collection: request.Collection}, Plan: plan.Plan{
+		Selector: request.Selector, Rank: plan.Rank{Order: request.Order},
+		SkipCount: min(request.Offset, maxRowCount), Limit: min(request.Limit, maxRowCount), Include: request.Include,
+	}}
+	if request.NeedsLastSortKey {
+		op.Limit++ // The additional row shows whether another page exists.
+	}
+	answered, err := s.readRows(ctx, &op, result)
+	if err == nil && request.NeedsLastSortKey && len(result.Lists[0]) > request.Limit {
+		result.Lists[0], result.LastSortKey = result.Lists[0][:request.Limit], answered.FindSortKey(request.Limit-1)
+	}
+	return err
 }
 
 // Count returns the exact number of records.
 func (s *Service) Count(ctx context.Context, reference collection.Reference) (int, Tier, error) {
-	answered, err := s.serveRead(ctx, &operation{kind: kindCount, key: view.Key{Collection: reference}})
-	return answered.count, answered.tier, err
+	answered, err := s.serveRead(ctx, &operation{Plan: plan.CountRows(Selector{}), key: view.Key{Collection: reference}})
+	return answered.RowCount, answered.tier, err
 }
 
-func (s *Service) readRows(ctx context.Context, op *operation, result *Result) error {
+func (s *Service) readRows(ctx context.Context, op *operation, result *Result) (answer, error) {
 	result.Reset()
 	answered, err := s.serveRead(ctx, op)
 	if err == nil {
-		err = overload.RunStep(ctx, time.Duration(answered.getSizeBytes())*resultByteCost, func() { result.setAnswer(&answered) })
+		err = overload.RunStep(ctx, time.Duration(answered.GetSizeBytes())*resultByteCost, func() { result.setAnswer(&answered) })
 	}
-	return err
+	return answered, err
 }
 
 func (s *Service) serveRead(ctx context.Context, op *operation) (answer, error) {

@@ -19,9 +19,9 @@ func TestFurtherReaderWithAStaleViewUsesTheOwnerInAStoreOutage(t *testing.T) {
 			route.PreferLocalNode()
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 			defer cancel()
-			answered, err := other.forwarder.routeOperation(ctx, route, &operation{kind: kindCount, key: view.Key{Collection: model.reference}})
-			if err != nil || answered.count != len(model.rows) {
-				t.Errorf("count=%d error=%v, expected %d", answered.count, err, len(model.rows))
+			answered, err := other.forwarder.routeOperation(ctx, route, &operation{Plan: countPlan, key: view.Key{Collection: model.reference}})
+			if err != nil || answered.RowCount != len(model.rows) {
+				t.Errorf("count=%d error=%v, expected %d", answered.RowCount, err, len(model.rows))
 			}
 		}
 		checkLocalCount()
@@ -42,7 +42,7 @@ func TestOwnerWithAStaleViewUsesTheStandbyInAStoreOutage(t *testing.T) {
 		model.checkCount(owner)
 		model.insertRows(100)
 		cluster.truncateLog()
-		if _, err := standby.forwarder.executeLocally(t.Context(), &operation{kind: kindCount, key: view.Key{Collection: model.reference}}); err != nil {
+		if _, err := standby.forwarder.executeLocally(t.Context(), &operation{Plan: countPlan, key: view.Key{Collection: model.reference}}); err != nil {
 			t.Fatal(err)
 		}
 		cluster.interceptFetch.Store(createDelay(time.Minute))

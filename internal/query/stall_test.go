@@ -60,9 +60,9 @@ func TestFurtherReaderOfAHotCollectionUsesTheOwnerInAStoreOutage(t *testing.T) {
 		route.PreferLocalNode()
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
-		answered, err := other.forwarder.routeOperation(ctx, route, &operation{kind: kindCount, key: view.Key{Collection: model.reference}})
-		if err != nil || answered.count != 100 {
-			t.Errorf("count=%d error = %v, expected 100", answered.count, err)
+		answered, err := other.forwarder.routeOperation(ctx, route, &operation{Plan: countPlan, key: view.Key{Collection: model.reference}})
+		if err != nil || answered.RowCount != 100 {
+			t.Errorf("count=%d error = %v, expected 100", answered.RowCount, err)
 		}
 	})
 }

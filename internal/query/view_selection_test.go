@@ -4,11 +4,12 @@ import (
 	"testing"
 
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/query/view"
 )
 
 func TestParentThatBeginsToServeIsNotReadBesideItsPartition(t *testing.T) {
-	op := &operation{Selector: Selector{IDs: [][]byte{[]byte("a")}}, snapshot: view.PartialSnapshot{PartitionBits: 3}}
+	op := &operation{Plan: plan.Plan{Selector: Selector{IDs: [][]byte{[]byte("a")}}}, snapshot: view.PartialSnapshot{PartitionBits: 3}}
 	for prefix := range uint32(8) {
 		op.snapshot.Partitions = append(op.snapshot.Partitions, view.SnapshotPartition{Prefix: prefix})
 	}

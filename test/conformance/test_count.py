@@ -1,16 +1,6 @@
 """Filtered and grouped counts."""
 
-from typing import Any
-
-from extension_support import Collection, Database, Json, assert_error
-
-
-def build_metadatas(**values: Any) -> Json:
-    """Return metadata with the key "value" for each id in values. None gives a record without metadata."""
-    return {
-        record_id: None if value is None else {"value": value}
-        for record_id, value in values.items()
-    }
+from extension_support import Collection, Database, assert_error, build_metadatas
 
 
 def test_count_applies_both_filters(collection: Collection) -> None:

@@ -181,7 +181,7 @@ func readMetadataLeaf(reader *wire.Reader, kind Kind, comparison Comparison) *Fi
 		return NewEquals(key, values...)
 	case kind == KindArrayContains && len(values) == 1:
 		return NewArrayContains(key, values[0])
-	case kind == KindRange && len(values) == 1 && isNumber(values[0]) && comparison >= Less && comparison <= GreaterOrEqual:
+	case kind == KindRange && len(values) == 1 && values[0].GetType() != record.TypeBool && comparison >= Less && comparison <= GreaterOrEqual:
 		return NewRange(key, comparison, values[0])
 	default:
 		return nil

@@ -25,7 +25,7 @@ const (
 	KindOr
 	// KindEquals matches if the scalar value of Key equals one of Values ($eq, $in). It never matches an array.
 	KindEquals
-	// KindRange matches if the scalar number of Key satisfies Comparison with Values[0].
+	// KindRange matches if the value of Key satisfies Comparison with Values[0], and both are numbers or both are strings.
 	KindRange
 	// KindArrayContains matches if the array value of Key has an element equal to Values[0].
 	KindArrayContains
@@ -35,7 +35,7 @@ const (
 	KindDocumentRegex
 )
 
-// Comparison relates a stored number, on the left, to the bound of a range. The values are stored.
+// Comparison relates a stored value, on the left, to the bound of a range. The values are stored.
 type Comparison uint8
 
 // The comparisons are $lt, $lte, $gt and $gte.
@@ -109,11 +109,16 @@ func NewEquals(key []byte, values ...record.Value) *Filter {
 	return leaf
 }
 
-// NewRange returns a KindRange leaf. bound is a TypeInt or TypeFloat value. It copies its arguments.
+// NewRange returns a KindRange leaf. bound is a number or a string. It copies its arguments.
 func NewRange(key []byte, comparison Comparison, bound record.Value) *Filter {
 	leaf := newMetadataLeaf(KindRange, key, []record.Value{bound})
 	leaf.Comparison = comparison
 	return leaf
+}
+
+// IsStringRange reports whether f is a KindRange leaf with a string bound. Indexes hash strings, so none answers it.
+func (f *Filter) IsStringRange() bool {
+	return f.Kind == KindRange && f.Values[0].GetType() == record.TypeString
 }
 
 // NewArrayContains returns a KindArrayContains leaf for a scalar element. It copies its arguments.

@@ -57,6 +57,9 @@ func (f *Filter) MatchValue(value record.Value) bool {
 	case KindEquals:
 		return f.containsValue(value) != f.IsNegated
 	case KindRange:
+		if f.IsStringRange() {
+			return value.GetType() == record.TypeString && f.Comparison.acceptOrder(bytes.Compare(value, f.Values[0]))
+		}
 		return isNumber(value) && f.Comparison.acceptOrder(CompareNumbers(value, f.Values[0]))
 	default:
 		if value.GetType() == record.TypeArray {

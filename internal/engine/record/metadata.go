@@ -74,6 +74,9 @@ func (v Value) GetType() Type {
 	return Type(v[0])
 }
 
+// IsScalar reports whether the value is a boolean, a number or a string.
+func (v Value) IsScalar() bool { return v.GetType() >= TypeBool && v.GetType() <= TypeString }
+
 // GetBool returns the payload of a TypeBool value.
 func (v Value) GetBool() bool { return len(v) > 1 && v[1] != 0 }
 

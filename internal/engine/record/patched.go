@@ -49,6 +49,20 @@ func (m PatchedMetadata) AddSharedPatch(patch Metadata) (_ PatchedMetadata, size
 // GetSize returns the length of the result of EncodeFields(nil).
 func (m PatchedMetadata) GetSize() int { return measureFields(m.IterateFields()) }
 
+// FindValue returns the value of key, or nil.
+func (m PatchedMetadata) FindValue(key []byte) Value {
+	value := m.Base.FindValue(key)
+	for _, patch := range m.Patches {
+		if patched := patch.FindValue(key); patched != nil {
+			value = patched
+		}
+	}
+	if value.GetType() == TypeNull {
+		return nil
+	}
+	return value
+}
+
 // IterateFields yields the keys and values in ascending key order.
 func (m PatchedMetadata) IterateFields() iter.Seq2[[]byte, Value] {
 	return m.iterateNewestFields(false)

@@ -59,11 +59,7 @@ func computeSortKey(class fieldClass, value record.Value) uint64 {
 	if class != classNumber {
 		return xxhash.Sum64(value)
 	}
-	number := convertToFloat(value)
-	if number < 0 {
-		return ^math.Float64bits(number)
-	}
-	return math.Float64bits(number) | 1<<63
+	return filter.ComputeOrderedBits(convertToFloat(value))
 }
 
 func convertToFloat(number record.Value) float64 {
@@ -109,7 +105,7 @@ func (r *PostingRange) IntersectRange(other PostingRange) bool {
 
 // visitFields calls visit with the field of the first value of each leaf of node, and returns false once visit does.
 func (s *Indexed) visitFields(node *filter.Filter, visit func(fieldNumber int) bool) bool {
-	if len(node.Values) > 0 {
+	if len(node.Values) > 0 && !node.IsStringRange() {
 		fieldNumber, isFound := s.findField(classifyOperand(node, node.Values[0]), node.Key)
 		return !isFound || visit(fieldNumber)
 	}
@@ -141,6 +137,9 @@ func (s *Indexed) FetchPostings(ctx context.Context, node *filter.Filter) (err e
 // With allowsSuperset, the ranges may also hold rows whose value only has the same sort key as a value of the
 // leaf. That saves a random read of the metadata column.
 func (s *Indexed) AppendPostings(ctx context.Context, destination []PostingRange, leaf *filter.Filter, allowsSuperset bool) (ranges []PostingRange, isIndexed bool, err error) {
+	if leaf.IsStringRange() {
+		return nil, false, nil
+	}
 	var runBuffer [4]PostingRange
 	unconfirmedRuns := runBuffer[:0]
 	// Many values of the leaf can have one sort key.

@@ -167,7 +167,7 @@ func (k *keyColumns) computeElementBits(element record.Value) uint64 {
 // applyKeyColumn removes from selection the rows that do not match a metadata leaf, or returns false if its key has no column.
 func (p *part) applyKeyColumn(s *scratch, k *keyColumns, selection *rowSet, leaf *filter.Filter) (isApplied bool) {
 	switch column := k.findColumn(leaf.Key); {
-	case column < 0 && k.hasOverflow:
+	case column < 0 && k.hasOverflow, leaf.IsStringRange():
 		return false
 	case column < 0:
 		selection.intersectBitmap(s, makeBitmap(s, selection.rowCount), leaf.IsNegated)

@@ -156,10 +156,8 @@ func getFilterColumns(node *filter.Filter) (columns segment.Columns) {
 // matchRows evaluates node on the stored values of each selected row.
 func (p *part) matchRows(ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter) error {
 	columns, reader := getFilterColumns(node), &s.reader
-	if p.segment != nil && p.segment.file != nil && selection.countRows()*columnFetchRatio > selection.rowCount {
-		if err := p.segment.FetchColumns(ctx, columns); err != nil {
-			return err
-		}
+	if err := p.fetchColumnsForScan(ctx, selection.countRows(), columns); err != nil {
+		return err
 	}
 	if selection.isFull() {
 		selection.convertToBitmap(s)

@@ -113,12 +113,17 @@ func (g Group) Get(ctx context.Context, request *GetRequest) (_ Rows, err error)
 	if err != nil {
 		return nil, err
 	}
+	return v.encodeLocations(ctx, s, request)
+}
+
+// encodeLocations returns the rows at s.locations, with the fields and within the limits of request.
+func (v *version) encodeLocations(ctx context.Context, s *scratch, request *GetRequest) (Rows, error) {
 	encoder := resultEncoder{columns: segment.Columns(request.Include), admitResult: request.AdmitResult, maxBytes: request.MaxResultBytes}
 	if err := encoder.addList(ctx, v, s); err != nil {
 		return nil, err
 	}
 	var lists [1]Rows
-	err = encoder.encodeLists(ctx, v, s, lists[:])
+	err := encoder.encodeLists(ctx, v, s, lists[:])
 	return lists[0], err
 }
 

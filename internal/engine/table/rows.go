@@ -59,6 +59,12 @@ func (r Rows) splitFirstRow() (encoded []byte, following Rows) {
 	return reader.ReadFixed(int(reader.ReadUint32())), reader.PeekRemaining()
 }
 
+// CutFirstRow returns the first row and the following rows.
+func (r Rows) CutFirstRow() (first, following Rows) {
+	_, following = r.splitFirstRow()
+	return r[:len(r)-len(following)], following
+}
+
 // decodeFirstRow sets row, and returns the following rows.
 func (r Rows) decodeFirstRow(row *Row) Rows {
 	encoded, following := r.splitFirstRow()

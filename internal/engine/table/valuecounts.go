@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
@@ -72,10 +71,8 @@ func (c *valueCounter) encodeCounts() []byte {
 
 // findScalar returns the value of key, or nil if that is missing or not a scalar.
 func findScalar(metadata record.PatchedMetadata, key []byte) record.Value {
-	for fieldKey, value := range metadata.IterateFields() {
-		if string(fieldKey) == string(key) && value.GetType() != record.TypeNull && value.GetType() != record.TypeArray {
-			return value
-		}
+	if value := metadata.FindValue(key); value.IsScalar() {
+		return value
 	}
 	return nil
 }
@@ -103,43 +100,22 @@ func (g Group) CountValues(ctx context.Context, request *CountValuesRequest) (_ 
 
 // visitMetadata passes the metadata of each selected row to visit, in unspecified order, and charges for a scan of it.
 func (g Group) visitMetadata(ctx context.Context, selector *Selector, visit func(record.PatchedMetadata) error) error {
-	const rowCost, byteCost = 100 * time.Nanosecond, time.Nanosecond
 	v, err := g.acquireVersion(selector)
 	if err != nil {
 		return err
 	}
 	defer g.releaseVersion(v)
-	s, meter := acquireScratch(), overload.GetMeter(ctx)
+	s := acquireScratch()
 	defer s.releaseScratch()
 	selections, err := v.selectRows(ctx, s, selector)
 	if err != nil {
 		return err
 	}
-	visitRow := func(_ int, stored *storedRow) error {
-		metadata := stored.getMetadata()
-		sizeBytes := len(metadata.Base)
-		for _, patch := range metadata.Patches {
-			sizeBytes += len(patch)
-		}
-		if err := meter.Charge(rowCost + time.Duration(sizeBytes)*byteCost); err != nil {
-			return err
-		}
-		return visit(metadata)
+	visitRow := func(_ uint32, stored *storedRow) error { return visit(stored.getMetadata()) }
+	for partIndex := 0; partIndex < len(selections) && err == nil; partIndex++ {
+		err = v.parts[partIndex].scanRows(ctx, &s.reader, selections[partIndex].iterateRows(), segment.ColumnMetadata.GetMask(), visitRow)
 	}
-	columns := segment.ColumnMetadata.GetMask()
-	for partIndex := range selections {
-		for row := range selections[partIndex].iterateRows() {
-			s.locations = append(s.locations, rowLocation{uint32(partIndex), row})
-			if len(s.locations) < readBatchRowCount {
-				continue
-			}
-			if err := s.reader.visitRows(ctx, v.parts, s.locations, columns, visitRow); err != nil {
-				return err
-			}
-			s.locations = s.locations[:0]
-		}
-	}
-	return s.reader.visitRows(ctx, v.parts, s.locations, columns, visitRow)
+	return err
 }
 
 // MergeValueCounts sums the results of CountValues for disjoint sets of rows, into the same encoding.

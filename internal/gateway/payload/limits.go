@@ -26,6 +26,8 @@ const (
 	// maxResultCount bounds n_results times the number of query vectors.
 	maxResultCount = 1_000_000
 
+	maxOrderKeyCount = 8
+
 	// A filter is evaluated on every row, so its size bounds the cost of a scan. A $in list is a hash set.
 	maxFilterDepth      = 64
 	maxFilterNodeCount  = 4096

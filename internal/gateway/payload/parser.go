@@ -13,6 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/version"
 )
 
 // Parser decodes request bodies into buffers that it reuses. A result aliases the Parser and the
@@ -25,6 +26,10 @@ type Parser struct {
 	fieldNames [][]byte
 	// omitsInvalidSettings is set for a stored configuration, which an earlier release may have accepted.
 	omitsInvalidSettings bool
+
+	// requiredVersion is the cluster version that the last request needs, because of requiredFeature.
+	requiredVersion version.Version
+	requiredFeature string
 
 	records []record.Record
 	ids     [][]byte
@@ -54,6 +59,7 @@ func (p *Parser) parseBody(body []byte, validNames []string, readField func(name
 	p.decoder.Reset(body)
 	p.fieldNames, p.records, p.ids, p.vectors = p.fieldNames[:0], p.records[:0], p.ids[:0], p.vectors[:0]
 	p.values, p.encodedFilter, p.batch, p.filterSize = p.values[:0], p.encodedFilter[:0], p.batch[:0], filterSize{}
+	p.requiredVersion = version.Base
 	p.resetArenas()
 	p.chargeWork(time.Duration(len(body)) * textByteCost)
 	for name := range p.decoder.IterateObject() {
@@ -68,6 +74,18 @@ func (p *Parser) parseBody(body []byte, validNames []string, readField func(name
 		p.fieldNames = append(p.fieldNames, name)
 	}
 	return p.decoder.Finish()
+}
+
+// requireVersion records that the request uses feature, the subject of an error of version.CheckActive.
+func (p *Parser) requireVersion(required version.Version, feature string) {
+	if required > p.requiredVersion {
+		p.requiredVersion, p.requiredFeature = required, feature
+	}
+}
+
+// GetRequiredVersion returns the cluster version that the last request needs, and the feature that needs it.
+func (p *Parser) GetRequiredVersion() (version.Version, string) {
+	return p.requiredVersion, p.requiredFeature
 }
 
 // FormatAlternatives lists names for an error message, as in "a, b or c".

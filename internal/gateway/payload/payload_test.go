@@ -60,7 +60,9 @@ var invalidRequests = [][3]string{
 	{"get", `{"where":{}}`, "where: a filter object must have exactly one key"},
 	{"get", `{"where":{"a":1,"b":2}}`, "where.b: a filter object must have exactly one key"},
 	{"get", `{"where":{"a":{"$gt":1,"$lt":2}}}`, "where.a.$lt: a filter object must have exactly one key"},
-	{"get", `{"where":{"$or":[{"a":{"$gt":"x"}}]}}`, `where.$or[0].a.$gt: expected a number, got "x"`},
+	{"get", `{"where":{"$or":[{"a":{"$gt":true}}]}}`, `where.$or[0].a.$gt: expected a number or a string, got true`},
+	{"get", `{"order_by":[{"key":"a","direction":"up"}]}`, `order_by[0].direction: expected "asc" or "desc", got "up"`},
+	{"get", `{"cursor":""}`, `cursor: requires a limit of at least 1`},
 	{"get", `{"where":{"$or":[null]}}`, `where.$or[0]: expected an object, got null`},
 	{"get", `{"where":{"$not":{"a":1}}}`, "where.$not: a metadata key must not"},
 	{"get", `{"where":{"a":{"$regex":"x"}}}`, `where.a.$regex: unknown operator`},
@@ -286,6 +288,7 @@ func TestSpaceComesFromEverySource(t *testing.T) {
 func FuzzParser(f *testing.F) {
 	f.Add(sampleWrite)
 	f.Add(`{"name":"abc",` + sampleSchema + `,"new_metadata":{"a":null},"new_configuration":{"hnsw":{"ef_search":1}}}`)
+	f.Add(`{"order_by":[{"key":"#id"},{"key":"a","direction":"desc"}],"cursor":"AAAA","limit":1,"where":{"a":{"$lt":"b"}}}`)
 	f.Add(`{"query_embeddings":[[0.5]],"ids":["a"],"where":{"$or":[{"a":{"$in":[1,2.5]}},{"b":{"$lt":1}}]},"where_document":{"$regex":"\\bx"}}`)
 	for _, request := range invalidRequests {
 		f.Add(request[1])

@@ -10,8 +10,11 @@ import (
 // columnIDsOnly selects the ids column in appendCell, which every response has.
 const columnIDsOnly Include = 0
 
-// RenderOptions selects how a large response is rendered. At most one field is set.
+// RenderOptions selects how a response is rendered.
 type RenderOptions struct {
+	// ExtraFields is the JSON text of further fields, each after a comma.
+	ExtraFields []byte
+	// At most one of these is set, for a large response.
 	RunParts PartRunner
 	Stream   *Stream
 }
@@ -63,7 +66,7 @@ func appendResult(destination []byte, lists [][]query.Row, include Include, isQu
 			destination = append(append(append(destination, '"'), name...), `",`...)
 		}
 	}
-	return append(closeArray(destination), '}')
+	return append(append(closeArray(destination), options.ExtraFields...), '}')
 }
 
 func appendColumn(destination []byte, lists [][]query.Row, column Include, isQuery bool, options RenderOptions) []byte {

@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/query"
 )
 
@@ -43,13 +45,17 @@ type Selection struct {
 	Limit   int
 	Offset  int
 	Vectors [][]float32
+	// OrderKeys is nil for insertion order without a cursor.
+	OrderKeys []table.OrderKey
+	// Cursor is nil if the request has none, and empty for the first page.
+	Cursor []byte
 }
 
 // defaultResultCount is the n_results of a query that has none.
 const defaultResultCount = 10
 
 var (
-	getFieldNames    = []string{"ids", "where", "where_document", "include", "limit", "offset"}
+	getFieldNames    = []string{"ids", "where", "where_document", "include", "limit", "offset", "order_by", "cursor"}
 	queryFieldNames  = []string{"query_embeddings", "n_results", "ids", "where", "where_document", "include"}
 	deleteFieldNames = []string{"ids", "where", "where_document", "limit"}
 )
@@ -57,6 +63,7 @@ var (
 // ParseGet decodes the body of a get.
 func (p *Parser) ParseGet(body []byte) (Selection, error) {
 	selection := Selection{Include: includeDocuments | includeMetadatas, Limit: query.NoLimit}
+	hasOffset := false
 	err := p.parseSelection(body, &selection, getFieldNames, func(name []byte) bool {
 		switch string(name) {
 		case "include":
@@ -64,12 +71,20 @@ func (p *Parser) ParseGet(body []byte) (Selection, error) {
 		case "limit":
 			selection.Limit = p.readRowCount()
 		case "offset":
-			selection.Offset = p.readRowCount()
+			selection.Offset, hasOffset = p.readRowCount(), true
+		case "order_by":
+			selection.OrderKeys = p.readOrderKeys()
+		case "cursor":
+			p.requireVersion(version.QueryPlans, "a cursor")
+			selection.Cursor = p.decoder.ReadString()
 		default:
 			return false
 		}
 		return true
 	})
+	if err == nil && selection.Cursor != nil {
+		err = selection.validateCursor(hasOffset)
+	}
 	return selection, err
 }
 

@@ -3,6 +3,7 @@ package payload
 import (
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
+	"github.com/nerola/logvec/internal/platform/version"
 )
 
 // filterSize counts the parts of where and where_document together.
@@ -95,8 +96,12 @@ func (p *Parser) readMetadataOperand(key, operator []byte) *filter.Filter {
 		p.decoder.Failf("unknown operator %.40q; expected $eq, $ne, $gt, $gte, $lt, $lte, $in, $nin, $contains or $not_contains", operator)
 		return nil
 	}
-	p.valueArena = p.appendNumber(p.valueArena)
-	return filter.NewRange(key, comparison, p.valueArena)
+	if kind := p.decoder.PeekKind(); kind == jsoncodec.KindString {
+		p.requireVersion(version.QueryPlans, "a range on strings")
+	} else if kind != jsoncodec.KindNumber {
+		p.decoder.FailExpected("a number or a string")
+	}
+	return filter.NewRange(key, comparison, p.readScalar())
 }
 
 func (p *Parser) readValueSet(key []byte) *filter.Filter {

@@ -23,8 +23,10 @@ const (
 	SegmentSections
 	// QuotaUpdates changes single limits of a tenant's quota atomically.
 	QuotaUpdates
-	// GroupedCounts adds the read between query nodes that counts records by a metadata value.
+	// GroupedCounts added a read between query nodes that QueryPlans has replaced.
 	GroupedCounts
+	// QueryPlans adds ranges on strings, also in logged filters, and reads between query nodes with an order or a group key.
+	QueryPlans
 
 	endOfList
 )

@@ -1,0 +1,110 @@
+package payload
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+var orderSourcesByKey = map[string]table.OrderSource{"#id": table.OrderByID, "#inserted": table.OrderByInsertion}
+
+func (p *Parser) readOrderKeys() (keys []table.OrderKey) {
+	p.requireVersion(version.QueryPlans, "order_by")
+	for index := range p.decoder.IterateArray() {
+		if index == maxOrderKeyCount {
+			p.decoder.Failf("the order exceeds the limit of %d keys", maxOrderKeyCount)
+		}
+		keys = append(keys, p.readOrderKey())
+	}
+	if len(keys) == 0 {
+		p.decoder.Failf("the array is empty")
+	}
+	return keys
+}
+
+func (p *Parser) readOrderKey() (key table.OrderKey) {
+	hasKey := false
+	for name := range p.iterateNonNullFields() {
+		switch string(name) {
+		case "key":
+			text := p.decoder.ReadString()
+			if key.Source, hasKey = orderSourcesByKey[string(text)], true; key.Source == table.OrderByMetadata {
+				p.checkMetadataKey(text)
+				key.MetadataKey = text
+			}
+		case "direction":
+			direction := p.decoder.ReadString()
+			if key.IsDescending = string(direction) == "desc"; !key.IsDescending && string(direction) != "asc" {
+				p.decoder.Failf(`expected "asc" or "desc", got %.40q`, direction)
+			}
+		default:
+			p.decoder.Failf("unknown field; expected key or direction")
+		}
+	}
+	if !hasKey {
+		p.decoder.Failf("the field key is required")
+	}
+	return key
+}
+
+// A cursor is the URL-safe base64 of a digest and a sort key. The digest covers the format, the collection, the selector,
+// the order and the sort key. It detects mistakes and is no secret: any sort key is a valid start of a page.
+const cursorFormat, cursorDigestBytes = 1, 12
+
+func (s *Selection) computeCursorDigest(id collection.ID, sortKey []byte) []byte {
+	digest := sha256.New()
+	header := wire.AppendUvarint(wire.AppendBool(append([]byte{cursorFormat}, id[:]...), s.IDs != nil), uint64(len(s.IDs)))
+	digest.Write(header)
+	for _, fields := range [...][][]byte{s.IDs, {s.Filter, wire.Marshal(s.OrderKeys), sortKey}} {
+		for _, field := range fields {
+			digest.Write(wire.AppendUvarint(header[:0], uint64(len(field))))
+			digest.Write(field)
+		}
+	}
+	return digest.Sum(nil)[:cursorDigestBytes]
+}
+
+// validateCursor checks the fields beside a cursor, and sets the default order.
+func (s *Selection) validateCursor(hasOffset bool) error {
+	switch {
+	case hasOffset:
+		return newInvalidError("offset: cannot be combined with cursor")
+	case s.Limit < 1:
+		return newInvalidError("cursor: requires a limit of at least 1")
+	case s.OrderKeys == nil:
+		s.OrderKeys = []table.OrderKey{{Source: table.OrderByInsertion}}
+	}
+	return nil
+}
+
+// DecodeOrder returns the order of a get of the collection id, or nil for insertion order without a cursor.
+func (s *Selection) DecodeOrder(id collection.ID) (*table.Order, error) {
+	if s.OrderKeys == nil {
+		return nil, nil
+	}
+	if len(s.Cursor) == 0 {
+		return &table.Order{Keys: s.OrderKeys}, nil
+	}
+	decoded, err := base64.RawURLEncoding.AppendDecode(nil, s.Cursor)
+	if err != nil || len(decoded) <= cursorDigestBytes || !bytes.Equal(decoded[:cursorDigestBytes], s.computeCursorDigest(id, decoded[cursorDigestBytes:])) {
+		return nil, newInvalidError("cursor: %.40q is not a next_cursor of this collection with these ids, where, where_document and order_by", s.Cursor)
+	}
+	return &table.Order{Keys: s.OrderKeys, After: decoded[cursorDigestBytes:]}, nil
+}
+
+// EncodeCursorField returns a value of RenderOptions.ExtraFields. lastSortKey is nil if no record follows the page.
+func (s *Selection) EncodeCursorField(id collection.ID, lastSortKey []byte) []byte {
+	switch {
+	case s.Cursor == nil:
+		return nil
+	case lastSortKey == nil:
+		return []byte(`,"next_cursor":null`)
+	}
+	cursor := append(s.computeCursorDigest(id, lastSortKey), lastSortKey...)
+	return append(base64.RawURLEncoding.AppendEncode([]byte(`,"next_cursor":"`), cursor), '"')
+}
