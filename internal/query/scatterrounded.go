@@ -14,8 +14,11 @@ import (
 // ranking distances. If the rounded ones cannot order their rows, it asks again for the rows with their vectors.
 func (s *scatter) searchPartitions(ctx context.Context, op *operation) ([]table.Rows, error) {
 	lists, err := s.searchByReportedDistances(ctx, op)
-	if err != nil || !s.hasRoundedDistances {
-		return lists, err
+	if err != nil {
+		return nil, err
+	}
+	if !s.hasRoundedDistances {
+		return lists, s.addMissedCopies(ctx, op, lists)
 	}
 	var listIndexes []int
 	for listIndex, rows := range lists {

@@ -40,6 +40,26 @@ cases failed before. `TestDeferredCandidatesAreInInsertionOrder` has 70,000 dupl
 
 **Limits.** Components near 1e9 beside others near 1 exceed float64 too.
 
-In an independent test with partitions and a filter, 3 of 11,760 approximate queries omitted earlier duplicates for later ones. The duplicates of a segment share one code, and an error beyond
-3.5 deviations has a probability of 2.3e-4, which fits; the cause was not confirmed. A second search for the tied vector would double the cost of such queries, and would not find copies
-on a node that returned none.
+## Missed copies
+
+In an independent test with partitions and a filter, 3 of 11,760 approximate queries omitted earlier duplicates for later ones.
+
+**Cause.** No candidate limit cuts a tie. Each part encodes a vector relative to its own centroid, so its copies share one error within a part, and have
+another in the next. An error beyond 3.5 deviations rejects all copies of one part. It needs a threshold without slack, as later copies in the exactly
+scanned tail give: 1 of 20,000 such queries failed. A first attempt, with two segments and the earlier one scanned first, had no failure in 120,000.
+
+**Fix.** The estimate of a row has no code error if the query is that row. So each vector that occurs twice in a result, or whose row ties with an omitted one, gets a
+*copy lookup*: a search for that vector with its own distance as the fixed threshold. For `ip` the lookup keeps the query's norm. The coordinator of partitions
+runs the lookups after its merge, because a node may have missed all of its copies. A query without a tie does no further work.
+
+| Option | Assessment |
+|---|---|
+| **A lookup per duplicated vector** | At most `n_results` / 2 + 1 scans, which refine few rows and skip most IVF lists. Not timed on a large collection |
+| One more scan with a margin of 7 deviations | Not built. On uniform vectors it would refine most rows, and it cannot be combined with skipping lists by an estimate |
+| A hash table of the vectors in each part, used for every result | Not built. It also covers a result with a single copy, but costs a stored section, and a second round in every query of a partitioned collection |
+
+The lookup is a negative `KeptShare`, and its rows carry a mark after the ranking distance. Earlier releases disregard both, and the coordinator discards rows without the mark, so it needs no cluster version.
+
+**Limit.** A search that finds exactly one copy sees no tie. The missed copies then lower recall like any missed row, and a larger `n_results` may find them.
+
+**Tests.** `TestSearchReturnsTheEarliestCopiesOfAVector` and `TestMergeOfNodesReturnsTheCopiesThatOneNodeMissed` fail without the lookups.

@@ -67,7 +67,7 @@ func estimateProbedShare(q *quantizer, lists *listCentroids, sample []float32, s
 	var nearest nearestRows
 	var depths []int
 	for index := 0; index < len(queries); index += calibrationQueryCount / sampleQueryCount {
-		if !query.prepareQuery(q, queries[index].values, false) {
+		if !query.prepareQuery(q, queries[index].values, false, false) {
 			continue
 		}
 		nearest.reset(sampleNeighborCount)
@@ -95,7 +95,7 @@ func calibrateProbes(ctx context.Context, x *Index, queries []calibrationQuery) 
 	var prepared codeQuery
 	state, encoder, allowed := new(search), newRowEncoder(x.quantizer), make([]uint64, (x.rowCount+63)/64)
 	for _, query := range queries {
-		if !prepared.prepareQuery(x.quantizer, query.values, false) {
+		if !prepared.prepareQuery(x.quantizer, query.values, false, false) {
 			continue
 		}
 		allowDistinctRows(allowed, x, encoder, query)

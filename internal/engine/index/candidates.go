@@ -29,6 +29,8 @@ type candidateSet struct {
 	minDistance float64
 	// hasFixedThreshold keeps upper bounds from lowering the threshold.
 	hasFixedThreshold bool
+	// isCopyLookup rejects the rows that are nearer than minDistance, which is then that of a copy.
+	isCopyLookup bool
 
 	// mutex guards the fields below while workers scan. A search without workers owns them.
 	mutex       sync.Mutex
@@ -70,6 +72,9 @@ func (c *candidateSet) addRows(partIndex int, rows []boundedRow) {
 }
 
 func (c *candidateSet) addRowLocked(partIndex int, row boundedRow) {
+	if c.isCopyLookup && row.upper < c.minDistance {
+		return
+	}
 	c.rows = append(c.rows, scoredRow{row.lower, int32(partIndex), row.row})
 	c.upperBounds.addRow(scoredRow{row.upper, int32(partIndex), row.row})
 	if !c.hasFixedThreshold {

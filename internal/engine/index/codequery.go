@@ -45,7 +45,7 @@ type codeQuery struct {
 }
 
 // prepareQuery transforms values. It returns false if the query cannot be represented in the code space.
-func (c *codeQuery) prepareQuery(q *quantizer, values []float32, needsTables bool) bool {
+func (c *codeQuery) prepareQuery(q *quantizer, values []float32, needsTables, isCopyLookup bool) bool {
 	scale := getRowScale(q.space, q.inputScale, values)
 	c.isInnerProduct, c.distanceScale = q.space == collection.SpaceInnerProduct, 1
 	c.distanceError = 0
@@ -54,7 +54,10 @@ func (c *codeQuery) prepareQuery(q *quantizer, values []float32, needsTables boo
 		c.distanceScale = 2 / (scale * scale)
 	case collection.SpaceInnerProduct:
 		// The ranking does not depend on the query's norm, and the error is least near that of the rows.
-		scale = getRowScale(collection.SpaceCosine, 1, values) * max(q.rowNorm, minResidualNorm)
+		// The estimate of a copy is exact only at its own norm.
+		if !isCopyLookup {
+			scale = getRowScale(collection.SpaceCosine, 1, values) * max(q.rowNorm, minResidualNorm)
+		}
 		c.distanceScale = 1 / (scale * q.inputScale)
 	case collection.SpaceCosine:
 		c.distanceError = cosineRoundingError

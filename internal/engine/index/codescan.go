@@ -112,7 +112,9 @@ func sumCosts(scans []*codeScan) (cost int) {
 
 // prepareQuery transforms the query into destination. It returns false if the codes cannot represent it.
 func (c *codeScan) prepareQuery(destination *codeQuery) bool {
-	if c.query = destination; !destination.prepareQuery(c.quantizer, c.search.query.Vector, c.method != gatherAllowedRows && !c.scansPlanes()) {
+	c.query = destination
+	query, needsTables := &c.search.query, c.method != gatherAllowedRows && !c.scansPlanes()
+	if !destination.prepareQuery(c.quantizer, query.Vector, needsTables, query.IsCopyLookup()) {
 		return false
 	}
 	if c.index != nil && !c.index.HasLists() {

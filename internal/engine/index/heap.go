@@ -29,12 +29,19 @@ type nearestRows struct {
 	capacity int
 	// limit is the largest retained distance once the heap is full. Before, it is an exclusive bound.
 	limit float64
+	// omittedDistance is the distance of the last row that was evicted, or rejected at limit.
+	omittedDistance float64
 	// parts orders rows at equal distance. If it is nil, their order is arbitrary.
 	parts []Part
 }
 
 func (h *nearestRows) reset(capacity int) {
-	h.rows, h.capacity, h.limit = h.rows[:0], capacity, infinity
+	h.rows, h.capacity, h.limit, h.omittedDistance = h.rows[:0], capacity, infinity, infinity
+}
+
+// hasOmittedTie reports whether the heap is full, and has omitted a row at the distance of its last one.
+func (h *nearestRows) hasOmittedTie() bool {
+	return len(h.rows) == h.capacity && h.omittedDistance == h.limit
 }
 
 // compareRows orders rows by distance, and then by insertion.
@@ -93,6 +100,7 @@ func (h *nearestRows) mergeRows(rows []scoredRow) {
 
 func (h *nearestRows) insertRow(row scoredRow) {
 	if row.distance == h.limit && !h.acceptsRow(row) {
+		h.omittedDistance = h.limit
 		return
 	}
 	if len(h.rows) < h.capacity {
@@ -104,6 +112,7 @@ func (h *nearestRows) insertRow(row scoredRow) {
 		h.rows[index] = row
 	} else {
 		rows, index := h.rows, 0
+		h.omittedDistance = h.limit
 		for child := 1; child < len(rows); child = 2*index + 1 {
 			if child+1 < len(rows) && h.isBefore(rows[child], rows[child+1]) {
 				child++

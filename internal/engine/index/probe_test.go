@@ -68,7 +68,7 @@ func TestNoListIsSkippedAtTheDistanceOfOneOfItsRows(t *testing.T) {
 			}
 			for _, values := range append(data.queries, data.getVector(0)) {
 				var query codeQuery
-				query.prepareQuery(x.quantizer, values, false)
+				query.prepareQuery(x.quantizer, values, false, false)
 				for row := range uint32(data.rowCount) {
 					listIndex, distance := x.findList(x.positions[row]), vector.ComputeRankingDistance(space, values, data.getVector(row))
 					if query.canSkipList(query.scoreCentroid(x.getCentroid(listIndex)), x.listRadii[listIndex], distance) {

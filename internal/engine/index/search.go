@@ -15,6 +15,8 @@
 //   - A search returns exactly min(k, allowed rows) distinct allowed rows, with exact distances, except for those
 //     beyond MergeHints.DistanceLimit.
 //   - Results are ordered by ranking distance and then by insertion, which also decides a tie with the last result.
+//   - If two results have equal vectors, or the last one ties with an omitted row, no earlier row with that vector
+//     is omitted (copies.go).
 //   - A scanned row is rejected only if its lower bound exceeds the exact distance of the last result. No size
 //     bound rejects a row.
 //   - For l2 and cosine, the lower bound of a row for its own vector is at most 0, the threshold is at
@@ -83,6 +85,7 @@ type Result struct {
 	Distance float32
 	// RankingDistance equals vector.ComputeRankingDistance.
 	RankingDistance float64
+	Mark            Mark
 }
 
 // search is the state of one query. It is pooled, so a query on the calling goroutine does not allocate.
@@ -130,15 +133,24 @@ func (s *Searcher) Search(ctx context.Context, query Query, parts []Part, destin
 	if err == nil {
 		err = state.completeResult(ctx, s)
 	}
+	if err == nil {
+		err = state.addMissedCopies(ctx, s)
+	}
 	// A state whose scan has panicked is not reused.
 	defer state.release()
 	if err != nil {
 		return destination, err
 	}
 	slices.SortFunc(state.nearest.rows, state.nearest.compareRows)
-	for _, row := range state.nearest.rows {
+	for index, row := range state.nearest.rows {
+		var mark Mark
+		if query.IsCopyLookup() {
+			mark = MarkCopy
+		} else if index == query.Count-1 && state.nearest.hasOmittedTie() {
+			mark = MarkOmittedTie
+		}
 		destination = append(destination, Result{
-			PartIndex: int(row.partIndex), Row: row.row,
+			PartIndex: int(row.partIndex), Row: row.row, Mark: mark,
 			Distance: vector.RoundRankingDistance(query.Space, row.distance), RankingDistance: row.distance,
 		})
 	}
@@ -194,11 +206,11 @@ func (s *search) release() {
 // collectCandidates scans parts. exactThreshold is as in candidateSet.reset.
 func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, query Query, parts []Part, exactThreshold float64) error {
 	s.clearPlan()
-	queryNorm, minDistance := vector.ComputeNorm(query.Vector), 0.0
-	if query.Space != collection.SpaceL2 && queryNorm == 0 {
-		minDistance = 1 - vector.GetDistanceOffset(query.Space)
-	} else if query.Space == collection.SpaceInnerProduct {
-		minDistance = -math.MaxFloat64
+	queryNorm := vector.ComputeNorm(query.Vector)
+	minDistance := getMinDistance(query.Space, queryNorm)
+	if query.IsCopyLookup() {
+		minDistance = vector.ComputeRankingDistance(query.Space, query.Vector, query.Vector)
+		exactThreshold, s.isRepeated = minDistance, true
 	}
 	// No search has 2^31 rows; the bound keeps arithmetic on the count from overflowing.
 	query.Count = min(query.Count, math.MaxInt32)
@@ -209,6 +221,7 @@ func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, quer
 		s.nearest.limit = float64(query.DistanceLimit) - vector.GetDistanceOffset(query.Space)
 	}
 	s.candidates.reset(query.Count, minDistance, exactThreshold)
+	s.candidates.isCopyLookup = query.IsCopyLookup()
 	s.scannedRowCount.Store(0)
 	s.allowedCount, s.resultShare = 0, 1
 	for partIndex := range parts {
@@ -424,7 +437,9 @@ func (s *search) computeExactDistances(ctx context.Context, partIndex int, rows 
 			}
 			values = part.Set.GetVector(row)
 		}
-		s.nearest.addRow(scoredRow{s.ranking.ComputeDistance(values), int32(partIndex), row})
+		if !s.query.IsCopyLookup() || slices.Equal(values, s.query.Vector) {
+			s.nearest.addRow(scoredRow{s.ranking.ComputeDistance(values), int32(partIndex), row})
+		}
 	}
 	return nil
 }

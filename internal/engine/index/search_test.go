@@ -204,5 +204,5 @@ func ExampleSearcher_Search() {
 	defer searcher.Close()
 	parts := []Part{{Set: set, RowCount: set.GetRowCount(), AllowedRows: []uint32{1, 2}}}
 	fmt.Println(searcher.Search(context.Background(), Query{Space: collection.SpaceL2, Vector: []float32{0, 0}, Count: 10}, parts, nil))
-	// Output: [{0 2 2 2} {0 1 25 25}] <nil>
+	// Output: [{0 2 2 2 0} {0 1 25 25 0}] <nil>
 }

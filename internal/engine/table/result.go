@@ -42,6 +42,11 @@ func (e *resultEncoder) addSearchLists(ctx context.Context, v *version, s *scrat
 	for _, results := range lists {
 		s.searchResults = append(s.searchResults, results...)
 		e.sizeBytes += rankingDistanceBytes * len(results)
+		for _, result := range results {
+			if result.Mark != 0 {
+				e.sizeBytes++
+			}
+		}
 		s.resultListEnds = append(s.resultListEnds, len(s.searchResults))
 	}
 	s.setLocations(partIndexes, lists...)
@@ -107,6 +112,7 @@ func (e *resultEncoder) encodeLists(ctx context.Context, v *version, s *scratch,
 		if len(s.searchResults) > 0 {
 			result := &s.searchResults[rowIndex]
 			row.Distance, row.RankingDistance, row.HasRankingDistance = result.Distance, result.RankingDistance, true
+			row.Mark = result.Mark
 		}
 		output = AppendRow(output, &row)
 		lists[listIndex] = slices.Clip(output[listPosition:])

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 
+	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -18,6 +19,7 @@ import (
 //	float32 distance; 0 for Get
 //	        the record, as record.AppendRecord writes it
 //	float64 ranking distance; absent for Get, and from release 52382ff, which ignores it
+//	uint8   index.Mark; absent if it is 0
 type Rows []byte
 
 const rowHeaderBytes, rankingDistanceBytes = 4 + 8 + 4, 8
@@ -30,6 +32,7 @@ type Row struct {
 	// RankingDistance, if HasRankingDistance is set, is the value from which vector.RoundRankingDistance gave Distance.
 	HasRankingDistance bool
 	RankingDistance    float64
+	Mark               index.Mark
 }
 
 // CompareByDistance defines the order of search results: by unrounded distance, and then by insertion.
@@ -48,6 +51,9 @@ func AppendRow(destination Rows, row *Row) Rows {
 	destination = record.AppendRecord(wire.AppendUint32(destination, math.Float32bits(row.Distance)), &row.Record)
 	if row.HasRankingDistance {
 		destination = wire.AppendUint64(destination, math.Float64bits(row.RankingDistance))
+		if row.Mark != 0 {
+			destination = append(destination, byte(row.Mark))
+		}
 	}
 	binary.LittleEndian.PutUint32(destination[startIndex:], uint32(len(destination)-startIndex-4))
 	return destination
@@ -75,6 +81,10 @@ func (r Rows) decodeFirstRow(row *Row) Rows {
 	if row.HasRankingDistance {
 		row.RankingDistance = math.Float64frombits(reader.ReadUint64())
 	}
+	row.Mark = 0
+	if reader.Len() > 0 {
+		row.Mark = index.Mark(reader.ReadUint8())
+	}
 	return following
 }
 
@@ -100,9 +110,24 @@ func (r Rows) CountRows() int {
 	return rowCount
 }
 
-// MergeByDistance returns the resultCount nearest rows of search results.
+// MergeByDistance returns the resultCount nearest rows of search results. The last one gets index.MarkOmittedTie if
+// the next has its distance.
 func MergeByDistance(results []Rows, resultCount int) Rows {
-	return mergeRows(results, 0, resultCount, func(left, right *Row) bool { return CompareByDistance(left, right) < 0 })
+	merged := mergeRows(results, 0, resultCount+1, func(left, right *Row) bool { return CompareByDistance(left, right) < 0 })
+	fromLast, omitted := Rows(nil), merged
+	for rowCount := 0; rowCount < resultCount && len(omitted) > 0; rowCount++ {
+		fromLast = omitted
+		_, omitted = omitted.splitFirstRow()
+	}
+	var last, next Row
+	fromLast.decodeFirstRow(&last)
+	omitted.decodeFirstRow(&next)
+	isTied := last.HasRankingDistance && next.HasRankingDistance && last.RankingDistance == next.RankingDistance
+	if isTied && last.Mark == 0 {
+		last.Mark = index.MarkOmittedTie
+		return append(merged[:len(merged)-len(fromLast)], AppendRow(nil, &last)...)
+	}
+	return merged[:len(merged)-len(omitted)]
 }
 
 // MergeByInsertion returns one page of the union of get results. limit may be NoLimit.

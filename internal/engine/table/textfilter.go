@@ -86,7 +86,8 @@ func (v *version) probeEarliestRows(ctx context.Context, s *scratch, request *Ge
 // probeNearestRows returns the results of request, or nil if they need a full selection.
 func (v *version) probeNearestRows(ctx context.Context, config *Config, request *SearchRequest) ([]Rows, error) {
 	superset, hasText := removeTextConditions(request.Selector)
-	if !hasText || request.IsExact || request.ResultCount <= 0 || request.ResultCount > maxNearestProbeCount {
+	if !hasText || request.IsExact || request.MergeHints.IsCopyLookup() ||
+		request.ResultCount <= 0 || request.ResultCount > maxNearestProbeCount {
 		return nil, nil
 	}
 	s := acquireScratch()
