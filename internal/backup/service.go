@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -59,6 +60,8 @@ type ServiceConfig struct {
 	MaxSweepInterval time.Duration
 	// LeaseDuration is a result of ComputeLeaseDuration.
 	LeaseDuration time.Duration
+	// Flow, if not nil, paces the transfers.
+	Flow *overload.Flow
 }
 
 type service struct {
@@ -84,6 +87,7 @@ func NewService(config ServiceConfig) statemachine.Service {
 		ID: statemachine.ServiceBackups, IsSystem: true,
 		NewMachine: func(statemachine.ShardID) statemachine.Machine { return newRegistryMachine(&s.renewedIDs) },
 		RunLeader: func(ctx context.Context, _ statemachine.ShardID, log statemachine.Client) {
+			ctx = config.Flow.AttachTo(ctx)
 			cluster := Cluster{Log: log, Network: config.Network, Store: config.Store}
 			var schedule sync.WaitGroup
 			if config.Interval > 0 {

@@ -18,6 +18,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
@@ -199,7 +200,7 @@ func (r *jobRun) groupByCacheOwner(plans []segmentPlan) []segmentPlan {
 
 // writePack writes all segments into one blob. A task that fails has no output, and does not affect the others.
 func (r *jobRun) writePack(ctx context.Context, fetcher table.Fetcher) error {
-	object := r.getObjectID(0)
+	ctx, object := overload.WithTimeSlice(ctx), r.getObjectID(0)
 	pack := r.createOutputBlob(ctx, object)
 	for _, plan := range r.groupByCacheOwner(r.planSegments()) {
 		if plan.input.Err != nil || ctx.Err() != nil {
@@ -210,9 +211,6 @@ func (r *jobRun) writePack(ctx context.Context, fetcher table.Fetcher) error {
 		if *segments = append(*segments, entry); err != nil {
 			*segments, plan.input.Err = nil, err
 		}
-	}
-	if r.job.Class == shardproto.ClassFlush {
-		r.mergePacer.recordFlush(pack.GetSize())
 	}
 	if pack.GetSize() > 0 {
 		r.output.BlobSizes = []uint64{uint64(pack.GetSize())}
@@ -242,8 +240,7 @@ func (r *jobRun) buildPackSegment(ctx context.Context, plan *segmentPlan, fetche
 		defer cancel()
 	}
 	entry, err := r.buildSegment(taskContext, plan, fetcher, segmentCaches{}, pack)
-	r.mergePacer.waitAfterWrite(ctx, int64(entry.Length))
-	return entry, err
+	return entry, cmp.Or(err, r.mergeLimit.WaitForBytes(ctx, int(entry.Length)))
 }
 
 // writeBlobs streams each segment into its own blob. Any failure fails the job, so that the
@@ -269,7 +266,7 @@ func (r *jobRun) writeBlobs(ctx context.Context, fetcher table.Fetcher) error {
 	for sequence, plan := range plans {
 		group.Go(func() (err error) {
 			defer panics.Recover(&err)
-			object := r.getObjectID(sequence)
+			ctx, object := overload.WithTimeSlice(ctx), r.getObjectID(sequence)
 			blob := r.createOutputBlob(ctx, object)
 			entry, err := r.buildSegment(ctx, &plan, fetcher, caches, blob)
 			entries[sequence], r.output.BlobSizes[sequence] = entry, uint64(blob.GetSize())

@@ -25,6 +25,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -65,6 +66,8 @@ type Config struct {
 	Store objectstore.Store
 	// Cache holds the segments that large merges stream from. The caller closes it after Close.
 	Cache *blobcache.Cache
+	// Controller, if not nil, paces the jobs.
+	Controller *overload.Controller
 	// GetCacheOwner, if not nil, returns the query node that caches a collection. A pack is ordered by it, so that
 	// each node fetches its share with one GET.
 	GetCacheOwner func(collection.ID) string
@@ -83,7 +86,7 @@ type Config struct {
 	// FlushMemoryBytes bounds the estimated memory of the running indexed flushes of large tails. A larger flush runs
 	// alone. The default is flushMemoryBytesPerSlot for each job that may run.
 	FlushMemoryBytes int64
-	// MergeRate, if not 0, limits the output of pack merges to this many bytes per second. It is off because SharesMachine
+	// MergeRate, if not 0, limits the output of pack merges to this many bytes per second. It is off because Controller
 	// derives a rate from the load, and a compactor with its own cores should use them (journal/decisions/compaction-placement.md).
 	MergeRate int64
 	// PollInterval overrides the poll interval that each shard suggests.
@@ -111,12 +114,11 @@ const (
 
 // Compactor pulls and runs jobs until it is closed.
 type Compactor struct {
-	config        Config
-	shards        *shardclient.Client
-	metrics       *metrics
-	held          heldRanges
-	transferPacer objectstore.Pacer
-	openSegments  table.SegmentCache
+	config       Config
+	shards       *shardclient.Client
+	metrics      *metrics
+	held         heldRanges
+	openSegments table.SegmentCache
 	// slots holds one semaphore per class, so that a long merge never delays a flush. Waiting shards are served in order.
 	slots        [shardproto.ClassCount]chan struct{}
 	reservedSlot reservedSlot
@@ -129,7 +131,7 @@ type Compactor struct {
 	mergeSpaceBytes int64
 	// flushMemory has Config.FlushMemoryBytes units.
 	flushMemory    *semaphore.Weighted
-	mergePacer     *mergePacer
+	mergeLimit     overload.RateLimit
 	uncachedBuilds *semaphore.Weighted
 	cancel         context.CancelFunc
 	goroutines     sync.WaitGroup
@@ -191,7 +193,7 @@ func Start(config Config) *Compactor {
 	_, capacityBytes := config.Cache.GetUsage()
 	c.mergeSpaceBytes = capacityBytes / 4 * 3
 	c.mergeSpace, c.uncachedBuilds = semaphore.NewWeighted(c.mergeSpaceBytes), semaphore.NewWeighted(maxUncachedBuildCount)
-	c.flushMemory, c.mergePacer = semaphore.NewWeighted(config.FlushMemoryBytes), newMergePacer(&config)
+	c.flushMemory, c.mergeLimit.BytesPerSecond = semaphore.NewWeighted(config.FlushMemoryBytes), config.MergeRate
 	for range config.Log.GetShardCount() {
 		c.packReadSlots = append(c.packReadSlots, semaphore.NewWeighted(1))
 	}

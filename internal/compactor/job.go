@@ -127,6 +127,7 @@ func (r *jobRun) executeSteps(ctx context.Context) (_ shardproto.CommitResult, e
 	if err := r.readInputs(ctx); err != nil {
 		return shardproto.CommitResult{}, fmt.Errorf("read inputs: %w", err)
 	}
+	ctx = r.config.Controller.GetFlow(r.selectPacingClass()).AttachTo(ctx)
 	fetcher := r.prefetchSegments(ctx)
 	r.reachStep(StepRead)
 

@@ -7,27 +7,36 @@ import (
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
+// outputChunkBytes are copied within a time slice.
+const outputChunkBytes = 256 << 10
+
 // outputBlob uploads a blob, and copies the segments that Config.ShouldCacheOutput selects to the disk cache.
 type outputBlob struct {
 	*objectstore.BlobWriter
+	ctx       context.Context
 	object    collection.ObjectID
 	cacheCopy *blobcache.BlobCopy
 }
 
-// withPacer exempts an urgent flush and that of a bulk load, because writers are waiting for them.
-func (r *jobRun) withPacer(ctx context.Context) context.Context {
+// selectPacingClass exempts an urgent flush and that of a bulk load from the rate limit, because writers are waiting for them.
+func (r *jobRun) selectPacingClass() overload.Class {
 	// A limited compaction rate makes the jobs of a bulk load as small as 3,906 records.
 	const minBulkRecordCount = 3500
-	if !r.config.SharesMachine || r.job.IsUrgent || r.isFirstSplit() ||
-		(r.job.Class == shardproto.ClassDrain && r.job.Inputs[0].Offsets.End-r.job.Inputs[0].Offsets.Start >= minBulkRecordCount) {
-		return ctx
+	switch job := r.job; {
+	case job.IsUrgent, r.isFirstSplit(),
+		job.Class == shardproto.ClassDrain && job.Inputs[0].Offsets.End-job.Inputs[0].Offsets.Start >= minBulkRecordCount:
+		return overload.ClassUrgent
+	case job.Class == shardproto.ClassFlush, job.Class == shardproto.ClassDrain:
+		return overload.ClassFlush
+	default:
+		return overload.ClassMerge
 	}
-	return objectstore.WithPacer(ctx, &r.transferPacer)
 }
 
 // isFirstSplit reports whether the job rewrites the unpartitioned segments of a young collection. Its partitions cannot
@@ -39,12 +48,19 @@ func (r *jobRun) isFirstSplit() bool {
 }
 
 func (r *jobRun) createOutputBlob(ctx context.Context, object collection.ObjectID) *outputBlob {
-	return &outputBlob{objectstore.NewBlobWriter(r.withPacer(ctx), uploadObserver{r.config.Store, r}, object.FormatKey()), object, r.config.Cache.NewBlobCopy(object)}
+	return &outputBlob{objectstore.NewBlobWriter(ctx, uploadObserver{r.config.Store, r}, object.FormatKey()), ctx, object, r.config.Cache.NewBlobCopy(object)}
 }
 
-func (b *outputBlob) Write(data []byte) (int, error) {
-	b.cacheCopy.AppendBytes(data)
-	return b.BlobWriter.Write(data)
+func (b *outputBlob) Write(data []byte) (writtenBytes int, _ error) {
+	for chunk := range slices.Chunk(data, outputChunkBytes) {
+		_ = overload.YieldProcessor(b.ctx) // BlobWriter reports the end of ctx.
+		b.cacheCopy.AppendBytes(chunk)
+		if _, err := b.BlobWriter.Write(chunk); err != nil {
+			return writtenBytes, err
+		}
+		writtenBytes += len(chunk)
+	}
+	return writtenBytes, nil
 }
 
 func (b *outputBlob) Close() error {
@@ -70,6 +86,9 @@ func (r *jobRun) isCached(entry collection.Segment) bool {
 
 // buildSegment appends the segment of plan to output.
 func (r *jobRun) buildSegment(ctx context.Context, plan *segmentPlan, fetcher table.Fetcher, caches segmentCaches, output *outputBlob) (collection.Segment, error) {
+	if err := overload.YieldProcessor(ctx); err != nil {
+		return collection.Segment{}, err
+	}
 	position, shouldCache := output.GetSize(), r.shouldCacheSegment(plan)
 	if shouldCache {
 		output.cacheCopy.BeginSegment(position)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -90,7 +91,7 @@ func TestFlushIsPacedUnlessTheLogNeedsSpace(t *testing.T) {
 			f.expectSuccess(err)
 			f.expectSuccess(f.client.ReadJob(ctx, job))
 			run := jobRun{Compactor: &Compactor{config: Config{SharesMachine: true}}, job: job}
-			if isPaced := run.withPacer(ctx) != ctx; isPaced == shouldReclaim {
+			if isPaced := run.selectPacingClass() != overload.ClassUrgent; isPaced == shouldReclaim {
 				f.Errorf("is_paced=%t with should_reclaim=%t", isPaced, shouldReclaim)
 			}
 		})

@@ -12,7 +12,6 @@ import (
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
-	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // followScopes runs one poller for each shard of Config.GetScopes. A job outlives the poller that acquired it.
@@ -132,7 +131,6 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shardproto.JobCla
 		defer func() { <-p.slots[class] }()
 		p.reservedSlot.releaseRequest(request)
 	case <-request:
-		ctx = objectstore.WithUploadPriority(ctx)
 	}
 	if p.shouldYieldJob(class) {
 		clock.SleepFor(ctx, yieldDelay)

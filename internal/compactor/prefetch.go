@@ -74,7 +74,7 @@ func (r *jobRun) prefetchSegments(ctx context.Context) *jobFetcher {
 	group.SetLimit(readConcurrency)
 	for run := range collection.CoalesceSegments(pending, maxGapBytes) {
 		group.Go(func() error {
-			fetcher.readRun(r.withPacer(ctx), r.config.Store, run)
+			fetcher.readRun(ctx, r.config.Store, run)
 			return nil
 		})
 	}

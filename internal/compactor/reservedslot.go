@@ -49,7 +49,7 @@ func (s *reservedSlot) grantSlotLocked() {
 			smallest = request
 		}
 	}
-	if s.waiters[smallest] <= min(maxBytes/exemptSizeRatio, objectstore.MaxReservedUploadBytes) {
+	if s.waiters[smallest] <= min(maxBytes/exemptSizeRatio, objectstore.PartBytes/exemptSizeRatio) {
 		s.holder = smallest
 		delete(s.waiters, smallest)
 		close(smallest)

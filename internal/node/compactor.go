@@ -47,7 +47,7 @@ func StartCompactor(ctx context.Context, config CompactorConfig) (*Node, error) 
 
 	settings := config.Compactor
 	settings.Log, settings.Store, settings.Cache = client, config.Store, cache
-	settings.Logger, settings.Registerer = config.Logger, config.Registerer
+	settings.Controller, settings.Logger, settings.Registerer = config.controller, config.Logger, config.Registerer
 	settings.GetScopes = compactor.FollowMap(config.Name, client.GetShardCount(), member.GetMap)
 	settings.IsOnlyCompactor = func() bool { return len(member.GetMap().Compactors) == 1 }
 	settings.SharesMachine = config.Machine != ""

@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard"
@@ -68,9 +69,10 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		config.RetentionPeriod = purgeInterval
 	}
 	leaseDuration := backup.ComputeLeaseDuration(config.Policy.PurgeAge)
+	backupFlow := config.controller.GetFlow(overload.ClassMaintenance)
 	backups := backup.NewService(backup.ServiceConfig{
 		Policy: config.Backup, Network: config.Network, Store: config.Store, Logger: config.Logger, Registerer: config.Registerer,
-		MaxSweepInterval: purgeInterval, LeaseDuration: leaseDuration,
+		MaxSweepInterval: purgeInterval, LeaseDuration: leaseDuration, Flow: backupFlow,
 	})
 	restored := &backup.InitialLoader{Store: config.Store, ShardCount: initialCluster.ShardCount, Logger: config.Logger}
 	recycleAge := config.Policy.GetRecycleAge()
@@ -81,7 +83,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		Directory: config.Directory, FS: config.FS, Network: config.Network, ObjectStore: config.Store,
 		WALBytes: config.WALBytes, CacheBytes: config.CacheBytes, CheckpointInterval: config.CheckpointInterval, ReplacementDelay: config.ReplacementDelay,
 		RetentionPeriod: config.RetentionPeriod, PurgeInterval: purgeInterval, BatchInterval: config.BatchInterval,
-		Logger: config.Logger, Registerer: config.Registerer,
+		Controller: config.controller, Logger: config.Logger, Registerer: config.Registerer,
 		Services: []statemachine.Service{
 			shard.NewService(config.Policy), catalog.NewService(recycleAge), catalog.NewTenantService(recycleAge), backups,
 		},

@@ -21,6 +21,7 @@ import (
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/placement/pool"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/storage/blobcache"
@@ -56,6 +57,8 @@ type Config struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 
+	// controller is shared by the roles of a server.
+	controller *overload.Controller
 	// binding is set for a role of a server, which has identified the cluster for all of them.
 	binding *clusterBinding
 }
@@ -63,6 +66,9 @@ type Config struct {
 func (c *Config) applyDefaults() {
 	c.ListenAddress = cmp.Or(c.ListenAddress, c.Address)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.controller == nil {
+		c.controller = overload.NewController(overload.Config{}, c.Registerer)
+	}
 }
 
 // Node is a running role.
@@ -162,7 +168,8 @@ func (n *Node) openClients(ctx context.Context, config *Config, diskCacheBytes i
 	if n.cache == nil {
 		registerer = config.Registerer
 		cacheConfig := blobcache.Config{
-			Directory: config.Directory, CapacityBytes: diskCacheBytes, Store: config.Store, Logger: config.Logger, Registerer: registerer,
+			Directory: config.Directory, CapacityBytes: diskCacheBytes, Store: config.Store, Controller: config.controller,
+			Logger: config.Logger, Registerer: registerer,
 		}
 		if !config.IsPool {
 			cacheConfig.ReadDiskSpace = blobcache.ReadDiskSpace

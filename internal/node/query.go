@@ -79,6 +79,7 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	settings := config.Query
 	settings.Address, settings.GetMap, settings.Server, settings.Peers = config.Address, member.GetMap, server, peers
 	settings.Shards, settings.Blobs, settings.Logger, settings.Registerer = shards, cache, config.Logger, config.Registerer
+	settings.Scheduling.Controller = config.controller
 	settings.BulkPeers = rpc.NewClient(config.Network, rpc.ClientOptions{IsPaced: true, Fallback: peers})
 	node.addClose(settings.BulkPeers.Close)
 	service := query.NewService(settings)

@@ -13,7 +13,6 @@ import (
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
-	"github.com/nerola/logvec/internal/query/cachesync"
 	"github.com/nerola/logvec/internal/query/poolagent"
 	"github.com/nerola/logvec/internal/query/prefetch"
 	"github.com/nerola/logvec/internal/query/routing"
@@ -46,7 +45,6 @@ type executor struct {
 	scheduler                   *overload.Scheduler
 	scanLimiter, scatterLimiter *overload.Limiter
 	searchWorkerSlots           *semaphore.Weighted
-	fillPacer                   *cachesync.Pacer
 	recall                      recallSampler
 	distances                   distanceHistory
 	metrics                     *metrics
@@ -75,9 +73,6 @@ func (e *executor) executeOperation(ctx context.Context, op *operation) (_ answe
 	for attemptCount := 1; ; attemptCount++ {
 		root := e.acquireQueriedView(op.key, now)
 		answered, err := e.executeCollection(ctx, root, op)
-		if err == nil && answered.tier == TierWarm && root.IsSmall() {
-			e.fillPacer.ObserveQuery(time.Since(now))
-		}
 		root.Release()
 		slowestTier = max(slowestTier, answered.tier)
 		if !needsNewBarrier(err) || attemptCount == maxResolveCount {

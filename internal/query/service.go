@@ -144,12 +144,12 @@ func NewService(config Config) *Service {
 		config: &s.config, router: s.router, views: s.views, poolAgent: s.poolAgent, forwarder: s.forwarder, prefetcher: s.prefetcher,
 		scheduler: s.scheduler, searchWorkerSlots: semaphore.NewWeighted(searchWorkerSlotCount),
 		scanLimiter: newScanLimiter(scheduler), scatterLimiter: newScatterLimiter(scheduler), metrics: s.metrics,
-		fillPacer: cachesync.NewPacer(cmp.Or(config.FillRate, int64(runtime.GOMAXPROCS(0))*32<<20)),
 	}
 	s.forwarder.executeLocally, s.forwarder.isLocallyStalled = s.executor.executeOperation, s.executor.isStalled
 	s.prefetcher.startTasks(cmp.Or(config.PrefetchRate, 2000), max(1, config.MaxLoadCount/2))
 	synchronization := cachesync.Config{
-		Shards: config.Shards, Blobs: config.Blobs, Views: s.views, Pacer: s.executor.fillPacer, Logger: config.Logger, Registerer: config.Registerer,
+		Shards: config.Shards, Blobs: config.Blobs, Views: s.views, Logger: config.Logger, Registerer: config.Registerer,
+		Controller: config.Scheduling.Controller, FillRate: cmp.Or(config.FillRate, int64(runtime.GOMAXPROCS(0))*32<<20),
 	}
 	if !config.DisableFill {
 		synchronization.Ownership = s.router

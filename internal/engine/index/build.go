@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/vector"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // MinIndexedRowCount is the row count below which vectors are searched as a Set, without an Index.
@@ -99,7 +100,7 @@ func (b *builder) chooseSampleRows(count int) []uint32 {
 // visitRows calls visit with the index in rows and the vector of each row.
 func (b *builder) visitRows(ctx context.Context, rows []uint32, visit func(index int, values []float32)) error {
 	for start := 0; start < len(rows); start += buildBatchRowCount {
-		if err := ctx.Err(); err != nil {
+		if err := overload.YieldProcessor(ctx); err != nil {
 			return err
 		}
 		batch := rows[start:min(start+buildBatchRowCount, len(rows))]

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/nerola/logvec/internal/engine/vector"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 const kMeansIterationCount = 6
@@ -19,10 +20,14 @@ func runKMeans(ctx context.Context, random *rand.Rand, sample []float32, dimensi
 	}
 	rowCounts := make([]int, centroidCount)
 	for iteration := range kMeansIterationCount {
-		if err := ctx.Err(); err != nil {
-			return nil, nil, err
+		matrix := vector.NewCentroidMatrix(centroids, dimension)
+		for start := 0; start < len(assignments); start += buildBatchRowCount {
+			if err := overload.YieldProcessor(ctx); err != nil {
+				return nil, nil, err
+			}
+			end := min(start+buildBatchRowCount, len(assignments))
+			matrix.AssignRows(assignments[start:end], sample[start*dimension:end*dimension])
 		}
-		vector.NewCentroidMatrix(centroids, dimension).AssignRows(assignments, sample)
 		clear(centroids)
 		clear(rowCounts)
 		for row, index := range assignments {

@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
@@ -73,7 +74,7 @@ func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (co
 	w.integers = make([]uint64, d.countValues(ColumnID))
 	// The sections that opening reads are last, beside the directory and the trailer.
 	for _, column := range [...]Column{ColumnVector, ColumnDocument, ColumnURI, ColumnMetadata} {
-		if err := cmp.Or(ctx.Err(), w.output.err); err != nil {
+		if err := cmp.Or(overload.YieldProcessor(ctx), w.output.err); err != nil {
 			return collection.Segment{}, err
 		}
 		w.writeColumn(column)

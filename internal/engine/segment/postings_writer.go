@@ -9,6 +9,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // maxPassPostingCount bounds the postings that one pass over the metadata holds to 128 MiB, unless a
@@ -57,7 +58,7 @@ func (w *indexedWriter) writePostings(ctx context.Context) error {
 	seed := maphash.MakeSeed()
 	var canonical record.Value
 	var sortBuffer []posting
-	for names := slices.Sorted(maps.Keys(builders)); len(names) > 0 && ctx.Err() == nil; {
+	for names := slices.Sorted(maps.Keys(builders)); len(names) > 0 && overload.YieldProcessor(ctx) == nil; {
 		passFieldCount := allocatePass(builders, names)
 		w.visitFieldValues(func(name []byte, row uint32, value record.Value) {
 			if builder := builders[string(name)]; builder != nil && builder.postings != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/pagefault"
 	clusterversion "github.com/nerola/logvec/internal/platform/version"
 )
@@ -158,7 +159,7 @@ func (v *version) applyAllGroups(ctx context.Context, config *Config, batches []
 	for len(batches) > 0 && err == nil {
 		if batches, err = v.applyGroup(ctx, config, batches); err == nil {
 			v.reclaimLargeRows(config.Space)
-			err = ctx.Err()
+			err = overload.YieldProcessor(ctx)
 		}
 	}
 	return err

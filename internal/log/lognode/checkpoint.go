@@ -5,6 +5,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -17,7 +18,7 @@ func (n *Node) ReadCheckpoint(
 	if replica == nil {
 		return errcode.Errorf(errcode.Unavailable, "node=%s has no replica of shard=%d", n.config.Name, shard)
 	}
-	return replica.handle.ReadCheckpoint(ctx, minIndex, read)
+	return replica.handle.ReadCheckpoint(n.config.Controller.GetFlow(overload.ClassMaintenance).AttachTo(ctx), minIndex, read)
 }
 
 // HeaderKey is the checkpoint key of the shard's time and the shard count. It sorts first. Every key of

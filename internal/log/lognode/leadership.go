@@ -87,7 +87,7 @@ func (l *leadership) countRequest(commandBytes int) {
 	if l.requests.count.Add(1); commandBytes > 0 {
 		l.commandBytes.count.Add(int64(commandBytes))
 	}
-	l.replica.node.background.countRequest(commandBytes)
+	l.replica.node.config.Controller.CountRequest()
 }
 
 func (l *leadership) getTime() statemachine.Time {

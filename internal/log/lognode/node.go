@@ -32,6 +32,7 @@ import (
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/placement/uplink"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -89,6 +90,8 @@ type Config struct {
 	// waits for one to two PUTs, and none succeeds during an outage of the store. Turn it on if the platform may restore
 	// a majority of the log disks from snapshots (journal/decisions/commit-record-sync.md).
 	SyncsCommitRecords bool
+	// Controller, if not nil, paces catch-up, checkpoints, scrubs and the log reads of compactors.
+	Controller *overload.Controller
 	// GetStatistics returns values that the node's heartbeats add to the cluster status.
 	GetStatistics func() map[string]float64
 	Logger        *slog.Logger
@@ -125,7 +128,6 @@ type Node struct {
 	commandBytes, pacedBytes, readBytes byteBudget
 	largeReadSlots                      chan struct{}
 	replyBuffers                        sync.Pool // of *[]byte
-	background                          backgroundPacer
 	relayBytes                          byteBudget
 	stagedBodies                        staging.Store
 	elider                              staging.Elider
@@ -171,8 +173,8 @@ func Start(config Config) (*Node, error) {
 		WALBytes:       config.WALBytes, CacheBytes: config.CacheBytes,
 		CheckpointInterval: config.CheckpointInterval, RetentionPeriod: config.RetentionPeriod, PurgeInterval: config.PurgeInterval,
 		BatchInterval: cmp.Or(config.BatchInterval, DefaultBatchInterval), SyncsCommitRecords: config.SyncsCommitRecords,
-		SnapshotFlushTimeout: snapshotFlushTimeout,
-		OnFatal:              node.setFailure, OnDelay: node.reportHighDelay, Logger: config.Logger, Registerer: config.Registerer,
+		SnapshotFlushTimeout: snapshotFlushTimeout, Controller: config.Controller,
+		OnFatal: node.setFailure, OnDelay: node.reportHighDelay, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if err != nil {
 		node.cancel()
@@ -216,7 +218,7 @@ func newNode(config Config) *Node {
 	node := &Node{
 		config: config, server: rpc.NewServer(), initialMap: &placement.Map{}, reportRequests: make(chan struct{}, 1),
 		largeReadSlots: make(chan struct{}, largeReadConcurrency), connected: make(chan struct{}),
-		replyBuffers: sync.Pool{New: func() any { return new([]byte) }}, background: backgroundPacer{windowStartTime: time.Now()},
+		replyBuffers: sync.Pool{New: func() any { return new([]byte) }},
 	}
 	node.entryBuffer = make([]byte, 0, entryBufferBytes)
 	node.commandBytes.limit, node.pacedBytes.limit, node.readBytes.limit = maxCommandBytes, maxPacedBytes, maxReadBytes

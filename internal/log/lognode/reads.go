@@ -8,8 +8,8 @@ import (
 
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/log/raftstore"
-	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -23,6 +23,10 @@ const (
 	maxPooledReplyBytes = 4 << 20
 	// replySlackBytes holds the checksums and chunk remainders that a read from the WAL puts after its result.
 	replySlackBytes = 16 << 10
+	// maxPacedDiskUsage is the share of the WAL budget above which freeing space comes before latency.
+	maxPacedDiskUsage = 0.7
+	// maxBackgroundDelay keeps a paced read well within its request's timeout.
+	maxBackgroundDelay = 2 * time.Second
 )
 
 type read struct {
@@ -154,15 +158,15 @@ func (l *leadership) startLongPoll(ready *read, await func(context.Context) []by
 
 func (l *leadership) startLargeRead(ready *read, reply statemachine.Reply) {
 	node := l.replica.node
-	var delay time.Duration
+	var flow *overload.Flow
 	if reply.IsBackground && ready.query.Log.DiskUsage < maxPacedDiskUsage {
-		delay = node.background.reserveRead(time.Now(), reply.PayloadBytes)
+		flow = node.config.Controller.GetFlow(overload.ClassFlush)
 	}
 	node.goroutines.Go(func() {
 		ctx, cancel := context.WithCancel(ready.ctx)
 		defer cancel()
 		defer context.AfterFunc(l.ctx, cancel)()
-		clock.SleepFor(ctx, delay)
+		_ = flow.AcquireBytesWithin(ctx, reply.PayloadBytes, maxBackgroundDelay) // acquireReadSlot reports the end of ctx.
 		switch err := node.acquireReadSlot(ctx, ready.call, reply); {
 		case err == nil:
 			defer node.releaseReadSlot()

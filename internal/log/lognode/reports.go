@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // minRateWindow keeps an early heartbeat from reporting the rate of a few requests.
@@ -45,6 +46,7 @@ type barrierMeter struct {
 
 func (n *Node) recordBarrier(duration time.Duration) {
 	n.metrics.barrierSeconds.Observe(duration.Seconds())
+	n.config.Controller.ReportLatency(overload.ResourceLink, duration)
 	if n.barriers.count.Add(1); duration > lateBarrierDuration {
 		n.barriers.lateCount.Add(1)
 	}

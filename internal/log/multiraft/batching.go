@@ -36,11 +36,10 @@ type batcher struct {
 	arrivals arrivalMeter
 
 	// The loopLock guards the rest.
-	roundTrip    time.Duration // to the nearest quorum
-	replicas     []*Replica    // with incomplete requests
-	startTime    time.Time
-	lastBusyTime time.Time
-	minDuration  time.Duration
+	roundTrip   time.Duration // to the nearest quorum
+	replicas    []*Replica    // with incomplete requests
+	startTime   time.Time
+	minDuration time.Duration
 }
 
 // startBatch reports whether the batch lasts long enough to be aligned. If it joins a peer's batch, it counts from the
@@ -51,9 +50,6 @@ func (b *batcher) startBatch(requestCount int, isJoining bool) (isAligned bool) 
 	}
 	b.startTime, b.minDuration = time.Now(), 0
 	b.arrivals.startSample(b.startTime)
-	if requestCount >= minBusyRequestCount {
-		b.lastBusyTime = b.startTime
-	}
 	if (requestCount >= minBusyRequestCount || isJoining) && b.maxDuration > timerResolution {
 		b.minDuration = min(time.Duration(b.arrivals.getRate())*durationPerArrivalRate, b.maxDuration)
 	}
@@ -65,9 +61,6 @@ func (b *batcher) startBatch(requestCount int, isJoining bool) (isAligned bool) 
 }
 
 func (b *batcher) isAligned() bool { return b.isInFlight.Load() && b.minDuration >= minAlignedDuration }
-
-// isBusy reports whether a batch of the last second had minBusyRequestCount.
-func (b *batcher) isBusy() bool { return time.Since(b.lastBusyTime) < time.Second }
 
 func (b *batcher) removeIdleReplicas() {
 	previousCount := len(b.replicas)

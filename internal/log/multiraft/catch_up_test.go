@@ -10,17 +10,22 @@ import (
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/log/wal/waltest"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
-// startReads keeps the leader's node busy until the returned function is called.
-func startReads(leader *testApplication) (stop func()) {
+// startReads keeps the leader's node busy, with a queue of linkDelay, until the returned function is called.
+func startReads(leader *testApplication, linkDelay time.Duration) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var reader sync.WaitGroup
+	controller := leader.replica.session.config.Controller
+	controller.ReportLatency(overload.ResourceLink, 0)
 	reader.Go(func() {
 		for clock.SleepFor(ctx, 5*time.Millisecond) {
 			leader.replica.session.runLocked(func() {
 				for range minBusyRequestCount {
 					leader.replica.ReadIndex(func(error) {})
+					controller.CountRequest()
+					controller.ReportLatency(overload.ResourceLink, linkDelay)
 				}
 			})
 		}
@@ -33,18 +38,20 @@ func startReads(leader *testApplication) (stop func()) {
 
 func TestCatchUpIsPacedOnlyWhileRequestsDoNotNeedIt(t *testing.T) {
 	t.Parallel()
-	const missedBytes, pacedDuration = 2 * minCatchUpRate, 2 * time.Second
-	for name, test := range map[string]struct{ isIdle, needsSnapshot, isNeededForQuorum, hasLateCommits, isWALFilling, isPaced bool }{
+	const missedBytes, pacedDuration = 16 << 20, 2 * time.Second
+	for name, test := range map[string]struct{ isIdle, hasSpareLink, needsSnapshot, isNeededForQuorum, hasLateCommits, isWALFilling, isPaced bool }{
 		"appends":       {isPaced: true},
 		"snapshot":      {needsSnapshot: true, isPaced: true},
 		"late commits":  {needsSnapshot: true, hasLateCommits: true, isPaced: true},
 		"filling WAL":   {needsSnapshot: true, isWALFilling: true},
+		"spare link":    {hasSpareLink: true},
 		"idle leader":   {isIdle: true},
 		"only follower": {isNeededForQuorum: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newCluster(t, 3, 3, 1)
 			c.adjustConfig = func(config *Config) {
+				config.Controller = overload.NewController(overload.Config{ProcessorCount: 4}, nil)
 				if config.WALBytes = 4 * missedBytes; test.isWALFilling {
 					config.WALBytes = missedBytes * 3 / 2
 				}
@@ -58,8 +65,10 @@ func TestCatchUpIsPacedOnlyWhileRequestsDoNotNeedIt(t *testing.T) {
 			if test.needsSnapshot {
 				lagging.disk = waltest.NewDisk()
 			}
-			if !test.isIdle {
-				defer startReads(leader)()
+			if test.hasSpareLink {
+				defer startReads(leader, 0)()
+			} else if !test.isIdle {
+				defer startReads(leader, 50*time.Millisecond)()
 			}
 			time.Sleep(time.Second)
 			startTime := time.Now()

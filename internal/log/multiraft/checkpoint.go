@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/raftstore"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -79,8 +80,9 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 	if c.isRebuildDue() {
 		image, isChanged = s.store.NewBatch(), true
 	}
-	replicas := *s.host.replicas.Load()
+	replicas, slice := *s.host.replicas.Load(), s.config.Controller.GetFlow(overload.ClassUrgent).NewTimeSlice()
 	for _, r := range replicas {
+		slice.YieldIfDue()
 		// The loop runs between groups, so it waits for one group's changes at a time.
 		s.runLocked(func() {
 			state := r.adoptReleasePoint(r.captureState(batch))

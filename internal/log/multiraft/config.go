@@ -13,6 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/log/raftgroup"
 	"github.com/nerola/logvec/internal/log/staging"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -86,6 +87,8 @@ type Config struct {
 	OnFatal    func(error)
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// Controller, if not nil, paces catch-up, checkpoints and scrubs.
+	Controller *overload.Controller
 }
 
 func (c *Config) applyDefaults() error {

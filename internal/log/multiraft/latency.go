@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nerola/logvec/internal/log/leadership"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // Nodes that share a group probe each other. A probe and its reply are ordinary messages, so a round trip
@@ -106,6 +107,7 @@ type latencyMonitor struct {
 
 func (l *latencyMonitor) recordSyncSeconds(seconds float64) {
 	l.session.host.metrics.syncSeconds.Observe(seconds)
+	l.session.config.Controller.ReportLatency(overload.ResourceDisk, time.Duration(seconds*float64(time.Second)))
 	if duration := int64(seconds * float64(time.Second)); duration > l.longestSync.Load() {
 		l.longestSync.Store(duration)
 	}

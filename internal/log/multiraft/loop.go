@@ -66,7 +66,7 @@ type loopState struct {
 	hasAppendedRecords bool
 	batcher            batcher
 	aligner            aligner
-	catchUp            catchUpPacer
+	catchUp            catchUpQueue
 	// timer starts an iteration at timerDueTime, unless that is zero.
 	timer        *time.Timer
 	timerDueTime time.Time

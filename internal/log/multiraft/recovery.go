@@ -35,7 +35,7 @@ func (s *session) recoverState() (err error) {
 		return err
 	}
 	s.store, err = raftstore.OpenCheckpointStore(
-		s.ctx, s.config.FS, checkpointPath, s.logger, s.fail, s.checkpointer.wakeSignal.send)
+		s.ctx, pacedFS{s.config.FS, s.ctx, s.config.Controller}, checkpointPath, s.logger, s.fail, s.checkpointer.wakeSignal.send)
 	if err == nil {
 		err = s.store.VerifyTables()
 	}

@@ -40,7 +40,7 @@ type remoteReplica struct {
 	repeatCount         int // of lastQueuedAppend
 	// resentAppend follows the last entry that was in flight when a rejection made the leader send them again.
 	resentAppend queuedAppend
-	// pacedAppends wait for the catchUpPacer.
+	// pacedAppends wait for the catchUpQueue.
 	pacedAppends []*raftpb.Message
 	// answeredRound is the latest read round that it has answered.
 	answeredRound   uint64

@@ -152,7 +152,6 @@ func (r *Replica) buildProposal() (isProposed bool) {
 		panic(fmt.Sprintf("propose in group=%d as its leader: %v", r.group, err))
 	}
 	r.uncommittedBytes += len(data) + uncommittedOverheadBytes
-	r.session.catchUp.recordProposal(r, len(data))
 	r.isBulkLoading = len(data) >= bulkEntryBytes
 	if r.isBulkLoading {
 		r.session.loopSignal.send() // for its next entry

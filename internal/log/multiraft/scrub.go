@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -18,9 +19,9 @@ import (
 const (
 	// scrubInterval separates two passes.
 	scrubInterval = 10 * time.Second
-	// A pass waits for scrubStepDelay per scrubStepBytes, which limits it to 4 MiB/s.
-	scrubStepBytes, scrubStepDelay = 256 << 10, time.Second / 16
-	maxRepairDelay                 = time.Second
+	// A pass reads at most maxScrubRate bytes per second, and waits once per scrubStepBytes.
+	maxScrubRate, scrubStepBytes = 4 << 20, 256 << 10
+	maxRepairDelay               = time.Second
 	// A peer does not count for a repair if its syncs take more than slowSyncDuration, and twice as long as this node's.
 	slowSyncDuration = 200 * time.Millisecond
 	// syncProbeTimeout is the sync duration from which a peer never counts.
@@ -33,11 +34,14 @@ const (
 
 // runScrubs repeats verify. Corruption ends the session, and so makes the node rejoin, once no group needs it for a quorum.
 func (s *session) runScrubs(verify func(pace func(sizeBytes int) bool) error) error {
+	limit, flow := overload.RateLimit{BytesPerSecond: maxScrubRate}, s.config.Controller.GetFlow(overload.ClassMaintenance)
 	unpacedBytes := 0
 	pace := func(sizeBytes int) bool {
-		stepCount := (unpacedBytes + sizeBytes) / scrubStepBytes
-		unpacedBytes = (unpacedBytes + sizeBytes) % scrubStepBytes
-		return stepCount == 0 || clock.SleepFor(s.ctx, time.Duration(stepCount)*scrubStepDelay)
+		if unpacedBytes += sizeBytes; unpacedBytes < scrubStepBytes {
+			return true
+		}
+		sizeBytes, unpacedBytes = unpacedBytes, 0
+		return limit.WaitForBytes(s.ctx, sizeBytes) == nil && flow.AcquireBytes(s.ctx, sizeBytes) == nil
 	}
 	for clock.SleepFor(s.ctx, scrubInterval) {
 		err := verify(pace)

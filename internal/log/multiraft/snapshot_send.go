@@ -22,7 +22,8 @@ const (
 	itemKey = iota + 1
 	itemEntry
 
-	snapshotChunkBytes = maxCatchUpBurstBytes
+	// snapshotChunkBytes take 5 ms at 50 MB/s.
+	snapshotChunkBytes = 256 << 10
 	// maxSnapshotSendCount bounds the snapshots that a node sends at once.
 	maxSnapshotSendCount = 4
 	snapshotChunkTimeout = 30 * time.Second

@@ -34,6 +34,7 @@ const (
 // An account's usage is its admissions in the current dispatch, so tenants that exceed their share alternate.
 type gate struct {
 	fairQueue
+	controller                   *Controller
 	waitForPoll                  func()
 	cycleBudget, maxRequestCount int
 
@@ -109,6 +110,7 @@ func (g *gate) tryAdmitWaiterLocked(owner *account, _ *waiter) decision {
 
 // admitRequest returns the account for finishRequest. A forwarded request never waits, and needs no budget.
 func (g *gate) admitRequest(ctx context.Context, tenant string, isForwarded bool) (*account, error) {
+	g.controller.CountRequest()
 	g.mutex.Lock()
 	owner, err := g.openAccountLocked(tenant), errTimeout
 	switch {
@@ -219,7 +221,9 @@ func (g *gate) startCycleLocked(now time.Time, pollDelay time.Duration) {
 	}
 	g.chargedAccounts = g.chargedAccounts[:0]
 
-	state := g.monitor.ObserveQueue(now, g.getDelayLocked(now), g.waiterCount)
+	delay := g.getDelayLocked(now)
+	g.controller.ReportLatency(ResourceCPU, max(delay, pollDelay))
+	state := g.monitor.ObserveQueue(now, delay, g.waiterCount)
 	g.isNewestFirst, g.minRankedUsage = state >= QueueGrowing, int64(g.cycleBudget/tenantShareDivisor)
 	if g.isNewestFirst {
 		g.minRankedUsage = 1 // Every usage is 0, so the order of the accounts stays valid.

@@ -1,10 +1,12 @@
-// Package overload divides the CPU and the memory of a node between tenants.
+// Package overload divides the CPU and the memory of a node between tenants, and gives background work what they leave.
 //
 // Every resource is a fairQueue: what a tenant uses is charged to it, and what becomes free goes to the waiting
 // tenant that has the least. A Request holds its admission and its memory. A Meter charges the CPU time of
 // one computation, and a Limiter counts work that runs elsewhere.
 // Admission follows the delay of runnable goroutines, so waiting for a disk or a network never causes a refusal. See
 // load-controller.md and tenant-scheduling.md in journal/decisions.
+//
+// The Scheduler serves requests, and the Controller background work.
 //
 // Invariants:
 //  1. Computations longer than one quantum yield after every quantum. One tenant's occupy at most half of the
@@ -40,6 +42,8 @@ type Config struct {
 	MeasureRunDelay func() time.Duration
 	// WaitForPoll replaces the wait until a processor has no runnable goroutine and polls the network.
 	WaitForPoll func()
+	// Controller, if not nil, is told of the requests and their wait for admission.
+	Controller *Controller
 }
 
 // Scheduler is the accounting of one node. It is safe for concurrent use, and has no goroutine while it is idle.
@@ -58,6 +62,7 @@ func NewScheduler(config Config, registerer prometheus.Registerer) *Scheduler {
 	if config.WaitForPoll == nil {
 		config.WaitForPoll = waitForNetworkPoll
 	}
+	s.gate.controller = config.Controller
 	s.gate.initialize(config.WaitForPoll, processorCount, cmp.Or(config.MaxRequestCount, defaultMaxRequestCount))
 	s.memory.initialize(cmp.Or(config.MemoryBytes, defaultMemoryBytes))
 	s.processors.initialize(max(1, processorCount/2))

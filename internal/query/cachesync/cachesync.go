@@ -27,6 +27,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -67,9 +68,11 @@ type Config struct {
 	Blobs  *blobcache.Cache
 	// Ownership is nil for a node that only erases.
 	Ownership Ownership
-	// Views and Pacer are nil on a node that answers no queries.
+	// Views, Controller and FillRate are zero on a node that answers no queries.
 	Views      Views
-	Pacer      *Pacer
+	Controller *overload.Controller
+	// FillRate is the highest rate of the fill in bytes per second.
+	FillRate   int64
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -96,7 +99,7 @@ func RunSynchronization(ctx context.Context, config Config) {
 		scanCount: metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_shard_scans_total", Help: "Scans of all manifests of a shard."}),
 	}
 	if config.Ownership != nil {
-		s.filler = newFiller(config.Blobs, config.Pacer, metrics)
+		s.filler = newFiller(&config, metrics)
 	}
 	followers := make([]follower, config.Shards.GetShardCount())
 	for index := range followers {

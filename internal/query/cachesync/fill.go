@@ -13,6 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
@@ -30,15 +31,18 @@ const (
 // filler fetches segments within limits that all shards share.
 type filler struct {
 	blobs                    *blobcache.Cache
-	pacer                    *Pacer
+	rateLimit                overload.RateLimit
 	window                   *semaphore.Weighted
 	fetchCount, fetchedBytes prometheus.Counter
 }
 
-func newFiller(blobs *blobcache.Cache, pacer *Pacer, metrics promauto.Factory) *filler {
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_cache_fill_rate_limit_bytes", Help: "Bytes per second that the background fill may fetch now."}, pacer.getRate)
+func newFiller(config *Config, metrics promauto.Factory) *filler {
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_cache_fill_rate_limit_bytes", Help: "Bytes per second that the background fill may fetch now."},
+		func() float64 {
+			return min(float64(config.FillRate), config.Controller.GetFlow(overload.ClassCacheFill).GetRate())
+		})
 	return &filler{
-		blobs: blobs, pacer: pacer, window: semaphore.NewWeighted(windowBytes),
+		blobs: config.Blobs, rateLimit: overload.RateLimit{BytesPerSecond: config.FillRate}, window: semaphore.NewWeighted(windowBytes),
 		fetchCount:   metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_fill_fetches_total", Help: "Runs of segments fetched by the background fill."}),
 		fetchedBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_fill_bytes_total", Help: "Bytes fetched by the background fill."}),
 	}
@@ -66,12 +70,13 @@ func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segmen
 	}
 	var fetches sync.WaitGroup
 	for run := range collection.CoalesceSegments(segments, maxGapBytes) {
-		windowShare := int64(min(max(run.GetLength(), minFetchBytes), collection.MaxRunBytes))
+		chargedBytes := max(run.GetLength(), overload.MinReadBytes)
+		windowShare := int64(min(chargedBytes, collection.MaxRunBytes))
 		switch {
 		case time.Now().After(deadline):
 			postponeRun(run, nil)
 		case (len(run) == 1 && f.isCached(run[0])) || (!mayEvict && !f.hasSpace(run.GetLength())):
-		case f.pacer.waitForBytes(ctx, f.pacer.computeCharge(run.GetLength(), !mayEvict)) && f.window.Acquire(ctx, windowShare) == nil:
+		case f.rateLimit.WaitForBytes(ctx, int(chargedBytes)) == nil && f.window.Acquire(ctx, windowShare) == nil:
 			fetches.Go(func() {
 				defer f.window.Release(windowShare)
 				err := f.fetchRun(ctx, run)
@@ -88,6 +93,10 @@ func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segmen
 // fetchRun stores each segment in the form in which a table reads it.
 func (f *filler) fetchRun(ctx context.Context, run collection.SegmentRun) error {
 	ctx = f.blobs.WithPacing(ctx)
+	// The transfer charges only its bytes, and not the fixed cost of a GET.
+	if err := overload.GetFlow(ctx).AcquireBytes(ctx, max(0, overload.MinReadBytes-int(run.GetLength()))); err != nil {
+		return err
+	}
 	f.fetchCount.Inc()
 	f.fetchedBytes.Add(float64(run.GetLength()))
 	for len(run) > 0 {

@@ -25,6 +25,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -53,8 +54,10 @@ type Config struct {
 	// FetchConcurrency limits the requests for small ranges, hedges included.
 	FetchConcurrency int
 	Store            objectstore.Store
-	Logger           *slog.Logger
-	Registerer       prometheus.Registerer
+	// Controller paces downloads. The default is one for this cache alone.
+	Controller *overload.Controller
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // rangeKey identifies the bytes of one segment.
@@ -77,8 +80,6 @@ type Cache struct {
 	bulkRequests   *semaphore.Weighted
 	deferredStores *semaphore.Weighted
 	sparseFetches  *semaphore.Weighted
-	scheduler      transferScheduler
-	pacer          objectstore.Pacer
 	writebacks     chan writebackRequest
 	reads          *prometheus.CounterVec
 
@@ -122,12 +123,14 @@ func Open(config Config) (*Cache, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	if config.Controller == nil {
+		config.Controller = overload.NewController(overload.Config{}, nil)
+	}
 	metrics := promauto.With(config.Registerer)
 	progress := &progressTracker{Store: config.Store}
 	config.Store = progress
 	cache := &Cache{
 		config: config, progress: progress, capacityBytes: config.CapacityBytes, fetcher: newHedgedFetcher(config, metrics), bulkRequests: semaphore.NewWeighted(bulkRequestLimit),
-		scheduler:      transferScheduler{window: semaphore.NewWeighted(backgroundWindowBytes), pacedWindow: semaphore.NewWeighted(backgroundWindowBytes)},
 		deferredStores: semaphore.NewWeighted(maxDeferredStoreBytes),
 		sparseFetches:  semaphore.NewWeighted(int64(sparseFetchesPerCore * max(4, runtime.GOMAXPROCS(0)))),
 		packs:          map[collection.ObjectID]map[span]rangeState{}, erasures: map[collection.ObjectID][]span{},
@@ -180,11 +183,6 @@ func (c *Cache) Close() error {
 	c.mutex.Unlock()
 	c.goroutines.Wait()
 	return nil
-}
-
-// WithPacing returns a context for downloads that no request waits for. Together they are spread evenly over time.
-func (c *Cache) WithPacing(ctx context.Context) context.Context {
-	return objectstore.WithPacer(ctx, &c.pacer)
 }
 
 // GetUsage returns the bytes on disk and their limit, which is zero without a directory.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -79,7 +80,7 @@ func (m *mapping) fetchRange(ctx context.Context, position, length int64, priori
 
 // FetchAll fetches the whole segment with background priority. It returns ErrFull if that would take the space that readers need.
 func (m *mapping) FetchAll(ctx context.Context) error {
-	return m.fetchAll(ctx, backgroundWindowBytes/maxRunBytes)
+	return m.fetchAll(ctx, overload.ReadWindowBytes/maxRunBytes)
 }
 
 func (m *mapping) fetchAll(ctx context.Context, concurrency int) error {
@@ -94,7 +95,7 @@ func (m *mapping) fetchAll(ctx context.Context, concurrency int) error {
 			continue
 		}
 		requests.Go(func() error {
-			end, err := m.cache.scheduler.beginBackground(requestContext, length)
+			end, err := m.cache.startDownload(requestContext, length)
 			if err != nil {
 				return createCanceledError(requestContext, m.shared.key)
 			}
@@ -110,7 +111,7 @@ func (m *mapping) fetchAll(ctx context.Context, concurrency int) error {
 
 // fetchBlocks fetches the missing blocks that no other caller is fetching, and waits for the others' requests.
 func (m *mapping) fetchBlocks(ctx context.Context, blocks blockRange, priority priority) error {
-	ownRuns, otherRuns := m.claimBlocks(blocks, priority)
+	ownRuns, otherRuns := m.claimBlocks(blocks, priority == priorityBackground || overload.GetFlow(ctx).IsPaced())
 	var requests errgroup.Group
 	for _, run := range ownRuns {
 		requests.Go(func() error { return m.fetchRun(ctx, run, priority) })
@@ -128,15 +129,15 @@ func (m *mapping) fetchBlocks(ctx context.Context, blocks blockRange, priority p
 	return nil
 }
 
-func (m *mapping) claimBlocks(blocks blockRange, priority priority) (ownRuns, otherRuns []*blockRun) {
+func (m *mapping) claimBlocks(blocks blockRange, isPreemptible bool) (ownRuns, otherRuns []*blockRun) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for block := blocks.first; block < blocks.end; block++ {
-		if run := m.fetches[block]; run != nil && (!run.isPreemptible || priority == priorityBackground) {
+		if run := m.fetches[block]; run != nil && (!run.isPreemptible || isPreemptible) {
 			otherRuns = append(otherRuns, run)
 		} else if !m.presentBlocks.hasBlock(block) {
 			if len(ownRuns) == 0 || !ownRuns[len(ownRuns)-1].addBlock(block) {
-				ownRuns = append(ownRuns, &blockRun{ranges: []blockRange{{block, block + 1}}, isPreemptible: priority == priorityBackground, done: make(chan struct{})})
+				ownRuns = append(ownRuns, &blockRun{ranges: []blockRange{{block, block + 1}}, isPreemptible: isPreemptible, done: make(chan struct{})})
 			}
 			m.fetches[block] = ownRuns[len(ownRuns)-1]
 		}
@@ -207,15 +208,14 @@ func (c *Cache) downloadRange(
 ) error {
 	if priority == priorityForeground {
 		if key.length <= shortRunBlocks*blockBytes {
-			c.scheduler.rowFetchCount.Add(1)
-			defer c.scheduler.rowFetchCount.Add(-1)
+			defer c.startRead(ctx, 0)() // A download does not pause for single rows, because it ends the need for them.
 			data, err := c.fetcher.fetchRange(ctx, key)
 			if err != nil {
 				return err
 			}
 			return store(data)
 		}
-		defer c.scheduler.beginLoad(key.length)()
+		defer c.startRead(ctx, key.length)()
 		if c.bulkRequests.Acquire(ctx, 1) != nil {
 			return createCanceledError(ctx, key)
 		}

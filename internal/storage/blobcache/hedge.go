@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -29,8 +30,9 @@ const (
 
 // hedgedFetcher reads small ranges with bounded concurrency, and repeats a slow request once.
 type hedgedFetcher struct {
-	store    objectstore.Store
-	requests *semaphore.Weighted
+	store      objectstore.Store
+	controller *overload.Controller
+	requests   *semaphore.Weighted
 	// medianLatency estimates the time to first byte, in nanoseconds.
 	medianLatency atomic.Int64
 	// hedgeResumeTime is in Unix nanoseconds.
@@ -41,7 +43,7 @@ type hedgedFetcher struct {
 
 func newHedgedFetcher(config Config, metrics promauto.Factory) *hedgedFetcher {
 	fetcher := &hedgedFetcher{
-		store: config.Store, requests: semaphore.NewWeighted(int64(config.FetchConcurrency)),
+		store: config.Store, controller: config.Controller, requests: semaphore.NewWeighted(int64(config.FetchConcurrency)),
 		hedges: metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_blob_cache_hedges_total", Help: "Slow range reads that were repeated."}),
 		durations: metrics.NewHistogram(prometheus.HistogramOpts{
 			Name: "logvec_blob_cache_fetch_seconds", Help: "Duration of the range reads that requests wait for, with retries and hedges.",
@@ -71,6 +73,10 @@ func (f *hedgedFetcher) fetchRange(ctx context.Context, key rangeKey) ([]byte, e
 	}
 	go sendRequest(ctx)
 
+	controller := f.controller
+	if overload.GetFlow(ctx) != nil {
+		controller = nil // The duration includes the pacing.
+	}
 	startTime, median := time.Now(), time.Duration(f.medianLatency.Load())
 	transferTime := time.Duration(key.length) * transferTimePerByte
 	hedgeTicker := time.NewTicker(max(median*hedgeMedianPercent/100, minHedgeDelay) + transferTime)
@@ -79,6 +85,7 @@ func (f *hedgedFetcher) fetchRange(ctx context.Context, key rangeKey) ([]byte, e
 		select {
 		case now := <-hedgeTicker.C:
 			if tickCount++; tickCount > 1 {
+				controller.ReportLatency(overload.ResourceStore, now.Sub(startTime)-transferTime)
 				f.hedgeResumeTime.Store(now.Add(hedgeSuspension).UnixNano())
 			} else if now.UnixNano() >= f.hedgeResumeTime.Load() && f.requests.TryAcquire(1) {
 				pendingCount++
@@ -88,6 +95,7 @@ func (f *hedgedFetcher) fetchRange(ctx context.Context, key rangeKey) ([]byte, e
 		case result := <-results:
 			if result.err == nil {
 				f.durations.Observe(time.Since(startTime).Seconds())
+				controller.ReportLatency(overload.ResourceStore, max(0, time.Since(startTime)-transferTime))
 				f.updateMedian(time.Since(startTime) - transferTime)
 				return result.data, nil
 			}

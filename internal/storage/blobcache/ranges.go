@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // sharedFetchTimeout bounds a fetch, which outlives a canceled caller because others may have joined it.
@@ -34,7 +35,7 @@ func (c *Cache) ReadRange(ctx context.Context, object collection.ObjectID, posit
 		callerDeadline, _ := ctx.Deadline()
 		fetchContext, cancel := context.WithTimeout(c.ctx, max(sharedFetchTimeout, time.Until(callerDeadline)))
 		defer cancel()
-		defer c.scheduler.beginLoad(length)()
+		defer c.startRead(ctx, max(length, overload.MinReadBytes))()
 		data, err := c.fetcher.fetchRange(fetchContext, key)
 		if err == nil {
 			err = verify(data)
@@ -107,7 +108,7 @@ func (c *Cache) readCachedRange(key rangeKey, verify func([]byte) error) []byte 
 // FetchRun reads neighbouring small segments with one GET of background priority, and caches those that pass verify.
 func (c *Cache) FetchRun(ctx context.Context, run collection.SegmentRun, verify func(*collection.Segment, []byte) error) error {
 	key := rangeKey{run[0].Object, int64(run[0].Position), int64(run.GetLength())}
-	end, err := c.scheduler.beginBackground(ctx, key.length)
+	end, err := c.startDownload(ctx, key.length)
 	if err != nil {
 		return createCanceledError(ctx, key)
 	}

@@ -14,33 +14,35 @@ import (
 )
 
 func TestRepeatedUploadsCompleteOnASaturatedLink(t *testing.T) {
-	const uploadCount, uploadBytes, bytesPerSecond = 12, 230_000, 150_000
-	synctest.Test(t, func(t *testing.T) {
-		store, data := createStoreWithTransport(&sharedLink{bytesPerSecond: bytesPerSecond}), make([]byte, uploadBytes)
-		timeout := 4 * time.Duration(uploadCount*uploadBytes/bytesPerSecond) * time.Second
-		ctx, cancel := context.WithTimeout(t.Context(), timeout)
-		defer cancel()
-		var uploads sync.WaitGroup
-		for range uploadCount {
-			uploads.Go(func() {
-				for store.PutObject(ctx, "key", data) != nil && ctx.Err() == nil {
-					time.Sleep(time.Millisecond)
-				}
-			})
-		}
-		if uploads.Wait(); ctx.Err() != nil {
-			t.Errorf("upload_bytes=%d: uploads remain after timeout=%s", uploadBytes, timeout)
-		}
-	})
+	synctest.Test(t, func(t *testing.T) { checkRepeatedUploads(t, 12, 230_000, 150_000, 4) })
+}
+
+// checkRepeatedUploads expects all uploads to succeed within maxSlowdown times their transfer time.
+func checkRepeatedUploads(t *testing.T, uploadCount, uploadBytes, bytesPerSecond int64, maxSlowdown time.Duration) {
+	store, data := createStoreWithTransport(&sharedLink{bytesPerSecond: bytesPerSecond}), make([]byte, uploadBytes)
+	timeout := maxSlowdown * time.Duration(uploadCount*uploadBytes/bytesPerSecond) * time.Second
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	var uploads sync.WaitGroup
+	for range uploadCount {
+		uploads.Go(func() {
+			for store.PutObject(ctx, "key", data) != nil && ctx.Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
+	if uploads.Wait(); ctx.Err() != nil {
+		t.Errorf("upload_bytes=%d: uploads remain after timeout=%s", uploadBytes, timeout)
+	}
 }
 
 // runSmallUploads returns the duration of 40 concurrent uploads, each of which returns result after uploadDuration.
-func runSmallUploads(ctx context.Context, limiter *uploadLimiter, uploadDuration time.Duration, result error) time.Duration {
+func runSmallUploads(ctx context.Context, path *uploadPath, uploadDuration time.Duration, result error) time.Duration {
 	var uploads sync.WaitGroup
 	startTime := time.Now()
 	for range 40 {
 		uploads.Go(func() {
-			_ = limiter.runUpload(ctx, minWindowUploadBytes, attemptTimeout, func() error {
+			_ = path.runUpload(ctx, minWindowUploadBytes+1, func() error {
 				if ctx.Err() != nil {
 					return ctx.Err()
 				}
@@ -64,13 +66,13 @@ func TestCongestionWindowOpensWithoutCongestion(t *testing.T) {
 		"continuing outage": {retryBudget, errStalled, 2},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			limiter := newUploadLimiter()
-			runSmallUploads(t.Context(), limiter, retryBudget, errStalled)
+			path := new(uploadPath)
+			runSmallUploads(t.Context(), path, retryBudget, errStalled)
 			// Canceled waiters must leak no permit.
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			runSmallUploads(ctx, limiter, 2*time.Second, errStalled)
-			duration := runSmallUploads(t.Context(), limiter, test.uploadDuration, test.result)
+			runSmallUploads(ctx, path, 2*time.Second, errStalled)
+			duration := runSmallUploads(t.Context(), path, test.uploadDuration, test.result)
 			if roundCount := int(duration / test.uploadDuration); roundCount > test.maxRoundCount {
 				t.Errorf("%s: round_count=%d, expected at most %d", name, roundCount, test.maxRoundCount)
 			}

@@ -12,8 +12,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 	"github.com/nerola/logvec/internal/storage/objectstore/server"
 )
@@ -150,7 +152,14 @@ func checkListing(t *testing.T, store objectstore.Store) {
 }
 
 func checkBlobs(t *testing.T, store objectstore.Store) {
-	data, pacedContext := make([]byte, 2*objectstore.PartBytes+100), objectstore.WithPacer(t.Context(), new(objectstore.Pacer))
+	controller := overload.NewController(overload.Config{ProcessorCount: 4}, nil)
+	for !controller.GetFlow(overload.ClassFlush).IsPaced() {
+		for range 1000 {
+			controller.CountRequest()
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	data, pacedContext := make([]byte, 2*objectstore.PartBytes+100), controller.GetFlow(overload.ClassFlush).AttachTo(t.Context())
 	_, _ = rand.Read(data)
 	writer := objectstore.NewBlobWriter(pacedContext, store, "blobs/a")
 	for chunk := range slices.Chunk(data, 3_000_001) {

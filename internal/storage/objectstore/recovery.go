@@ -20,7 +20,7 @@ func (s *s3Store) runRequest(ctx context.Context, stallTimeout time.Duration, se
 			err = send(current)
 		}
 		// The failover of a NAT gateway or a front end breaks all connections at once.
-		if err != nil && (errors.Is(context.Cause(current.ctx), errStalled) || errors.Is(err, syscall.ECONNRESET)) {
+		if err != nil && (current.hasStalled() || errors.Is(err, syscall.ECONNRESET)) {
 			s.httpClient.CloseIdleConnections()
 			s.pacedHTTPClient.CloseIdleConnections()
 		}

@@ -42,7 +42,7 @@ func createStoreWithTransport(transport http.RoundTripper) *s3Store {
 	}))
 	return &s3Store{
 		client:      s3.New(s3.Options{BaseEndpoint: new("http://127.0.0.1"), Region: DefaultRegion, HTTPClient: httpClient, Credentials: provider, Retryer: aws.NopRetryer{}}),
-		credentials: provider, httpClient: httpClient, pacedHTTPClient: httpClient, uploads: newUploadLimiter(), bucket: "logvec",
+		credentials: provider, httpClient: httpClient, pacedHTTPClient: httpClient, bucket: "logvec",
 	}
 }
 

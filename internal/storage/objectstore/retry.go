@@ -7,12 +7,14 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 // The only retry policy for the object store; the SDK's is off. An attempt includes the response body. A request starts
@@ -29,6 +31,8 @@ const (
 	// Any other attempt gets attemptTimeout. An upload also gets 1 s per MB, for the bytes that socket buffers hold.
 	attemptTimeout    = 3 * time.Second
 	uploadTimePerByte = time.Microsecond
+	// pacingStepBytes take 1 ms of a link of 1 Gbit/s.
+	pacingStepBytes = 128 << 10
 )
 
 var errStalled = errors.New("the request made no progress")
@@ -51,21 +55,29 @@ type attempt struct {
 type bodyReader struct {
 	attempt
 	source io.Reader
-	pacer  *Pacer
-	// unreservedBytes of the body have not waited for pacer, and reservedBytes have, but are not read yet.
-	unreservedBytes, reservedBytes int
+	flow   *overload.Flow
+	// reservedBytes of remainingBytes have waited for flow.
+	remainingBytes, reservedBytes int
+	// responseTimeout applies after the last byte, if it exceeds stallTimeout.
+	responseTimeout time.Duration
+	// endTime is nil until the last byte is read.
+	endTime atomic.Pointer[time.Time]
 }
 
 func (a attempt) wrapBody(source io.Reader, length int) *bodyReader {
-	return &bodyReader{attempt: a, source: source, pacer: getPacer(a.ctx), unreservedBytes: length}
+	return &bodyReader{attempt: a, source: source, flow: overload.GetFlow(a.ctx), remainingBytes: length}
 }
 
 func (r *bodyReader) Read(destination []byte) (int, error) {
-	if r.pacer != nil && r.reservedBytes == 0 && r.unreservedBytes > 0 {
-		r.reservedBytes = min(r.unreservedBytes, pacingStepBytes)
-		r.unreservedBytes -= r.reservedBytes
+	if r.remainingBytes == 0 && r.endTime.Load() != nil {
+		return r.source.Read(destination)
+	}
+	if r.flow != nil && r.reservedBytes == 0 && r.remainingBytes > 0 {
+		r.reservedBytes = min(r.remainingBytes, pacingStepBytes)
 		r.stallTimer.Stop()
-		r.pacer.waitForBytes(r.ctx, r.reservedBytes)
+		if err := r.flow.AcquireBytes(r.ctx, r.reservedBytes); err != nil {
+			return 0, err
+		}
 	}
 	if r.reservedBytes > 0 {
 		destination = destination[:min(len(destination), r.reservedBytes)]
@@ -73,8 +85,14 @@ func (r *bodyReader) Read(destination []byte) (int, error) {
 	r.stallTimer.Reset(r.stallTimeout)
 	length, err := r.source.Read(destination)
 	r.reservedBytes = max(0, r.reservedBytes-length)
+	if r.remainingBytes -= length; r.remainingBytes == 0 {
+		r.endTime.Store(new(time.Now()))
+		r.stallTimer.Reset(max(r.stallTimeout, r.responseTimeout))
+	}
 	return length, err
 }
+
+func (a attempt) hasStalled() bool { return errors.Is(context.Cause(a.ctx), errStalled) }
 
 // runAttempts returns the error of the last attempt that was not ended by ctx.
 func runAttempts(ctx context.Context, stallTimeout time.Duration, send func(attempt) error) (lastErr error) {

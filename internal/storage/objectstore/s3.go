@@ -20,6 +20,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -52,10 +53,10 @@ type s3Store struct {
 	client                      *s3.Client
 	credentials                 aws.CredentialsProvider
 	httpClient, pacedHTTPClient *http.Client
-	// Paced uploads are slow on purpose, so they have their own limit.
-	uploads, pacedUploads *uploadLimiter
-	bucket, prefix        string
-	isVersioned           atomic.Bool
+	// A flush never waits for the uploads of merges and backups.
+	uploads, deferrableUploads uploadPath
+	bucket, prefix             string
+	isVersioned                atomic.Bool
 }
 
 // NewS3 returns a Store over the S3 API. The bucket must exist.
@@ -71,7 +72,7 @@ func NewS3(config S3Config) (Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the AWS configuration: %w", err)
 	}
-	httpClient, pacedHTTPClient := newHTTPClient(0), newHTTPClient(pacedReceiveBufferBytes)
+	httpClient, pacedHTTPClient := newHTTPClient(0), newHTTPClient(pacingStepBytes)
 	var stores []Store
 	for _, endpoint := range config.Endpoints {
 		client := s3.New(s3.Options{
@@ -83,7 +84,7 @@ func NewS3(config S3Config) (Store, error) {
 		})
 		stores = append(stores, &s3Store{
 			client: client, credentials: provider, httpClient: httpClient, pacedHTTPClient: pacedHTTPClient,
-			uploads: newUploadLimiter(), pacedUploads: newUploadLimiter(), bucket: config.Bucket, prefix: config.Prefix,
+			bucket: config.Bucket, prefix: config.Prefix,
 		})
 	}
 	return NewStriped(stores...), nil
@@ -93,7 +94,7 @@ func NewS3(config S3Config) (Store, error) {
 func newHTTPClient(receiveBufferBytes int) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			connection, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+			connection, err := (&net.Dialer{Timeout: dialTimeout, Control: limitUnsentBytes}).DialContext(ctx, network, address)
 			if socket, isTCP := connection.(*net.TCPConn); isTCP {
 				// Close must discard the unsent bytes of a canceled upload, which would share the link with its retry.
 				_ = socket.SetLinger(0)
@@ -131,16 +132,20 @@ func (s *s3Store) sendUpload(ctx context.Context, key string, data []byte, input
 	input.Bucket, input.Key = &s.bucket, aws.String(s.prefix+key)
 	input.ContentLength = new(int64(len(data)))
 	input.ChecksumCRC32C = aws.String(FormatChecksum(wire.ComputeChecksum(data)))
-	limiter, timeout := s.uploads, attemptTimeout+time.Duration(len(data))*uploadTimePerByte
-	if IsPaced(ctx) {
-		limiter = s.pacedUploads
+	path := &s.uploads
+	if overload.GetFlow(ctx).IsDeferrable() {
+		path = &s.deferrableUploads
 	}
 	send := func(current attempt) (err error) {
-		input.Body = current.wrapBody(bytes.NewReader(data), len(data))
+		body := current.wrapBody(bytes.NewReader(data), len(data))
+		input.Body, body.responseTimeout = body, path.getResponseTimeout(len(data))
 		output, err = s.client.PutObject(current.ctx, input, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+		if endTime := body.endTime.Load(); endTime != nil && (err == nil || current.hasStalled()) {
+			path.recordResponse(len(data), time.Since(*endTime), err != nil)
+		}
 		return err
 	}
-	err = limiter.runUpload(ctx, len(data), timeout, func() error { return s.runRequest(ctx, timeout, send) })
+	err = path.runUpload(ctx, len(data), func() error { return s.runRequest(ctx, getUploadTimeout(len(data)), send) })
 	return output, err
 }
 
@@ -172,15 +177,18 @@ func (s *s3Store) GetObject(ctx context.Context, key string) ([]byte, error) {
 
 // sendDownload repeats readBody with each attempt. byteRange is nil for the whole object.
 func (s *s3Store) sendDownload(ctx context.Context, key string, byteRange *string, readBody func(*s3.GetObjectOutput, io.Reader) error) error {
+	flow := overload.GetFlow(ctx)
 	var options []func(*s3.Options)
-	if getPacer(ctx) != nil {
+	if flow.IsPaced() {
 		options = append(options, func(options *s3.Options) { options.HTTPClient = s.pacedHTTPClient })
 	}
 	return s.runRequest(ctx, getStallTimeout, func(current attempt) error {
+		startTime := time.Now()
 		output, err := s.client.GetObject(current.ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key), Range: byteRange}, options...)
 		if err != nil {
 			return err
 		}
+		flow.GetController().ReportLatency(overload.ResourceStore, time.Since(startTime))
 		defer func() { _ = output.Body.Close() }()
 		return readBody(output, current.wrapBody(output.Body, int(aws.ToInt64(output.ContentLength))))
 	})

@@ -56,10 +56,10 @@ func TestUploadLimitGrowsOnSlowConnections(t *testing.T) {
 	for _, uploadDuration := range []time.Duration{timeout * 4 / 10, timeout * 6 / 10, timeout * 9 / 10} {
 		synctest.Test(t, func(t *testing.T) {
 			var uploads errgroup.Group
-			limiter, startTime := newUploadLimiter(), time.Now()
+			path, startTime := new(uploadPath), time.Now()
 			for range uploadCount {
 				uploads.Go(func() error {
-					return limiter.runUpload(t.Context(), PartBytes, timeout, func() error {
+					return path.runUpload(t.Context(), PartBytes, func() error {
 						time.Sleep(uploadDuration)
 						return nil
 					})
@@ -77,7 +77,7 @@ const partTimeout = attemptTimeout + PartBytes*uploadTimePerByte
 
 // startPartUploads keeps 64 parts queued until the test ends. Each takes 75% of partTimeout, or times out if shouldTimeOut
 // is true for the concurrency shortly after its start. It returns the number of running uploads.
-func startPartUploads(t *testing.T, limiter *uploadLimiter, shouldTimeOut func(concurrency int64) bool) *atomic.Int64 {
+func startPartUploads(t *testing.T, path *uploadPath, shouldTimeOut func(concurrency int64) bool) *atomic.Int64 {
 	var runningCount atomic.Int64
 	var uploaders sync.WaitGroup
 	t.Cleanup(uploaders.Wait)
@@ -94,7 +94,7 @@ func startPartUploads(t *testing.T, limiter *uploadLimiter, shouldTimeOut func(c
 	for range 64 {
 		uploaders.Go(func() {
 			for t.Context().Err() == nil {
-				_ = limiter.runUpload(t.Context(), PartBytes, partTimeout, uploadPart)
+				_ = path.runUpload(t.Context(), PartBytes, uploadPart)
 			}
 		})
 	}
@@ -104,7 +104,7 @@ func startPartUploads(t *testing.T, limiter *uploadLimiter, shouldTimeOut func(c
 func TestUploadLimitRecoversFromOutages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isUnavailable atomic.Bool
-		runningCount := startPartUploads(t, newUploadLimiter(), func(int64) bool { return isUnavailable.Load() })
+		runningCount := startPartUploads(t, new(uploadPath), func(int64) bool { return isUnavailable.Load() })
 		for outageIndex := range 3 {
 			isUnavailable.Store(true)
 			time.Sleep(30 * time.Second)
@@ -120,58 +120,57 @@ func TestRepeatedTimeoutsStopTheGrowthOfTheUploadLimit(t *testing.T) {
 	for _, maxConcurrency := range []int64{2, 10} {
 		synctest.Test(t, func(t *testing.T) {
 			startTime := time.Now()
-			startPartUploads(t, newUploadLimiter(), func(concurrency int64) bool {
-				if elapsed := time.Since(startTime); concurrency > maxConcurrency && elapsed > 3*time.Minute && elapsed < probeBackoff {
+			startPartUploads(t, new(uploadPath), func(concurrency int64) bool {
+				if elapsed := time.Since(startTime); concurrency > maxConcurrency && elapsed > 3*time.Minute && elapsed < 5*time.Minute {
 					t.Errorf("concurrency=%d after elapsed=%s, expected at most %d", concurrency, elapsed, maxConcurrency)
 				}
 				return concurrency > maxConcurrency
 			})
-			time.Sleep(probeBackoff)
+			time.Sleep(5 * time.Minute)
 		})
 	}
 }
 
 func TestSmallUploadDoesNotWaitBehindStalledParts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := newUploadLimiter()
-		startPartUploads(t, limiter, func(int64) bool { return true })
+		path := new(uploadPath)
+		startPartUploads(t, path, func(int64) bool { return true })
 		synctest.Wait()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		for _, byteCount := range []int{300_000, 2 << 20} {
-			if err := limiter.runUpload(ctx, byteCount, attemptTimeout, func() error { return nil }); err != nil {
+			if err := path.runUpload(ctx, byteCount, func() error { return nil }); err != nil {
 				t.Errorf("byte_count=%d: error=%v, expected a permit within 1 s", byteCount, err)
 			}
 		}
 	})
 }
 
-func TestPriorityUploadsPassTheQueueWithoutMoreConcurrency(t *testing.T) {
-	const queuedDuration = 10 * time.Second
+func TestSmallUploadsPassAQueueOfMediumOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter, running := newUploadLimiter(), make(chan struct{}, initialUploadLimit+1)
-		runUpload := func(ctx context.Context, duration time.Duration) error {
-			return limiter.runUpload(ctx, MaxReservedUploadBytes, attemptTimeout, func() error {
-				if len(running) == cap(running) {
-					t.Errorf("running_count exceeds %d", cap(running))
-				}
-				running <- struct{}{}
+		var path uploadPath
+		var uploads sync.WaitGroup
+		defer uploads.Wait()
+		runUpload := func(byteCount int, duration time.Duration) {
+			_ = path.runUpload(t.Context(), byteCount, func() error {
 				time.Sleep(duration)
-				<-running
 				return nil
 			})
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), 2*queuedDuration)
-		defer cancel()
 		for range 40 {
-			go func() { _ = runUpload(ctx, queuedDuration) }()
+			uploads.Go(func() { runUpload(2<<20, 10*time.Second) })
 		}
-		for index := range 5 {
-			time.Sleep(time.Second)
-			if err := runUpload(WithUploadPriority(ctx), time.Second/2); err != nil {
-				t.Errorf("index=%d: error=%v, expected a permit within %s", index, err, 2*queuedDuration)
-			}
+		synctest.Wait()
+		startTime := time.Now()
+		if runUpload(300_000, time.Second); time.Since(startTime) > time.Second {
+			t.Errorf("duration=%s, expected no wait", time.Since(startTime))
 		}
-		time.Sleep(3 * queuedDuration)
+	})
+}
+
+func TestPartsCompleteBehindASlowBufferingProxy(t *testing.T) {
+	const uploadCount, bytesPerSecond = 4, 400_000
+	synctest.Test(t, func(t *testing.T) {
+		checkRepeatedUploads(t, uploadCount, PartBytes, bytesPerSecond, 2)
 	})
 }

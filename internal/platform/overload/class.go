@@ -1,0 +1,56 @@
+package overload
+
+import "time"
+
+// Class is a kind of background work.
+type Class uint8
+
+const (
+	// ClassUrgent is work that writers or a loading view wait for. It has no rate limit.
+	ClassUrgent Class = iota
+	// ClassFlush moves records from the log to the object store.
+	ClassFlush
+	// ClassCatchUp sends snapshots and committed entries to a lagging replica.
+	ClassCatchUp
+	// ClassMerge rewrites segments: merges, splits and moves.
+	ClassMerge
+	// ClassCacheFill copies segments to the disk cache before a query needs them.
+	ClassCacheFill
+	// ClassMaintenance is checkpoints, scrubs and backups.
+	ClassMaintenance
+	classCount
+)
+
+type classPolicy struct {
+	name string
+	// weight divides the shared rate between the classes that have work. It is 0 for a class without a rate limit.
+	weight float64
+	// minRate is in bytes per second and processor. It doubles with each doublingPeriod of backlog, up to maxDoublingCount times.
+	minRate          float64
+	doublingPeriod   time.Duration
+	maxDoublingCount time.Duration
+	// isDeferrable is set if the backlog retains no WAL. It then does not raise the minimum rate on a congested object store.
+	isDeferrable bool
+	// maxReadDelay is how long a read of the object store waits for those of requests.
+	maxReadDelay time.Duration
+}
+
+// Flushes and catch-up must exceed any rate of writes. Merges move at most four times the bytes of the flushes, which on a
+// saturated server are 12 MiB/s per processor.
+var classPolicies = [classCount]classPolicy{
+	ClassUrgent:  {name: "urgent", maxReadDelay: time.Second},
+	ClassFlush:   {name: "flush", weight: 4, minRate: 8 << 20, doublingPeriod: 2 * time.Second, maxDoublingCount: 8},
+	ClassCatchUp: {name: "catch_up", weight: 4, minRate: 2 << 20, doublingPeriod: 4 * time.Second, maxDoublingCount: 6},
+	ClassMerge: {
+		name: "merge", weight: 2, minRate: 4 << 20, doublingPeriod: 10 * time.Second, maxDoublingCount: 4,
+		isDeferrable: true,
+	},
+	ClassCacheFill: {
+		name: "cache_fill", weight: 2, minRate: 1 << 20, doublingPeriod: 30 * time.Second, maxDoublingCount: 2,
+		isDeferrable: true, maxReadDelay: 15 * time.Second,
+	},
+	ClassMaintenance: {
+		name: "maintenance", weight: 1, minRate: 2 << 20, doublingPeriod: 10 * time.Second, maxDoublingCount: 2,
+		isDeferrable: true,
+	},
+}
