@@ -141,6 +141,7 @@ type Compactor struct {
 	// isProbingStore is set from a failed upload until the object store answers, and stops all acquisitions.
 	isProbingStore atomic.Bool
 	uploads        uploadTracker
+	transfers      transferMeter
 	shortJobs      shortJobTracker
 	uploadProbe    uploadProbe
 	// stalledProbeCount counts the disk probes that are running after their timeout.

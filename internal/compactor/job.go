@@ -38,8 +38,8 @@ type jobRun struct {
 	// releaseReadSlot frees the element of packReadSlots, if the job holds one.
 	releaseReadSlot func()
 	// recordProgress restarts the job's timeout.
-	recordProgress  func()
-	hasUploadFailed atomic.Bool
+	recordProgress                  func()
+	hasUploadFailed, isReportedSlow atomic.Bool
 	// ownRange, earlierBatches and reservedBytes of flushMemory are set for a large indexed flush.
 	reservedBytes  int64
 	ownRange       *heldRange
@@ -74,7 +74,8 @@ func (c *Compactor) runJob(parent context.Context, job *shardclient.Job, release
 	}
 	var renewal sync.WaitGroup
 	renewal.Go(func() { run.renewLease(ctx, abort) })
-	result, err := run.executeSteps(ctx)
+	result, err := run.executeSteps(c.transfers.addJob(ctx, run))
+	c.transfers.removeJob(run)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}

@@ -51,15 +51,15 @@ type shardPoller struct {
 	deletionSuspension suspension
 	// lastRevocation is nil once a flush has committed.
 	lastRevocation atomic.Pointer[revocation]
-	// isRevoking is set during revokeSlowFlushes, whose probe must not delay the polls.
+	// isRevoking is set during revokeSlowJobs, whose probe must not delay the polls.
 	isRevoking atomic.Bool
-	// slowFlushTimes holds when revokeSlowFlushes first received each of its current epochs. isRevoking guards it.
+	// slowFlushTimes holds when revokeSlowJobs first received each of its current epochs. isRevoking guards it.
 	slowFlushTimes map[collection.FencingEpoch]time.Time
 }
 
 func (p *shardPoller) getScope() shardproto.JobScope {
 	scope := *p.scope.Load()
-	scope.Held = p.held.listEnds()
+	scope.Held, scope.SlowJobs = p.held.listEnds(), p.transfers.listSlowJobs(p.shardID)
 	return scope
 }
 
@@ -84,10 +84,10 @@ func (p *shardPoller) pollShard(ctx context.Context) {
 			continue
 		}
 		p.purgeAge.Store(int64(due.PurgeAge))
-		if len(due.SlowFlushes) > 0 && p.isRevoking.CompareAndSwap(false, true) {
+		if len(due.SlowFlushes)+len(due.SlowJobs) > 0 && p.isRevoking.CompareAndSwap(false, true) {
 			p.goroutines.Go(func() {
 				defer p.isRevoking.Store(false)
-				p.revokeSlowFlushes(ctx, due.SlowFlushes)
+				p.revokeSlowJobs(ctx, &due)
 			})
 		}
 		for _, class := range due.Classes {

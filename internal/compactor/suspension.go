@@ -94,7 +94,9 @@ func (o uploadObserver) PutObject(ctx context.Context, key string, data []byte) 
 		defer tracker.flushUploads.Delete(uploadContext)
 	}
 	startTime, initialBytes := time.Now(), tracker.completedBytes.Load()
+	finishTransfer := o.run.transfers.startTransfer(o.run, shardproto.TransferUpload, len(data))
 	err := o.Store.PutObject(uploadContext, key, data)
+	finishTransfer()
 	if err == nil {
 		tracker.completedBytes.Add(int64(len(data)))
 		o.run.recordProgress()

@@ -16,7 +16,8 @@ import (
 )
 
 // A compactor with a slow link or a stalled disk still renews its leases, and its flushes retain the log of all collections. Another
-// compactor therefore revokes them, but only if a probe upload shows that it is faster. If all are equally slow, each keeps its jobs.
+// compactor therefore revokes them, but only if a probe shows that it is faster. If all are equally slow, each keeps its jobs.
+// The rate to exceed is the one that the job's compactor reports, or else follows from the duration of a flush.
 const (
 	// slowFlushDuration is below the shard's, so that a compactor never revokes its own flush.
 	slowFlushDuration = shardproto.SlowFlushDuration * 4 / 5
@@ -31,6 +32,9 @@ const (
 	uploadProbeTimeout = slowFlushDuration / 4
 	// A probe reads its size once per shard, up to maxLogProbeRatio times, because the flushes of all shards share a compactor's link.
 	maxLogProbeRatio = 4
+	// A reported job moves to a compactor with minSpeedup times its rate. One part within uploadProbeTimeout shows that up to maxSlowRate.
+	minSpeedup  = 2
+	maxSlowRate = objectstore.PartBytes / minSpeedup / float64(uploadProbeTimeout/time.Second)
 	// minProbeSequence exceeds the sequence of every blob of a flush. That of a probe is random, because no key is written twice.
 	minProbeSequence = 1 << 30
 )
@@ -91,10 +95,11 @@ func (t *shortJobTracker) recordRevocation() {
 
 // uploadProbe holds the last measurement of a compactor's upload rate, which its pollers share.
 type uploadProbe struct {
-	failureSuspension suspension
-	mutex             sync.Mutex // is held during a probe, and guards the fields below
-	successTime       time.Time
-	successBytes      int
+	// failureSuspension follows a failed probe for a slow flush, and reportSuspension one for a shardproto.SlowJob.
+	failureSuspension, reportSuspension suspension
+	mutex                               sync.Mutex // is held during a probe, and guards the fields below
+	successTime                         time.Time
+	successBytes                        int
 }
 
 // trackSlowFlushes returns the probe size in bytes that the revocation of each epoch requires. It is one part at shardproto.SlowFlushDuration, and
@@ -125,7 +130,7 @@ func (p *shardPoller) probeUploadRate(ctx context.Context, epoch collection.Fenc
 		return 0
 	}
 	logBytes := min(len(p.packReadSlots), maxLogProbeRatio) * sizeBytes
-	if p.readProbeLog(ctx, epoch, logBytes) != nil || p.uploadProbeBlob(ctx, epoch, sizeBytes) != nil {
+	if p.readProbeLog(ctx, epoch, logBytes) != nil || p.transferProbeBlob(ctx, epoch, sizeBytes, shardproto.TransferUpload) != nil {
 		probe.failureSuspension.recordFailure(uploadProbeTimeout, maxSuspension)
 		return 0
 	}
@@ -145,22 +150,46 @@ func (p *shardPoller) readProbeLog(ctx context.Context, epoch collection.Fencing
 	return errors.Join(p.shards.ProbeJobLog(ctx, shardclient.Job{Shard: p.shardID, Epoch: epoch, Class: shardproto.ClassFlush}, sizeBytes), ctx.Err())
 }
 
-// uploadProbeBlob uses the prefix of the job epoch, so that job's revocation deletes the blob, or else the orphan sweep.
-func (p *shardPoller) uploadProbeBlob(ctx context.Context, epoch collection.FencingEpoch, sizeBytes int) error {
-	ctx, cancel := context.WithTimeout(ctx, uploadProbeTimeout)
+// transferProbeBlob uses the prefix of the job epoch, so that job's revocation deletes the blob, or else the orphan sweep.
+func (p *shardPoller) transferProbeBlob(parent context.Context, epoch collection.FencingEpoch, sizeBytes int, kind shardproto.TransferKind) error {
+	ctx, cancel := context.WithTimeout(parent, uploadProbeTimeout)
 	defer cancel()
 	object := collection.ObjectID{Shard: uint32(p.shardID), Epoch: epoch, Sequence: minProbeSequence + rand.Uint32N(minProbeSequence)}
 	blob := objectstore.NewBlobWriter(ctx, p.config.Store, object.FormatKey())
-	_, err := blob.Write(make([]byte, sizeBytes))
-	return errors.Join(err, blob.Close(), ctx.Err())
+	data := make([]byte, sizeBytes)
+	_, err := blob.Write(data)
+	if err = errors.Join(err, blob.Close(), ctx.Err()); err != nil || kind != shardproto.TransferDownload {
+		return err
+	}
+	ctx, cancel = context.WithTimeout(parent, uploadProbeTimeout)
+	defer cancel()
+	return errors.Join(objectstore.ReadBlobRange(ctx, p.config.Store, object.FormatKey(), 0, data), ctx.Err())
 }
 
-// handleRevocation leaves all short jobs to other compactors if the revoked job is a slow flush. The job itself may be blocked on the disk.
+// isFasterThan probes the path on which job is slow. It also probes an upload, because every job ends with one.
+func (p *shardPoller) isFasterThan(ctx context.Context, job shardproto.SlowJob) bool {
+	probe := &p.uploadProbe
+	if probe.reportSuspension.isActive() || !probe.mutex.TryLock() {
+		return false
+	}
+	defer probe.mutex.Unlock()
+	sizeBytes := max(minTransferBytes, int(objectstore.PartBytes*min(1, float64(job.MaxBytesPerSecond)/maxSlowRate)))
+	if job.Kind == shardproto.TransferLogRead && p.readProbeLog(ctx, job.Epoch, sizeBytes) != nil ||
+		p.transferProbeBlob(ctx, job.Epoch, sizeBytes, job.Kind) != nil {
+		probe.reportSuspension.recordFailure(uploadProbeTimeout, maxSuspension)
+		return false
+	}
+	probe.reportSuspension.resetBackoff()
+	return true
+}
+
+// handleRevocation leaves all short jobs to other compactors if the revoked job is slow. The job itself may be blocked on the disk.
 func (r *jobRun) handleRevocation() {
 	r.shortJobs.mutex.Lock()
 	defer r.shortJobs.mutex.Unlock()
 	// A renewal is also fenced by the job's own commit.
-	if !slices.Contains(r.shortJobs.runs, r) || !r.isSlowFlush() || r.isCommitting.Load() || !r.hasOtherCompactor() {
+	isSlow := r.isReportedSlow.Load() || slices.Contains(r.shortJobs.runs, r) && r.isSlowFlush()
+	if !isSlow || r.isCommitting.Load() || !r.hasOtherCompactor() {
 		return
 	}
 	r.storeSuspension.recordFailure(maxSuspension, r.job.LeaseDuration)
@@ -182,10 +211,9 @@ func (p *shardPoller) isTakingOver() bool {
 	return last != nil && time.Since(last.time) < takeoverPollDuration
 }
 
-// revokeSlowFlushes takes the epochs of shardproto.DueClasses.SlowFlushes.
-func (p *shardPoller) revokeSlowFlushes(ctx context.Context, epochs []collection.FencingEpoch) {
-	probeSizes := p.trackSlowFlushes(epochs)
-	if len(epochs) == 0 || p.isSuspended(shardproto.ClassFlush) || !p.shortJobs.canRevoke() {
+func (p *shardPoller) revokeSlowJobs(ctx context.Context, due *shardproto.DueClasses) {
+	probeSizes := p.trackSlowFlushes(due.SlowFlushes)
+	if p.isSuspended(shardproto.ClassFlush) || !p.shortJobs.canRevoke() {
 		return
 	}
 	backoff := shardproto.SlowFlushDuration
@@ -195,17 +223,30 @@ func (p *shardPoller) revokeSlowFlushes(ctx context.Context, epochs []collection
 		}
 		backoff = min(2*last.backoff, slowFlushBackoff)
 	}
-	oldestIndex := slices.Index(probeSizes, slices.Min(probeSizes))
-	probedBytes := p.probeUploadRate(ctx, epochs[oldestIndex], probeSizes[oldestIndex])
+	var epochs []collection.FencingEpoch
+	for _, job := range due.SlowJobs {
+		if p.isFasterThan(ctx, job) {
+			epochs = append(epochs, job.Epoch)
+		}
+	}
+	if len(epochs) == 0 && len(probeSizes) > 0 {
+		oldestIndex := slices.Index(probeSizes, slices.Min(probeSizes))
+		probedBytes := p.probeUploadRate(ctx, due.SlowFlushes[oldestIndex], probeSizes[oldestIndex])
+		for index, epoch := range due.SlowFlushes {
+			if probedBytes >= probeSizes[index] {
+				epochs = append(epochs, epoch)
+			}
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	for index, epoch := range epochs {
+	for _, epoch := range epochs {
 		// After an error, the next poll reports the job again.
-		if probedBytes >= probeSizes[index] && p.shards.RevokeJob(ctx, &shardclient.Job{Shard: p.shardID, Epoch: epoch}) == nil {
+		if p.shards.RevokeJob(ctx, &shardclient.Job{Shard: p.shardID, Epoch: epoch}) == nil {
 			p.shortJobs.recordRevocation()
 			p.lastRevocation.Store(&revocation{time.Now(), backoff})
 			p.requestPoll()
-			p.config.Logger.Warn("revoked a slow flush of another compactor", "shard", p.shardID, "epoch", epoch)
+			p.config.Logger.Warn("revoked a slow job of another compactor", "shard", p.shardID, "epoch", epoch)
 		}
 	}
 }

@@ -222,7 +222,10 @@ func TestMergesLeaveACompactorOnlyIfItsDiskIsStalled(t *testing.T) {
 			scopes := Scopes{1: {Default: shardproto.Secondary}}
 			f.startCompactor(Config{GetScopes: func() Scopes { return scopes }})
 			f.startCompactor(Config{
-				Store:     uploadHookStore{f.store, func([]byte) { waitForDisk(mergeCount.Load() > 0) }},
+				ShouldCacheOutput: func(collection.ID) bool {
+					waitForDisk(mergeCount.Load() > 0)
+					return false
+				},
 				ProbeDisk: func() { waitForDisk(isStalled) },
 				OnStep: func(step Step, job *shardclient.Job) {
 					if step == StepAcquired && job.Class == shardproto.ClassPackMerge {
@@ -265,4 +268,37 @@ func TestEqualCompactorRevokesNoFlushesThatShareALink(t *testing.T) {
 		f.startCompactor(Config{Log: newSharedLinkLog(f, 5_000_000)})
 		f.waitUntil(15*time.Second, "the first compactor commits its flushes", func() bool { return commitCount.Load() == shardCount })
 	})
+}
+
+// slowReadStore limits each range read to bytesPerSecond.
+type slowReadStore struct {
+	objectstore.Store
+	bytesPerSecond int
+}
+
+func (s slowReadStore) ReadRange(ctx context.Context, key string, position int64, destination []byte) error {
+	if !clock.SleepFor(ctx, time.Duration(len(destination))*time.Second/time.Duration(s.bytesPerSecond)) {
+		return ctx.Err()
+	}
+	return s.Store.ReadRange(ctx, key, position, destination)
+}
+
+func TestMergeWithSlowReadsMovesOnlyToAFasterCompactor(t *testing.T) {
+	const slowRate = 2000 // Each input takes 100 s.
+	for otherRate, timeout := range map[int]time.Duration{1_000_000: 30 * time.Second, slowRate: 110 * time.Second} {
+		runWithFixture(t, shard.Config{FlushAge: time.Second}, func(f *fixture) {
+			var isMerging atomic.Bool
+			f.startCompactor(Config{Store: slowReadStore{f.store, slowRate}, OnStep: func(_ Step, job *shardclient.Job) {
+				isMerging.CompareAndSwap(false, job.Class == shardproto.ClassPackMerge)
+			}})
+			reference := f.createCollection(0)
+			for round := range 2 {
+				f.appendBatch(reference, makeBatch(record.OperationAdd, round, 1, strings.Repeat("x", 200_000)))
+				time.Sleep(2 * time.Second)
+			}
+			f.waitUntil(time.Minute, "the merge has started", isMerging.Load)
+			f.startCompactor(Config{Store: slowReadStore{f.store, otherRate}})
+			f.waitUntilIndexed(timeout, reference)
+		})
+	}
 }

@@ -8,10 +8,7 @@ import pytest
 
 # The script, with its arguments, for each ID in the README's known issues. The slowest start first.
 KNOWN_ISSUES = {
-    "B64": "search/saturated_link_stops_large_flushes.py",
-    "B41": "network/stalled_upload_cancels_other_flushes.py",
     "B62": "network/gradually_distant_leader_is_never_relieved.py",
-    "B44": "network/slow_link_keeps_indexed_flush.py",
     "E16": "search/uncached_flush_holds_inherited_vectors.py",
     "F1": "operations/damaged_segment_blocks_purge_of_other_collections.py",
     "A24": "operations/rollback_without_receipt_is_undetected.py",
@@ -31,6 +28,9 @@ KNOWN_ISSUES = {
 }
 # Scripts of fixed bugs that no Go test repeats on real processes.
 FIXED_COMMANDS = [
+    "network/stalled_upload_cancels_other_flushes.py",
+    "network/slow_link_keeps_indexed_flush.py",
+    "search/saturated_link_stops_large_flushes.py",
     "clients/python_client_dot_segment_deletes_parent.py",
     "operations/inaccessible_manifest_keeps_other_backups.py",
     "operations/killed_export_keeps_deleted_data.py",

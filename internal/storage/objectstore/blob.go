@@ -96,8 +96,18 @@ func (w *BlobWriter) Close() error {
 	return interruption
 }
 
+type readObserverKey struct{}
+
+// WithReadObserver returns a context in which observe encloses each ReadBlobRange.
+func WithReadObserver(ctx context.Context, observe func(byteCount int) (finish func())) context.Context {
+	return context.WithValue(ctx, readObserverKey{}, observe)
+}
+
 // ReadBlobRange fills destination from position, reading parts in parallel.
 func ReadBlobRange(ctx context.Context, store Store, key string, position int64, destination []byte) error {
+	if observe, isObserved := ctx.Value(readObserverKey{}).(func(int) func()); isObserved {
+		defer observe(len(destination))()
+	}
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(partConcurrency)
 	for len(destination) > 0 {

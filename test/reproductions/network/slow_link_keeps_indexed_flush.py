@@ -1,4 +1,4 @@
-"""A slow compactor keeps the indexed flush of one large write beyond --flush-age, beside an unimpaired compactor. B44 is incomplete.
+"""A slow compactor keeps the indexed flush of one large write beyond --flush-age, beside an unimpaired compactor. B44.
 
 Promise: OPS-20, ISO-25. Trigger: compactor-0 receives --slow-rate bytes per second from the log, and holds the flush of one write of 25 MB.
 Other collections get 3 MB/s of writes. --control does not limit compactor-0. --import-collection-count 20 makes it a pack flush.
@@ -164,7 +164,7 @@ def run_test(directory, options):
     print(*lines[:14], f"tail_ages={tail_ages[::2]}", sep="\n")
     return set(status_counts) != {200} or max(tail_ages) > 60, (
         f"expected no refused write and no tail above 60 s; got status_counts={dict(status_counts)} max_tail_age={max(tail_ages)}s "
-        f"revocation_count={sum('revoked a slow flush of another' in line for line in lines)}"
+        f"revocation_count={sum('revoked a slow job of another' in line for line in lines)}"
     )
 
 

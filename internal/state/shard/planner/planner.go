@@ -45,6 +45,7 @@ type Planner struct {
 	blobs       *blobs.Table
 	queues      *Queues
 	listBlocked BlockedLister
+	slowJobs    slowJobTable
 }
 
 // BlockedLister returns the collections in which a recent write did not fit below the backlog limit.
@@ -58,6 +59,7 @@ func New(
 	return &Planner{
 		shardID: shardID, config: queues.policy.config, registry: queues.registry,
 		jobs: runningJobs, blobs: blobTable, queues: queues, listBlocked: listBlocked,
+		slowJobs: slowJobTable{reports: map[collection.FencingEpoch]slowJobReport{}},
 	}
 }
 
@@ -140,6 +142,7 @@ func (p *Planner) getDueClasses(scope shardproto.JobScope, query *statemachine.Q
 		PollDelay:   p.getPollDelay(&scope),
 		PurgeAge:    p.config.PurgeAge,
 		SlowFlushes: p.listSlowFlushes(&scope, query),
+		SlowJobs:    p.exchangeSlowJobs(&scope, query.Time),
 	}
 	for class := range shardproto.ClassCount {
 		if plan, _ := p.buildPlan(class, &scope, query, 1); !plan.IsEmpty() {

@@ -44,10 +44,13 @@ func (c *Client) ReadJobLog(ctx context.Context, job *Job) error {
 	for start, end, pageBytes := 0, 0, 0; end < len(parts); {
 		pageBytes += job.logRanges[end].ByteCount
 		if end++; pageBytes >= shardproto.LogPageBytes || end == len(parts) {
-			pageRanges, pageParts := job.logRanges[start:end], parts[start:end]
+			pageRanges, pageParts, byteCount := job.logRanges[start:end], parts[start:end], pageBytes
 			selector := <-selectors
 			group.Go(func() error {
 				defer func() { selectors <- selector }()
+				if job.ObserveLogRead != nil {
+					defer job.ObserveLogRead(byteCount)()
+				}
 				return c.readLogPage(ctx, job, pageRanges, pageParts, selector, &pageBuffers[selector])
 			})
 			start, pageBytes = end, 0

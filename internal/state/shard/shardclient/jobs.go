@@ -41,7 +41,9 @@ type Job struct {
 	ClusterVersion version.Version
 	// LogBuffer, if large enough, is the memory that ReadJobLog uses for the Batches of one input.
 	LogBuffer []byte
-	logRanges shardproto.LogRangeList
+	// ObserveLogRead, if not nil, encloses the read of each page of the log.
+	ObserveLogRead func(byteCount int) (finish func())
+	logRanges      shardproto.LogRangeList
 }
 
 // GetDueClasses asks a shard, without a quorum round, for which classes it has work.

@@ -152,6 +152,8 @@ type DueClasses struct {
 	FlushBytes uint64 `cbor:",omitempty"`
 	// SlowFlushes are the pack flushes and delta flushes in the poll's scope that have run for SlowFlushDuration.
 	SlowFlushes []collection.FencingEpoch `cbor:",omitempty"`
+	// SlowJobs are those of other compactors in the poll's scope, the slowest first.
+	SlowJobs []SlowJob `cbor:",omitempty"`
 }
 
 // SlowFlushDuration is the time of the largest pack at about 3 MB/s.
