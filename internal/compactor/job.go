@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/panics"
+	"github.com/nerola/logvec/internal/platform/retry"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
@@ -184,7 +185,8 @@ func (r *jobRun) readInputs(ctx context.Context) error {
 
 // commitJob repeats the commit until its outcome is known. The shard returns the first result to a repetition.
 func (r *jobRun) commitJob(ctx context.Context) (shardproto.CommitResult, error) {
-	for delay := maxCommitRetryDelay / 16; ; delay = min(2*delay, maxCommitRetryDelay) {
+	backoff := retry.Backoff{Initial: maxCommitRetryDelay / 16, Max: maxCommitRetryDelay}
+	for attemptIndex := 0; ; attemptIndex++ {
 		r.reachStep(StepBeforeCommit)
 		result, err := r.shards.CommitJob(ctx, r.job, &r.output)
 		code := errcode.GetCode(err)
@@ -192,7 +194,7 @@ func (r *jobRun) commitJob(ctx context.Context) (shardproto.CommitResult, error)
 			r.recordProgress() // The flush before this one has its own timeout.
 		}
 		isRetryable := code == errcode.Overloaded || code == errcode.Unavailable || code == errcode.UnknownOutcome
-		if !isRetryable || !clock.SleepFor(ctx, delay) {
+		if !isRetryable || !clock.SleepFor(ctx, backoff.GetDelay(attemptIndex)) {
 			return result, err
 		}
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/retry"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -83,12 +84,13 @@ func retryCheck(ctx context.Context, logger *slog.Logger, message string, isFina
 // retryCheckAfter is retryCheck that logs nothing during reportDelay.
 func retryCheckAfter(ctx context.Context, logger *slog.Logger, reportDelay time.Duration, message string, isFinal func(error) bool, check func() error) error {
 	reportTime := time.Now().Add(reportDelay)
-	for delay := initialRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	backoff := retry.Backoff{Initial: initialRetryDelay, Max: maxRetryDelay}
+	for attemptIndex := 0; ; attemptIndex++ {
 		err := check()
 		if err == nil || isFinal(err) {
 			return err
 		}
-		if !clock.SleepFor(ctx, delay) {
+		if !clock.SleepFor(ctx, backoff.GetDelay(attemptIndex)) {
 			return fmt.Errorf("%s: %w: %w", message, ctx.Err(), err)
 		}
 		if time.Now().After(reportTime) {

@@ -15,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/retry"
 )
 
 // The only retry policy for the object store; the SDK's is off. An attempt includes the response body. A request starts
@@ -101,7 +102,7 @@ func runAttempts(ctx context.Context, stallTimeout time.Duration, send func(atte
 		deadline, stallTimeout = time.Time{}, retryBudget
 	}
 	isExtended := false
-	for backoff := initialRetryDelay; ; backoff = min(2*backoff, maxRetryDelay) {
+	for attemptIndex := 0; ; attemptIndex++ {
 		startTime := time.Now()
 		attemptContext, cancel := context.WithCancelCause(ctx)
 		timer := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
@@ -121,6 +122,7 @@ func runAttempts(ctx context.Context, stallTimeout time.Duration, send func(atte
 			stallTimeout *= 2
 		}
 		lastErr = err
+		backoff := retry.Backoff{Initial: initialRetryDelay, Max: maxRetryDelay}.GetDelay(attemptIndex)
 		if delay := backoff/2 + rand.N(backoff/2); time.Until(deadline) < delay || !clock.SleepFor(ctx, delay) {
 			return errors.Join(err, ctx.Err())
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/credentials"
 	"github.com/nerola/logvec/internal/platform/process"
+	"github.com/nerola/logvec/internal/platform/retry"
 )
 
 const (
@@ -107,7 +108,8 @@ func (c *child) spawnProcess(ctx context.Context) (*exec.Cmd, error) {
 }
 
 func (c *child) superviseProcess(ctx context.Context, command *exec.Cmd) {
-	logger, delay := c.cluster.options.Logger.With("node", c.node.Name), minRestartDelay
+	logger, attemptIndex := c.cluster.options.Logger.With("node", c.node.Name), 0
+	backoff := retry.Backoff{Initial: minRestartDelay, Max: maxRestartDelay}
 	for {
 		startTime := time.Now()
 		_ = command.Wait() // ProcessState holds the result.
@@ -121,11 +123,11 @@ func (c *child) superviseProcess(ctx context.Context, command *exec.Cmd) {
 			return
 		}
 		if !command.ProcessState.Exited() || time.Since(startTime) > maxRestartDelay {
-			delay = minRestartDelay
+			attemptIndex = 0
 		}
-		logger.Warn("node exited; restarting it", "status", status, "delay", delay, "log", c.logPath)
-		for command = nil; command == nil; delay = min(2*delay, maxRestartDelay) {
-			if !clock.SleepFor(ctx, delay) {
+		logger.Warn("node exited; restarting it", "status", status, "delay", backoff.GetDelay(attemptIndex), "log", c.logPath)
+		for command = nil; command == nil; attemptIndex++ {
+			if !clock.SleepFor(ctx, backoff.GetDelay(attemptIndex)) {
 				return
 			}
 			var err error

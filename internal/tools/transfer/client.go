@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/retry"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -129,7 +130,8 @@ func hasStatus(err error, statuses ...int) bool {
 func (c *Client) sendRequest(ctx context.Context, request *apiRequest) ([]byte, error) {
 	deadline := time.Now().Add(c.RetryTimeout)
 	var candidates []string
-	for backoff := minRetryDelay; ; backoff = min(2*backoff, maxRetryDelay) {
+	for attemptIndex := 0; ; attemptIndex++ {
+		backoff := retry.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}.GetDelay(attemptIndex)
 		if len(candidates) == 0 {
 			candidates = slices.Clone(c.Endpoints)
 		}
