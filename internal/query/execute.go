@@ -75,9 +75,16 @@ func (e *executor) executeOperation(ctx context.Context, op *operation) (_ answe
 		answered, err := e.executeCollection(ctx, root, op)
 		root.Release()
 		slowestTier = max(slowestTier, answered.tier)
-		if !needsNewBarrier(err) || attemptCount == maxResolveCount {
+		if !needsNewBarrier(err) {
 			answered.tier = slowestTier
 			return answered, err
+		}
+		if attemptCount == maxResolveCount {
+			// A cache that is configured too small also ends here, but a failover would only evict the next node's views.
+			if e.isStalled(ctx, op.key.Collection) {
+				err = errcode.Errorf(errcode.Unavailable, "a query node cannot use its disk or its storage: %v", err)
+			}
+			return answer{}, err
 		}
 		e.metrics.resolveCount.Inc()
 	}

@@ -1,15 +1,12 @@
 package query
 
 import (
-	"context"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 )
@@ -103,37 +100,6 @@ func TestHedgeDoesNotLoadAViewThatExceedsTheBudget(t *testing.T) {
 		model.checkCount(other)
 		if barrierCount, fetchCount := cluster.barrierCount.Load(), cluster.fetchCount.Load(); barrierCount != 2 || fetchCount != 1 {
 			t.Errorf("%d barriers and %d GETs, expected a barrier from both nodes and a GET from the owner", barrierCount, fetchCount)
-		}
-	})
-}
-
-// When every node is slow, a hedge starts later than its call and cannot win.
-func TestHedgesThatLoseBecomeRare(t *testing.T) {
-	runClusterTest(t, clusterOptions{nodeCount: 2}, func(t *testing.T, cluster *testCluster) {
-		model := cluster.createCollection("tenant", 4)
-		_, other := cluster.findOwner(model)
-		route := other.router.RouteCollection(model.reference.ID)
-		var hedgeCount atomic.Int64
-		callSlowly := func(ctx context.Context) (answer, error) {
-			clock.SleepFor(ctx, 2*other.config.HedgeDelay)
-			return answer{}, ctx.Err()
-		}
-		var calls sync.WaitGroup
-		for range 5000 {
-			calls.Go(func() {
-				_, err := callWithHedge(t.Context(), other.forwarder.hedges, nil, route.Owner, callSlowly, func(ctx context.Context) (answer, error) {
-					hedgeCount.Add(1)
-					return callSlowly(ctx)
-				})
-				if err != nil {
-					t.Error(err)
-				}
-			})
-			time.Sleep(2 * time.Millisecond)
-		}
-		calls.Wait()
-		if hedgeCount.Load() == 0 || hedgeCount.Load() > 500 {
-			t.Errorf("hedge_count=%d for 5000 calls in 10 s, expected 1 to 500", hedgeCount.Load())
 		}
 	})
 }

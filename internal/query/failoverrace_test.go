@@ -13,19 +13,18 @@ import (
 func TestFailoverReturnsTheLastErrorIfTheNextNodeBecomesUnreachable(t *testing.T) {
 	runClusterTest(t, clusterOptions{nodeCount: 2}, func(t *testing.T, cluster *testCluster) {
 		model, node := cluster.createCollection("tenant", 4), cluster.nodes[0]
-		// The peer is reachable for reachableCheckCount further checks.
-		reachableCheckCount := 0
+		isPeerReachable := true
 		route := routing.NewRouter(routing.Config{LocalAddress: node.address, GetMap: cluster.currentMap.Load, IsReachable: func(string) bool {
-			reachableCheckCount--
-			return reachableCheckCount >= 0
+			return isPeerReachable
 		}}).RouteCollection(model.reference.ID)
+		route.PreferLocalNode()
 		localErr := errcode.Errorf(errcode.Unavailable, "the local node cannot reach the log")
 		f := &forwarder{isLocallyStalled: node.forwarder.isLocallyStalled, metrics: node.metrics, executeLocally: func(context.Context, *operation) (answer, error) {
-			reachableCheckCount = 1
+			isPeerReachable = false
 			return answer{}, localErr
 		}}
 		op := &operation{Plan: countPlan, key: view.Key{Collection: model.reference}}
-		if _, err := f.forwardOperation(t.Context(), node.forwarder.hedges, route, route.SelectNode(), op); !errors.Is(err, localErr) {
+		if _, err := f.routeOperation(t.Context(), route, op); !errors.Is(err, localErr) {
 			t.Errorf("error=%v, expected %v", err, localErr)
 		}
 	})

@@ -2,16 +2,15 @@ package query
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/lazy"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/query/attempt"
 	"github.com/nerola/logvec/internal/query/routing"
 )
 
@@ -29,11 +28,8 @@ type forwarder struct {
 	peers, bulkPeers *rpc.Client
 	executeLocally   func(context.Context, *operation) (answer, error)
 	isLocallyStalled func(context.Context, collection.Reference) bool
-	hedges           *hedgePolicy
-	// loadHedges is for local reads, whose view may be absent, stale or partly downloaded while another node's is current.
-	loadHedges *hedgePolicy
-	metrics    *metrics
-	sweeper    lazy.Sweeper
+	policy           attempt.Policy
+	metrics          *metrics
 }
 
 var bodyPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -52,53 +48,37 @@ func releaseBody(body *[]byte) {
 
 // routeOperation runs op on the calling goroutine if this node is the first of route, and otherwise forwards it.
 func (f *forwarder) routeOperation(ctx context.Context, route routing.Route, op *operation) (answer, error) {
-	node := route.SelectNode()
-	if !node.IsLocal {
-		return f.forwardOperation(ctx, f.hedges, route, node, op)
+	request := attempt.Request{Route: route, First: attempt.Attempt{Node: route.SelectNode()}}
+	if request.First.Node.IsLocal {
+		request.HedgeDelay = restartHedgeDelay
 	}
-	return f.forwardOperation(ctx, f.loadHedges, route, node, op)
+	return attempt.RunUntilResponse(ctx, &f.policy, request, operationCaller{f, op})
 }
 
-// forwardOperation asks node, and the following nodes of route if it fails.
-func (f *forwarder) forwardOperation(ctx context.Context, hedges *hedgePolicy, route routing.Route, node *routing.Node, op *operation) (answer, error) {
-	var failedNodes []*routing.Node
-	for {
-		// The closures capture variables that never change, so that these stay on the stack.
-		slowNode, askedNodes := node, append(slices.Clip(failedNodes), node)
-		answered, err := callAroundStall(ctx, f, op, route, askedNodes, func(ctx context.Context) (answer, error) {
-			return callWithHedge(ctx, hedges, nil, node,
-				func(ctx context.Context) (answer, error) { return f.sendOperation(ctx, node, methodExecute, op) },
-				func(ctx context.Context) (answer, error) {
-					next := route.SelectNode(slowNode)
-					if next == nil {
-						return answer{}, errNoOtherNode
-					}
-					f.metrics.hedgeCount.Inc()
-					return f.sendOperation(ctx, next, methodHedge, op)
-				})
-		}, func(ctx context.Context) (answer, error) {
-			next := route.SelectNode(askedNodes...)
-			if next == nil {
-				return answer{}, errNoOtherNode
-			}
-			return f.sendOperation(ctx, next, methodExecute, op)
-		})
-		if !isNodeFailure(err) && !f.hasExhaustedRetries(ctx, node, op, err) || ctx.Err() != nil {
-			return answered, err
-		}
-		if node = route.SelectNode(askedNodes...); node == nil || !route.CanFailOver(askedNodes) {
-			return answer{}, err
-		}
-		f.metrics.failoverCount.Inc()
-		failedNodes = askedNodes
-	}
+// operationCaller is the attempt.Caller of a whole operation.
+type operationCaller struct {
+	forwarder *forwarder
+	op        *operation
 }
 
-// isNodeFailure reports whether another node may succeed: after a transport error, which has no code, or
-// if the node cannot reach the log or the object store, or cannot decode the filter.
-func isNodeFailure(err error) bool {
-	code := errcode.GetCode(err)
-	return code == errcode.Internal || code == errcode.Unavailable || code == errcode.InvalidArgument && !isAnswer(err)
+func (c operationCaller) SendAttempt(ctx context.Context, sent attempt.Attempt) (answer, error) {
+	return c.forwarder.sendOperation(ctx, sent.Node, c.recordAttempt(sent), c.op)
+}
+
+func (c operationCaller) ProbeNode(ctx context.Context, node *routing.Node) bool {
+	return c.forwarder.probeNode(ctx, node, c.op.key.Collection)
+}
+
+// recordAttempt counts a hedge or a failover, and returns the attempt's method.
+func (c operationCaller) recordAttempt(sent attempt.Attempt) rpc.Method {
+	if sent.IsHedge {
+		c.forwarder.metrics.hedgeCount.Inc()
+		return methodHedge
+	}
+	if len(sent.AskedNodes) > 0 {
+		c.forwarder.metrics.failoverCount.Inc()
+	}
+	return methodExecute
 }
 
 // sendOperation runs op on node, and leaves op unchanged.

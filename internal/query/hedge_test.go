@@ -1,19 +1,15 @@
 package query
 
 import (
-	"context"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
-	"github.com/nerola/logvec/internal/query/routing"
+	"github.com/nerola/logvec/internal/query/attempt"
 	"github.com/nerola/logvec/internal/query/view"
 )
 
@@ -33,41 +29,11 @@ func TestStandbyAnswersForAStraggler(t *testing.T) {
 		for range 10 {
 			model.insertRows(5)
 			startTime := time.Now()
-			if model.checkSearch(coordinator, allGroups, nil, 5); time.Since(startTime) != minStragglerLag {
-				t.Errorf("a search took %v of virtual time, expected %v", time.Since(startTime), minStragglerLag)
+			if model.checkSearch(coordinator, allGroups, nil, 5); time.Since(startTime) != attempt.MinStragglerLag {
+				t.Errorf("a search took %v of virtual time, expected %v", time.Since(startTime), attempt.MinStragglerLag)
 			}
 		}
 	})
-}
-
-func TestOnlyLostHedgesOfStragglersAreLimited(t *testing.T) {
-	const roundCount = 4 * hedgeBurst
-	for hedgeDuration, expectedCount := range map[time.Duration]int64{0: roundCount, time.Second: hedgeBurst + 2*roundCount/callsPerLostHedge} {
-		synctest.Test(t, func(t *testing.T) {
-			policy := newHedgePolicy(time.Second)
-			var hedgeCount atomic.Int64
-			for range roundCount {
-				round := policy.startRound(2)
-				var calls sync.WaitGroup
-				for _, duration := range []time.Duration{0, 2 * minStragglerLag} {
-					calls.Go(func() {
-						_, _ = callWithHedge(t.Context(), policy, round, new(routing.Node),
-							func(ctx context.Context) (bool, error) { return clock.SleepFor(ctx, duration), ctx.Err() },
-							func(ctx context.Context) (bool, error) {
-								hedgeCount.Add(1)
-								return clock.SleepFor(ctx, hedgeDuration), ctx.Err()
-							})
-						round.recordAnswer()
-					})
-				}
-				calls.Wait()
-				round.timer.Stop()
-			}
-			if hedgeCount.Load() != expectedCount {
-				t.Errorf("hedge_duration=%v: hedge_count=%d, expected %d", hedgeDuration, hedgeCount.Load(), expectedCount)
-			}
-		})
-	}
 }
 
 func TestHedgeOfAnExpensiveReadEndsEarly(t *testing.T) {

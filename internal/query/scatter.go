@@ -6,16 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
-	"github.com/nerola/logvec/internal/platform/panics"
-	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
@@ -162,95 +158,6 @@ func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]nodeAnswe
 		}
 	}
 	return answers, nil
-}
-
-// askNodes makes one call to each node that is the first of a partition's route, disregarding excludedNodes.
-func (s *scatter) askNodes(
-	ctx context.Context, op *operation, prefixes []uint32, method rpc.Method, excludedNodes []*routing.Node,
-) ([]nodeAnswer, error) {
-	var nodes []*routing.Node
-	var groups [][]uint32
-	for _, prefix := range prefixes {
-		node := s.routes[prefix].SelectNode(excludedNodes...)
-		if node == nil {
-			return nil, errNoOtherNode
-		}
-		if index := slices.Index(nodes, node); index >= 0 {
-			groups[index] = append(groups[index], prefix)
-		} else {
-			nodes, groups = append(nodes, node), append(groups, []uint32{prefix})
-		}
-	}
-	if len(nodes) == 1 {
-		return s.askNode(ctx, op, nil, nodes[0], groups[0], method, excludedNodes)
-	}
-	var round *callRound
-	if method != methodHedge {
-		round = s.forwarder.hedges.startRound(len(nodes))
-		defer round.timer.Stop()
-	}
-	answers := make([][]nodeAnswer, len(nodes))
-	calls, ctx := errgroup.WithContext(ctx)
-	for index, node := range nodes {
-		calls.Go(func() (err error) {
-			defer panics.Recover(&err)
-			hedgedRound := round
-			if !s.hasWarmStandbys(groups[index]) {
-				hedgedRound = nil
-			}
-			if answers[index], err = s.askNode(ctx, op, hedgedRound, node, groups[index], method, excludedNodes); err == nil && round != nil {
-				round.recordAnswer()
-			}
-			return err
-		})
-	}
-	err := calls.Wait()
-	return slices.Concat(answers...), err
-}
-
-// hasWarmStandbys reports whether all partitions have a standby that follows the log. None does during a bulk load.
-func (s *scatter) hasWarmStandbys(prefixes []uint32) bool {
-	return s.assignment != nil && !s.assignment.Demand.IsLoading() && !slices.ContainsFunc(prefixes, func(prefix uint32) bool {
-		return s.assignment.FindSlice(collection.HashRange{Prefix: prefix, Bits: s.partitionBits}).Standby == ""
-	})
-}
-
-// askNode asks node for partitions, and the following nodes of their routes if it is slow or fails. This node is
-// hedged like the others, because a partition may be cold here and warm on its previous owner.
-func (s *scatter) askNode(
-	ctx context.Context, op *operation, round *callRound, node *routing.Node, prefixes []uint32, method rpc.Method, excludedNodes []*routing.Node,
-) ([]nodeAnswer, error) {
-	var body *[]byte
-	var err error
-	if stepErr := overload.RunStep(ctx, time.Duration(len(op.IDs))*idLookupCost, func() { body, err = s.encodeOperation(*op, node, prefixes) }); stepErr != nil || err != nil {
-		return nil, cmp.Or(stepErr, err)
-	}
-	defer releaseBody(body)
-	sentMethod := method
-	if s.isHedge {
-		sentMethod = methodHedge
-	}
-	call := func(ctx context.Context) ([]nodeAnswer, error) {
-		answered, err := s.forwarder.callNode(ctx, node, sentMethod, op, *body)
-		return []nodeAnswer{{answered, len(prefixes)}}, err
-	}
-	if method == methodHedge {
-		s.forwarder.metrics.hedgeCount.Inc()
-		return call(ctx)
-	}
-	excludedNodes = append(slices.Clip(excludedNodes), node)
-	answers, err := callAroundStall(ctx, s.forwarder, op, s.routes[prefixes[0]], excludedNodes, func(ctx context.Context) ([]nodeAnswer, error) {
-		return callWithHedge(ctx, s.forwarder.hedges, round, node, call, func(ctx context.Context) ([]nodeAnswer, error) {
-			return s.askNodes(ctx, op, prefixes, methodHedge, excludedNodes)
-		})
-	}, func(ctx context.Context) ([]nodeAnswer, error) {
-		return s.askNodes(ctx, op, prefixes, method, excludedNodes)
-	})
-	if !isNodeFailure(err) || ctx.Err() != nil || !s.routes[prefixes[0]].CanFailOver(excludedNodes) {
-		return answers, err
-	}
-	s.forwarder.metrics.failoverCount.Inc()
-	return s.askNodes(ctx, op, prefixes, method, excludedNodes)
 }
 
 // encodeOperation returns op with the IDs and the new records of partitions only.

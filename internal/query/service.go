@@ -26,6 +26,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/query/attempt"
 	"github.com/nerola/logvec/internal/query/cachesync"
 	"github.com/nerola/logvec/internal/query/deletion"
 	"github.com/nerola/logvec/internal/query/plan"
@@ -138,7 +139,7 @@ func NewService(config Config) *Service {
 	s.prefetcher = &prefetcher{router: s.router, views: s.views, poolAgent: s.poolAgent, peers: config.Peers, metrics: s.metrics}
 	s.forwarder = &forwarder{
 		peers: config.Peers, bulkPeers: cmp.Or(config.BulkPeers, config.Peers), metrics: s.metrics,
-		hedges: newHedgePolicy(config.HedgeDelay), loadHedges: newHedgePolicy(restartHedgeDelay),
+		policy: attempt.Policy{HedgeDelay: config.HedgeDelay},
 	}
 	s.executor = &executor{
 		config: &s.config, router: s.router, views: s.views, poolAgent: s.poolAgent, forwarder: s.forwarder, prefetcher: s.prefetcher,

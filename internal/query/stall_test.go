@@ -3,12 +3,8 @@ package query
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/nerola/logvec/internal/platform/clock"
-	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
 	"github.com/nerola/logvec/internal/state/shard"
 )
@@ -35,17 +31,6 @@ func TestOwnerWithoutTheLogOrTheStoreFailsNoRead(t *testing.T) {
 	}
 }
 
-func TestHedgeWithALargeResultCountsAsAnswered(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		_, err := callWithHedge(t.Context(), newHedgePolicy(time.Millisecond), nil, new(routing.Node),
-			func(ctx context.Context) (bool, error) { return clock.SleepFor(ctx, time.Minute), errNoOtherNode },
-			func(context.Context) (bool, error) {
-				return false, errcode.Errorf(errcode.ReservationRequired, reservationMessage, 1<<20)
-			})
-		requireCode(t, err, errcode.ReservationRequired)
-	})
-}
-
 func TestFurtherReaderOfAHotCollectionUsesTheOwnerInAStoreOutage(t *testing.T) {
 	runClusterTest(t, clusterOptions{nodeCount: 3}, func(t *testing.T, cluster *testCluster) {
 		model := cluster.createCollection("tenant", 4)
@@ -65,17 +50,4 @@ func TestFurtherReaderOfAHotCollectionUsesTheOwnerInAStoreOutage(t *testing.T) {
 			t.Errorf("count=%d error = %v, expected 100", answered.RowCount, err)
 		}
 	})
-}
-
-func TestInvalidArgumentFromAHedgeEndsTheRead(t *testing.T) {
-	invalidArgument := errcode.Errorf(errcode.InvalidArgument, "dimension mismatch")
-	synctest.Test(t, func(t *testing.T) {
-		_, err := callWithHedge(t.Context(), newHedgePolicy(time.Millisecond), nil, new(routing.Node),
-			func(ctx context.Context) (bool, error) { return clock.SleepFor(ctx, time.Second), ctx.Err() },
-			func(context.Context) (bool, error) { return false, invalidArgument })
-		requireCode(t, err, errcode.InvalidArgument)
-	})
-	if isNodeFailure(invalidArgument) {
-		t.Error("errcode.InvalidArgument causes a failover")
-	}
 }

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// maxNodeAttemptCount bounds the nodes that one operation tries in sequence, apart from a last attempt on the local node.
-	maxNodeAttemptCount = 3
+	// MaxAttemptCount bounds the nodes that one operation tries in sequence. Only the local node can be the last of them.
+	MaxAttemptCount = 4
 	// A node is avoided for avoidDuration after slowCallThreshold consecutive calls that another node answered first.
 	slowCallThreshold = 8
 	avoidDuration     = 2 * time.Second
@@ -263,11 +263,14 @@ type Route struct {
 func (r *Route) PreferLocalNode() { r.Owner = r.router.localNode }
 
 // SelectNode returns the first healthy node that is not excluded. The local node is the last resort, also
-// if it is not in the node list, and follows maxNodeAttemptCount excluded nodes. The result is nil only if the local node is excluded.
+// if it is not in the node list, and the only choice for attempt number MaxAttemptCount. The result is nil only if the local node is excluded.
 func (r Route) SelectNode(excluded ...*Node) *Node {
-	isEligible := func(node *Node) bool { return !slices.Contains(excluded, node) && r.router.isHealthy(node) }
-	if len(excluded) >= maxNodeAttemptCount && isEligible(r.router.localNode) {
-		return r.router.localNode
+	isEligible := func(node *Node) bool {
+		isExcluded := slices.ContainsFunc(excluded, func(other *Node) bool { return other.Address == node.Address })
+		return !isExcluded && r.router.isHealthy(node)
+	}
+	if len(excluded)+1 >= MaxAttemptCount {
+		r.Owner, r.owners = r.router.localNode, nil
 	}
 	if isEligible(r.Owner) {
 		return r.Owner
@@ -281,12 +284,6 @@ func (r Route) SelectNode(excluded ...*Node) *Node {
 		return r.router.localNode
 	}
 	return nil
-}
-
-// CanFailOver reports whether an operation that failed on askedNodes may try another node. SelectNode can still return nil, because health changes concurrently.
-func (r Route) CanFailOver(askedNodes []*Node) bool {
-	next := r.SelectNode(askedNodes...)
-	return next != nil && (next.IsLocal || len(askedNodes) < maxNodeAttemptCount)
 }
 
 func (r *Router) isHealthy(node *Node) bool {
