@@ -31,6 +31,7 @@ type LogConfig struct {
 	WALBytes, CacheBytes                 int64
 	CheckpointInterval, ReplacementDelay time.Duration
 	RetentionPeriod, BatchInterval       time.Duration
+	GetCPUTime                           func() time.Duration
 	FinalizationDelay                    time.Duration
 	SyncsCommitRecords                   bool
 	Policy                               shard.Config
@@ -83,6 +84,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		Directory: config.Directory, FS: config.FS, Network: config.Network, ObjectStore: config.Store,
 		WALBytes: config.WALBytes, CacheBytes: config.CacheBytes, CheckpointInterval: config.CheckpointInterval, ReplacementDelay: config.ReplacementDelay,
 		RetentionPeriod: config.RetentionPeriod, PurgeInterval: purgeInterval, BatchInterval: config.BatchInterval,
+		GetCPUTime: config.GetCPUTime,
 		Controller: config.controller, Logger: config.Logger, Registerer: config.Registerer,
 		Services: []statemachine.Service{
 			shard.NewService(config.Policy), catalog.NewService(recycleAge), catalog.NewTenantService(recycleAge), backups,

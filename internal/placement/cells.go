@@ -12,6 +12,9 @@ import (
 // if the zones have unequal sizes.
 const replicaShareTolerance = 1.2
 
+// maxInheritedShare is the load of a survivor in a cell of three, relative to an even share.
+const maxInheritedShare = 1.5
+
 // cellFormation groups the active nodes into cells. It changes the cell of as few nodes as it can, because such a
 // node replaces all of its replicas. Every cell can spread a shard over zones as well as the whole cluster could.
 type cellFormation struct {

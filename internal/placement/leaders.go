@@ -49,17 +49,21 @@ type shardHistory struct {
 	nextHandoverTime, nextMoveTime statemachine.Time
 }
 
-func (p *Planner) recordRates(observed *Observation) {
-	newWeight := 1 - math.Exp(-float64(max(0, observed.Time-p.previousTime))/float64(rateTimeConstant))
-	if len(p.shardHistories) != len(observed.Shards) {
-		p.shardHistories, newWeight = make([]shardHistory, len(observed.Shards)), 1
+// recordRates returns the weight of observed in each average.
+func (p *Planner) recordRates(observed *Observation) (newWeight float64) {
+	newWeight = 1 - math.Exp(-float64(max(0, observed.Time-p.previousTime))/float64(rateTimeConstant))
+	if len(p.shardHistories) == 0 {
+		newWeight = 1
 	}
+	addedCount := max(0, len(observed.Shards)-len(p.shardHistories))
+	p.shardHistories = append(p.shardHistories, make([]shardHistory, addedCount)...)
 	p.previousTime = observed.Time
 	for id, shard := range observed.Shards {
 		if history := &p.shardHistories[id]; shard.RequestRate != nil {
 			history.smoothedRate += newWeight * (*shard.RequestRate - history.smoothedRate)
 		}
 	}
+	return newWeight
 }
 
 // leaderBalancer chooses the leaders of one cell's shards.
@@ -67,6 +71,8 @@ type leaderBalancer struct {
 	cell   *draftCell
 	now    statemachine.Time
 	margin float64
+	// leaderCost is the CPU usage that leading adds to a replica, for each request per second.
+	leaderCost float64
 	// isRefilling is set during refillPeriod.
 	isRefilling bool
 	// leaders holds the node that is charged with each shard's load, parallel to cell.shards.
@@ -84,10 +90,13 @@ func newLeaderBalancer(cell *draftCell, now statemachine.Time) *leaderBalancer {
 		if index := slices.IndexFunc(shard.target, func(node *draftNode) bool { return node.Name == shard.Leader }); index > 0 && !leader.IsLive {
 			leader = shard.target[index]
 		}
-		leader.leaderLoad += shard.leaderLoad
+		leader.chargeShard(shard, 1)
 		b.leaders = append(b.leaders, leader)
 	}
 	cell.chargeExcessReplicas()
+	if len(cell.shards) > 0 {
+		b.leaderCost = computeRequestCost(cell.nodes) / (1 + replicaCostShare*float64(len(cell.shards[0].target)))
+	}
 	b.margin = max(imbalanceTolerance*totalRate/nodeCount, min(totalRate, minRateMargin)) + loadRoundingError
 	return b
 }
@@ -122,6 +131,7 @@ func (d *draft) moveLeaders() {
 		for index, shard := range b.cell.shards {
 			b.updateTarget(shard, b.leaders[index])
 		}
+		b.cell.spreadStandbys(b.isRefilling)
 	}
 }
 
@@ -129,9 +139,11 @@ func (d *draft) moveLeaders() {
 func (d *draft) updateRefillPeriod(cell *draftCell) bool {
 	endTime := d.previous.refillEndTimes[cell.id]
 	for _, node := range cell.nodes {
-		isLed := func(shard *draftShard) bool { return shard.target[0] == node && shard.getWeight() > 0 }
-		isEligible := node.isAvailable() && node.isFullyLoaded() && len(cell.shards) > len(cell.nodes)
-		if isEligible && !slices.ContainsFunc(cell.shards, isLed) {
+		isSuitable := func(shard *draftShard) bool {
+			return slices.Contains(shard.target, node) && shard.getLeaderRank(node) == 0
+		}
+		isIdle := node.chargedShardCount == 0 && node.isAvailable() && len(cell.shards) > len(cell.nodes)
+		if isIdle && slices.ContainsFunc(cell.shards, isSuitable) {
 			endTime = d.now + statemachine.Time(refillPeriod)
 		}
 	}
@@ -139,9 +151,14 @@ func (d *draft) updateRefillPeriod(cell *draftCell) bool {
 	return d.now < endTime
 }
 
-// getUtilization returns the node's load, with addedLoad, relative to its share.
-func (n *draftNode) getUtilization(addedLoad float64) float64 {
-	return (n.leaderLoad + addedLoad) / max(n.backoff.GetLoadShare(), loadRoundingError)
+// getUtilization returns the node's load with addedLoad.
+func (n *draftNode) getUtilization(addedLoad float64) float64 { return n.leaderLoad + addedLoad }
+
+// chargeShard adds the load of shard to the node, or subtracts it if sign is -1.
+func (n *draftNode) chargeShard(shard *draftShard, sign int) {
+	n.leaderLoad += float64(sign) * shard.leaderLoad
+	n.leaderRate += float64(sign) * shard.getWeightedRate()
+	n.chargedShardCount += sign * shard.getWeight()
 }
 
 // getLeaderRank is 0 for a node that suits the shard as its leader, and otherwise higher for a worse node.
@@ -149,7 +166,7 @@ func (s *draftShard) getLeaderRank(node *draftNode) int {
 	switch {
 	case !node.IsActive:
 		return 3
-	case node.backoff.Level == maxBackoffLevel:
+	case node.IsSlow && s.hasHealthyMajority():
 		return 2
 	case node.cellID != s.cellID:
 		return 1
@@ -165,20 +182,20 @@ func (b *leaderBalancer) canHandOver(index int) bool {
 
 func (s *draftShard) canBeLedBy(node *draftNode) bool { return node.isAvailable() && s.hasVoter(node) }
 
-// isHandoverUrgent reports whether the preferred leader is slow, so that a warm-up would cost more than it saves.
-func (s *draftShard) isHandoverUrgent() bool {
-	return s.target[0].backoff.Level > 0 && !s.target[0].backoff.IsRecovering
+// isHandoverUrgent reports whether a warm-up would cost more than it saves: the preferred leader is slow, or so
+// overloaded that a slow successor is better.
+func (s *draftShard) isHandoverUrgent(successor *draftNode) bool {
+	return s.target[0].IsSlow && s.hasHealthyMajority() || successor.IsSlow
 }
 
 func (s *draftShard) canWarmUpOn(node *draftNode) bool {
-	return node.handoverCount < maxHandoverCount || s.isHandoverUrgent()
+	return node.handoverCount < maxHandoverCount || s.isHandoverUrgent(node)
 }
 
 func (b *leaderBalancer) chargeSuccessor(index int, successor *draftNode) {
-	load := b.cell.shards[index].leaderLoad
-	b.leaders[index].leaderLoad -= load
+	b.leaders[index].chargeShard(b.cell.shards[index], -1)
 	b.leaders[index] = successor
-	successor.leaderLoad += load
+	successor.chargeShard(b.cell.shards[index], 1)
 	successor.handoverCount++
 }
 
@@ -213,22 +230,35 @@ func (b *leaderBalancer) sumIncomingLoad(node *draftNode) (load float64) {
 // startRequiredHandovers takes leaderships from nodes that drain, are slow, or belong to another cell.
 func (b *leaderBalancer) startRequiredHandovers() {
 	for index, shard := range b.cell.shards {
-		best := shard.target[0]
-		if !b.canHandOver(index) || shard.getLeaderRank(best) == 0 {
+		if !b.canHandOver(index) || shard.getLeaderRank(shard.target[0]) == 0 {
 			continue
 		}
-		for _, node := range shard.target[1:] {
-			order := shard.getLeaderRank(node) - shard.getLeaderRank(best)
-			// The standby comes first, and loses only to a node that has less load also with this shard.
-			isLessLoaded := best != shard.target[0] && node.getUtilization(shard.leaderLoad)+loadRoundingError < best.getUtilization(0)
-			if shard.canBeLedBy(node) && (order < 0 || (order == 0 && isLessLoaded)) {
-				best = node
-			}
-		}
-		if best != shard.target[0] && shard.canWarmUpOn(best) {
-			b.chargeSuccessor(index, best)
+		if successor := b.selectSuccessor(shard); successor != shard.target[0] && shard.canWarmUpOn(successor) {
+			b.chargeSuccessor(index, successor)
 		}
 	}
+}
+
+// selectSuccessor returns the preferred leader of shard if no other replica has a better rank. A slow node also keeps
+// a shard that no other can carry.
+func (b *leaderBalancer) selectSuccessor(shard *draftShard) *draftNode {
+	leader, best := shard.target[0], shard.target[0]
+	isOptional := leader.IsActive && leader.cellID == shard.cellID
+	for _, node := range shard.target[1:] {
+		if isOptional && node.Name == shard.Leader && shard.getLeaderRank(node) == 0 {
+			return node // The slow node has handed over by itself.
+		}
+		if !shard.canBeLedBy(node) || isOptional && !b.canCarry(node, shard.getWeightedRate()) {
+			continue
+		}
+		order := shard.getLeaderRank(node) - shard.getLeaderRank(best)
+		// The standby comes first, and loses only to a node that has less load also with this shard.
+		isLessLoaded := best != leader && node.getUtilization(shard.leaderLoad)+loadRoundingError < best.getUtilization(0)
+		if order < 0 || order == 0 && isLessLoaded {
+			best = node
+		}
+	}
+	return best
 }
 
 // handover is a possible change of leader.
@@ -241,15 +271,16 @@ type handover struct {
 }
 
 func (b *leaderBalancer) listBalancingHandovers() (handovers []handover) {
-	// A restart suspends balancing, unless a node's load is returning because of it.
-	awaitsRestart := slices.ContainsFunc(b.cell.nodes, (*draftNode).isRestarting) && !b.hasNodeOnTrial()
+	// A restart suspends balancing, unless another node has no load.
+	awaitsRestart := slices.ContainsFunc(b.cell.nodes, (*draftNode).isRestarting) && !b.isRefilling
 	for index, shard := range b.cell.shards {
 		if !b.canHandOver(index) || shard.leaderLoad == 0 || shard.HasBulkLoad || shard.getLeaderRank(shard.target[0]) > 0 ||
-			((b.now < shard.nextHandoverTime || awaitsRestart) && !shard.isHandoverUrgent()) {
+			b.now < shard.nextHandoverTime || awaitsRestart {
 			continue
 		}
 		for followerIndex, node := range shard.target[1:] {
-			if shard.canBeLedBy(node) && shard.getLeaderRank(node) == 0 && shard.canWarmUpOn(node) && !b.cell.exceedsDelayLimit(node, 1) {
+			if shard.canBeLedBy(node) && shard.getLeaderRank(node) == 0 && shard.canWarmUpOn(node) &&
+				b.acceptsForBalance(shard, shard.target[0], node) {
 				coldTierCount := min(followerIndex, 1)
 				if node.Name != shard.previousLeader {
 					coldTierCount++
@@ -300,12 +331,8 @@ func (b *leaderBalancer) startRelay(first, second handover, handovers []handover
 	b.chargeSuccessor(first.shardIndex, first.successor)
 }
 
-func (b *leaderBalancer) hasNodeOnTrial() bool {
-	return slices.ContainsFunc(b.cell.nodes, func(node *draftNode) bool { return node.backoff.isOnTrial(b.now) })
-}
-
 func (b *leaderBalancer) getMargin(leader *draftNode) float64 {
-	if leader.isCongested() || leader.backoff.Level > 0 || b.hasNodeOnTrial() || b.isRefilling {
+	if leader.isCongested || b.isRefilling {
 		return b.margin
 	}
 	return uncongestedMarginFactor * b.margin
@@ -323,7 +350,7 @@ func (b *leaderBalancer) updateTarget(shard *draftShard, leader *draftNode) {
 		if shard.successor != leader.Name {
 			shard.successor, shard.warmUpStartTime = leader.Name, b.now
 		}
-		if time.Duration(b.now-shard.warmUpStartTime) < warmUpPeriod && !shard.isHandoverUrgent() {
+		if time.Duration(b.now-shard.warmUpStartTime) < warmUpPeriod && !shard.isHandoverUrgent(leader) {
 			shard.moveToIndex(leader, 1)
 			return
 		}

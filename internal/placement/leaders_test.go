@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/nerola/logvec/internal/statemachine"
 )
 
 const (
@@ -29,7 +27,7 @@ func newLoadedCluster(t *testing.T, nodeCount, cellSize int, adjustObservation f
 			c.observed.Shards[id].RequestRate = new(shardRate * (0.7 + 0.6*random.Float64()))
 		}
 		for index := range c.observed.Nodes {
-			c.observed.Nodes[index].Delay, c.observed.Nodes[index].LateShare = healthyDelay, 0.005
+			c.observed.Nodes[index].Delay, c.observed.Nodes[index].IsSlow = healthyDelay, false
 		}
 	}
 	if c.updateObservation = setRates; c.runPlans(5 * time.Minute) {
@@ -42,13 +40,18 @@ func newLoadedCluster(t *testing.T, nodeCount, cellSize int, adjustObservation f
 	return c
 }
 
+// reportDelay also reports a fault, unless delay is healthyDelay.
+func (c *modelCluster) reportDelay(nodeIndex int, delay time.Duration) {
+	c.observed.Nodes[nodeIndex].Delay, c.observed.Nodes[nodeIndex].IsSlow = delay, delay > healthyDelay
+}
+
 func TestStallingNodeShedsItsLoadAndGetsItBack(t *testing.T) {
 	for _, nodeCount := range []int{3, 6} {
 		t.Run(fmt.Sprint("nodes=", nodeCount), func(t *testing.T) {
 			delay := stalledDelay
-			c := newLoadedCell(t, nodeCount, func(c *modelCluster) { c.observed.Nodes[0].Delay = delay })
+			c := newLoadedCell(t, nodeCount, func(c *modelCluster) { c.reportDelay(0, delay) })
 			stalled, initialTargets := c.observed.Nodes[0].Name, c.layout.Targets
-			c.runPlans(6 * time.Second)
+			c.runPlans(planInterval)
 			if slices.ContainsFunc(c.layout.Targets, func(target []string) bool { return target[0] == stalled }) {
 				t.Fatalf("the node still leads %d data shards, or the system shard", c.countLeaders(0))
 			}
@@ -56,13 +59,10 @@ func TestStallingNodeShedsItsLoadAndGetsItBack(t *testing.T) {
 				t.Fatalf("the layout keeps changing while the node stalls: handover_count=%d", c.handoverCount)
 			}
 			delay = healthyDelay
-			c.runPlans(time.Second)
-			for _, expectedShare := range []float64{0.25, 0.5, 0.75, 1} {
-				if c.runPlans(10 * time.Second); c.layout.Backoffs[stalled].GetLoadShare() != expectedShare {
-					t.Errorf("backoff=%+v, expected load_share=%v", c.layout.Backoffs[stalled], expectedShare)
-				}
+			if c.runPlans(warmUpPeriod + time.Second); c.countLeaders(0) > maxHandoverCount {
+				t.Errorf("leader_count=%d after one warm-up, expected at most %d", c.countLeaders(0), maxHandoverCount)
 			}
-			c.runPlans(79 * time.Second)
+			c.runPlans(116 * time.Second)
 			c.checkLeaderSpread(3) // A handover must gain 20% of the mean, which is two shards.
 			returnedCount := 0
 			for id, target := range c.layout.Targets {
@@ -117,7 +117,7 @@ func TestBalancingMarginDependsOnTheDelay(t *testing.T) {
 		rateFactor      float64
 		expectsHandover bool
 	}{
-		{SlowMargin + time.Millisecond, 1.2, false}, {SlowMargin + time.Millisecond, 1.6, true}, {healthyDelay, 2, false}, {healthyDelay, 3, true},
+		{saturatedDelay + time.Millisecond, 1.2, false}, {saturatedDelay + time.Millisecond, 1.6, true}, {healthyDelay, 2, false}, {healthyDelay, 3, true},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			var initialTargets [][]string
@@ -137,17 +137,10 @@ func TestBalancingMarginDependsOnTheDelay(t *testing.T) {
 	}
 }
 
-func TestNodeThatIsOftenLateShedsItsLoad(t *testing.T) {
-	c := newLoadedCell(t, 3, func(c *modelCluster) { c.observed.Nodes[0].LateShare = 0.12 })
-	if c.runPlans(30 * time.Second); c.countLeaders(0) > 0 {
-		t.Errorf("leader_count=%d, expected 0", c.countLeaders(0))
-	}
-}
-
 func TestOnlyNodeOfAZoneLeadsLess(t *testing.T) {
 	c := newLoadedCell(t, 6, func(c *modelCluster) {
 		c.observed.Nodes[3].IsActive, c.observed.Nodes[3].IsLive = false, false
-		c.observed.Nodes[0].Delay = SlowMargin + time.Millisecond
+		c.observed.Nodes[0].Delay = saturatedDelay + time.Millisecond
 	})
 	if c.runPlans(time.Minute); c.countLeaders(0) > 9 {
 		t.Errorf("the node with all 60 replicas leads %d shards, and the mean is 12", c.countLeaders(0))
@@ -156,7 +149,7 @@ func TestOnlyNodeOfAZoneLeadsLess(t *testing.T) {
 
 func TestLoadReturnsWithinTwoMinutesAfterEachSeparateEpisode(t *testing.T) {
 	var delay time.Duration
-	c := newLoadedCell(t, 3, func(c *modelCluster) { c.observed.Nodes[0].Delay = delay })
+	c := newLoadedCell(t, 3, func(c *modelCluster) { c.reportDelay(0, delay) })
 	for episodeIndex := range 3 {
 		delay = stalledDelay
 		c.runPlans(10 * time.Second)
@@ -172,15 +165,15 @@ func TestNodeOfASaturatedCellKeepsItsLoad(t *testing.T) {
 	c := newLoadedCell(t, 3, func(c *modelCluster) {
 		c.observed.Nodes[0].Delay, c.observed.Nodes[1].Delay, c.observed.Nodes[2].Delay = 4*stalledDelay, stalledDelay, stalledDelay
 	})
-	if c.runPlans(time.Minute); len(c.layout.Backoffs) > 0 {
-		t.Errorf("backoffs=%v, expected none", c.layout.Backoffs)
+	if c.runPlans(time.Minute); len(c.layout.Backoffs)+c.handoverCount > 0 {
+		t.Errorf("backoffs=%v handover_count=%d, expected none", c.layout.Backoffs, c.handoverCount)
 	}
 }
 
 func TestShortStallsMoveNothing(t *testing.T) {
 	c := newLoadedCell(t, 3, func(c *modelCluster) {
 		if time.Duration(c.observed.Time)%(20*time.Second) < 2*time.Second {
-			c.observed.Nodes[0].Delay, c.observed.Nodes[0].LateShare = time.Second, 1
+			c.observed.Nodes[0].Delay = time.Second
 		}
 	})
 	if c.runPlans(5 * time.Minute) {
@@ -188,36 +181,14 @@ func TestShortStallsMoveNothing(t *testing.T) {
 	}
 }
 
-func TestNodeThatIsSlowOnlyUnderLoadBacksOffExponentially(t *testing.T) {
-	slowPlanCount := 0
-	var holdDowns []time.Duration
-	var episodeDuration time.Duration
-	c := newLoadedCell(t, 3, func(c *modelCluster) {
-		if c.countLeaders(0) > 7 {
-			c.observed.Nodes[0].Delay = stalledDelay
-			slowPlanCount++
-			if episodeDuration += planInterval; episodeDuration > 8*time.Second {
-				t.Fatalf("episode_duration=%s, expected at most 8s", episodeDuration)
-			}
-		} else if episodeDuration > 0 {
-			episodeDuration, holdDowns = 0, append(holdDowns, c.layout.Backoffs[c.observed.Nodes[0].Name].HoldDown)
-		}
-	})
-	c.runPlans(time.Hour)
-	if expected := []time.Duration{time.Minute, 4 * time.Minute, 16 * time.Minute, 64 * time.Minute}; !slices.Equal(holdDowns, expected) {
-		t.Errorf("hold_downs=%v, expected %v", holdDowns, expected)
-	}
-	if slowDuration := time.Duration(slowPlanCount) * planInterval; slowDuration > 20*time.Second || c.countLeaders(0) < 5 {
-		t.Errorf("the node was slow for %s and has leader_count=%d", slowDuration, c.countLeaders(0))
-	}
-}
-
 func TestInheritedLoadIsNotPassedOn(t *testing.T) {
+	var isHeldDown [3]bool
 	c := newLoadedCell(t, 3, func(c *modelCluster) {
 		for index, node := range c.observed.Nodes {
 			if node.Name == c.layout.Targets[1][0] {
-				c.observed.Nodes[index].Delay = stalledDelay
+				c.observed.Nodes[index].Delay, isHeldDown[index] = stalledDelay, true
 			}
+			c.observed.Nodes[index].IsSlow = isHeldDown[index]
 		}
 	})
 	c.runPlans(10 * time.Second)
@@ -231,7 +202,7 @@ func TestRecoveredNodeRelievesANewlySlowOne(t *testing.T) {
 	slowIndex := 0
 	c := newLoadedCell(t, 3, func(c *modelCluster) {
 		if slowIndex >= 0 {
-			c.observed.Nodes[slowIndex].Delay = stalledDelay
+			c.reportDelay(slowIndex, stalledDelay)
 		}
 	})
 	c.runPlans(10 * time.Second)
@@ -240,23 +211,6 @@ func TestRecoveredNodeRelievesANewlySlowOne(t *testing.T) {
 	slowIndex = 1
 	if c.runPlans(6 * time.Second); c.countLeaders(1) != 0 || c.countLeaders(0) == 0 {
 		t.Errorf("leader counts are %d, %d and %d", c.countLeaders(0), c.countLeaders(1), c.countLeaders(2))
-	}
-}
-
-func TestNodeThatHasRelapsedRelievesNoOther(t *testing.T) {
-	isSecondSlow := false
-	c := newLoadedCell(t, 3, func(c *modelCluster) {
-		if c.countLeaders(0) > 0 {
-			c.observed.Nodes[0].Delay = stalledDelay
-		}
-		if isSecondSlow {
-			c.observed.Nodes[1].Delay = stalledDelay
-		}
-	})
-	c.runPlans(18 * time.Minute)
-	isSecondSlow = true
-	if c.runPlans(10 * time.Second); c.countLeaders(0) != 0 {
-		t.Errorf("leader_count=%d after a relapse, expected 0", c.countLeaders(0))
 	}
 }
 
@@ -274,66 +228,6 @@ func TestBusyNodeKeepsItsShardsWithABulkLoad(t *testing.T) {
 	}
 	if c.runPlans(time.Minute); c.countLeaders(0) != len(loadedShards) {
 		t.Errorf("the node leads %d shards, expected %d", c.countLeaders(0), len(loadedShards))
-	}
-}
-
-// A closed-loop load saturates the nodes in turn.
-func TestSaturatedNodesDoNotExchangeTheirHoldDowns(t *testing.T) {
-	slowIndex := 0
-	c := newLoadedCell(t, 3, func(c *modelCluster) {
-		if slowIndex >= 0 && c.countLeaders(slowIndex) > 0 {
-			c.observed.Nodes[slowIndex].Delay = 4 * stalledDelay
-		}
-	})
-	c.runPlans(10 * time.Second)
-	slowIndex = -1
-	c.runPlans(100 * time.Second)
-	slowIndex = 1
-	c.runPlans(40 * time.Second)
-	slowIndex = 0
-	if c.runPlans(10 * time.Second); c.countLeaders(1) != 0 {
-		t.Errorf("leader_count=%d before the end of the hold-down, expected 0", c.countLeaders(1))
-	}
-}
-
-func TestHoldDownEndsWithTheWritesThatCausedIt(t *testing.T) {
-	isLoading := true
-	c := newLoadedCell(t, 3, func(c *modelCluster) {
-		if c.observed.Nodes[1].WriteRate = 30 << 20; isLoading {
-			if c.observed.Nodes[1].WriteRate = 150 << 20; c.countLeaders(0) > 0 {
-				c.observed.Nodes[0].Delay = stalledDelay
-			}
-		}
-	})
-	if c.runPlans(18 * time.Minute); c.countLeaders(0) != 0 {
-		t.Fatalf("leader_count=%d during the load, expected 0", c.countLeaders(0))
-	}
-	isLoading = false
-	for level := maxBackoffLevel; level > 0 && c.observed.Time < statemachine.Time(25*time.Minute); {
-		c.runPlans(recoveryPeriod)
-		previousLevel := level
-		if level = c.layout.Backoffs[c.observed.Nodes[0].Name].Level; level < previousLevel-1 {
-			t.Errorf("level fell from %d to %d within one recovery period", previousLevel, level)
-		}
-	}
-	if c.runPlans(70 * time.Second); c.countLeaders(0) < 8 || len(c.layout.Backoffs) > 0 {
-		t.Errorf("leader_count=%d and backoffs=%v after the load, expected about 10 and none", c.countLeaders(0), c.layout.Backoffs)
-	}
-}
-
-func TestRelapsedNodeGetsLoadBackWhenAnotherCollapses(t *testing.T) {
-	hasCollapsed := false
-	c := newLoadedCell(t, 3, func(c *modelCluster) {
-		if hasCollapsed && c.countLeaders(1) > 12 {
-			c.observed.Nodes[1].Delay = 4 * time.Second
-		} else if !hasCollapsed && c.countLeaders(0) > 0 {
-			c.observed.Nodes[0].Delay = stalledDelay
-		}
-	})
-	c.runPlans(10 * time.Minute)
-	hasCollapsed = true
-	if c.runPlans(time.Minute); c.countLeaders(0) < 8 || c.countLeaders(1) > 12 {
-		t.Errorf("leader counts are %d, %d and %d", c.countLeaders(0), c.countLeaders(1), c.countLeaders(2))
 	}
 }
 
@@ -359,9 +253,7 @@ func TestSlowNodeHandsOverDirectlyInsteadOfThroughAThirdNode(t *testing.T) {
 		}
 	}
 	c.runUntilStable()
-	c.observed.Nodes[0].Delay = stalledDelay
-	c.runPlans(slowConfirmationPeriod + planInterval)
-	c.observed.Nodes[0].Delay = healthyDelay
+	c.observed.Nodes[0].IsSlow = true
 	if c.runPlans(20 * time.Second); c.countLeaders(0) != 0 || c.handoverCount != 1 {
 		t.Errorf("the slow node has leader_count=%d after handover_count=%d, expected 0 and 1", c.countLeaders(0), c.handoverCount)
 	}

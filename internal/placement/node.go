@@ -47,6 +47,6 @@ const NoCell CellID = 0
 type Member struct {
 	Node
 	Cell CellID `json:"cell,omitempty"`
-	// IsSlow is set while the planner keeps load off the node's machine.
+	// IsSlow is set while the log node of the machine reports that it is slow.
 	IsSlow bool `json:"is_slow,omitempty"`
 }

@@ -15,8 +15,9 @@ type Layout struct {
 	// Targets holds the desired replicas of each ShardID: the preferred leader, its standby, and the others.
 	Targets [][]string
 	// ShardCells is indexed by ShardID. It and NodeCells are empty in a cluster that predates cells.
-	ShardCells   []CellID           `cbor:",omitempty"`
-	NodeCells    map[string]CellID  `cbor:",omitempty"`
+	ShardCells []CellID          `cbor:",omitempty"`
+	NodeCells  map[string]CellID `cbor:",omitempty"`
+	// Backoffs marks the slow nodes. Only plans of release 52382ff have CellBackoffs.
 	Backoffs     map[string]Backoff `cbor:",omitempty"`
 	CellBackoffs map[CellID]Backoff `cbor:",omitempty"`
 	// FollowsLoad is set from the first shard that changes its cell because of request rates, until a node changes its cell.
@@ -72,10 +73,10 @@ type NodeObservation struct {
 	Silence time.Duration
 	// Delay is what the node adds to a request as a leader, or 0 if that is unknown.
 	Delay time.Duration
-	// LateShare is the share of the node's recent read barriers that were late.
-	LateShare float64
-	// WriteRate is the bytes per second of commands to the shards that it leads.
-	WriteRate float64
+	// CPUUsage is the share of its processors that its process uses, or 0 if that is unknown.
+	CPUUsage float64
+	// IsSlow is the node's report of a fault of its own. It is ignored unless IsLive.
+	IsSlow bool
 }
 
 // ShardObservation is the report of a shard's leader. It is zero if no live node leads the shard.
@@ -99,10 +100,8 @@ type Planner struct {
 
 // histories holds for how long nodes and cells have been in their conditions.
 type histories struct {
-	nodeDelays          map[string]delayHistory
-	cellDelays          map[CellID]delayHistory
+	nodes               map[string]nodeHistory
 	imbalanceStartTimes map[CellID]statemachine.Time
-	writeRates          map[CellID]float64
 	// refillEndTimes holds when refillPeriod ends.
 	refillEndTimes map[CellID]statemachine.Time
 }
@@ -110,16 +109,12 @@ type histories struct {
 // PlanLayout returns the next layout. In order of priority it keeps replicas on active nodes, in distinct zones,
 // within one cell, and evenly spread; and leaders off slow nodes, and spread by load.
 func (p *Planner) PlanLayout(current *Layout, observed *Observation) Layout {
-	elapsed := time.Duration(observed.Time - p.previousTime)
-	p.recordRates(observed)
+	newWeight := p.recordRates(observed)
 	d := newDraft(current, observed, p.shardHistories)
 	d.previous, p.histories = p.histories, d.next
 	d.assignSuccessors()
 	d.formCells(observed.CellSize)
-	for _, cell := range d.cells {
-		cell.backoff = current.CellBackoffs[cell.id]
-	}
-	d.updateBackoffs(elapsed)
+	d.recordNodeLoads(newWeight)
 	d.assignShardsToCells()
 	d.moveReplicas()
 	d.moveLeaders()
@@ -158,15 +153,18 @@ type draft struct {
 
 type draftNode struct {
 	NodeObservation
+	nodeHistory
 	// zone is the failure domain. A node without a Zone is its own.
-	zone    string
-	seed    uint64
-	cellID  CellID
-	backoff Backoff
+	zone   string
+	seed   uint64
+	cellID CellID
 	// replicaCount, leaderCount and leaderLoad omit the system shard, whose load is negligible.
 	replicaCount, leaderCount int
 	leaderLoad                float64
-	smoothedLateShare         float64
+	// chargedShardCount and leaderRate describe the data shards in leaderLoad.
+	chargedShardCount int
+	leaderRate        float64
+	isCongested       bool
 	// handoverCount is the number of shards for which the node is warming up.
 	handoverCount int
 	// isReserved keeps a successor out of the cells until its predecessor is dead or has returned.
@@ -181,9 +179,8 @@ type draftCell struct {
 	shards []*draftShard
 	// maxZoneReplicaCount is the most replicas of one shard that the cell needs to put in one zone.
 	maxZoneReplicaCount int
-	backoff             Backoff
 	// capacity is the number of fully loaded nodes that the cell is worth.
-	capacity, requestRate, writeRate float64
+	capacity, requestRate float64
 }
 
 type draftShard struct {
@@ -200,16 +197,19 @@ func newDraft(current *Layout, observed *Observation, shardHistories []shardHist
 	d := &draft{now: observed.Time, replicationFactor: len(current.Targets[statemachine.SystemShard])}
 	d.followsLoad = current.FollowsLoad
 	d.next = histories{
-		nodeDelays: make(map[string]delayHistory, len(observed.Nodes)), cellDelays: map[CellID]delayHistory{},
-		imbalanceStartTimes: map[CellID]statemachine.Time{}, writeRates: map[CellID]float64{},
-		refillEndTimes: map[CellID]statemachine.Time{},
+		nodes:               make(map[string]nodeHistory, len(observed.Nodes)),
+		imbalanceStartTimes: map[CellID]statemachine.Time{},
+		refillEndTimes:      map[CellID]statemachine.Time{},
 	}
 	nodesByName := make(map[string]*draftNode, len(observed.Nodes))
 	for _, observation := range observed.Nodes {
 		name := observation.Name
 		node := &draftNode{
 			NodeObservation: observation, zone: observation.Zone, seed: xxhash.Sum64String(name),
-			cellID: current.NodeCells[name], backoff: current.Backoffs[name],
+			cellID: current.NodeCells[name],
+		}
+		if !node.IsLive {
+			node.IsSlow = current.Backoffs[name].Level > 0
 		}
 		if node.zone == "" {
 			node.zone = "\x00" + name
@@ -233,19 +233,13 @@ func newDraft(current *Layout, observed *Observation, shardHistories []shardHist
 func compareDraftNodes(left, right *draftNode) int { return CompareNames(left.Node, right.Node) }
 
 func (d *draft) buildLayout() Layout {
-	layout := Layout{NodeCells: make(map[string]CellID, len(d.nodes)), Backoffs: map[string]Backoff{},
-		CellBackoffs: map[CellID]Backoff{}, FollowsLoad: d.followsLoad}
-	for _, cell := range d.cells {
-		if cell.backoff != (Backoff{}) {
-			layout.CellBackoffs[cell.id] = cell.backoff
-		}
-	}
+	layout := Layout{NodeCells: make(map[string]CellID, len(d.nodes)), Backoffs: map[string]Backoff{}, FollowsLoad: d.followsLoad}
 	for _, node := range d.nodes {
 		if node.cellID != NoCell {
 			layout.NodeCells[node.Name] = node.cellID
 		}
-		if node.backoff != (Backoff{}) {
-			layout.Backoffs[node.Name] = node.backoff
+		if node.IsSlow {
+			layout.Backoffs[node.Name] = Backoff{Level: noLoadLevel}
 		}
 	}
 	for _, shard := range d.shards {

@@ -188,7 +188,10 @@ func (c *draftCell) improveReplicas(isMovable func(*draftShard) bool) *draftShar
 			}
 			loadGain := (source.replicaCount - destination.replicaCount - 1) * shard.getWeight()
 			if cellGain > 0 && shard.findLeaderInCell() == nil { // destination becomes the leader.
-				loadGain = -(destination.leaderCount + 1) << destination.backoff.Level
+				loadGain = -destination.leaderCount - 1
+				if destination.IsSlow {
+					loadGain -= len(c.shards)
+				}
 			}
 			order := cmp.Or(zoneGain-best.zoneGain, cellGain-best.cellGain, loadGain-best.loadGain)
 			if order > 0 || (order == 0 && best.shard != nil && best.source == best.shard.target[0]) {

@@ -21,6 +21,8 @@ const (
 	minResidencePeriod = 30 * time.Minute
 	// minBusyUtilization is the requests per second and node below which no imbalance matters.
 	minBusyUtilization = 1500
+	// minRelativeSpeed bounds the effect of CPU usage that no request causes, such as that of a merge.
+	minRelativeSpeed = 0.5
 	// restartPeriod is how long a silent node still counts as capacity, unless its cell is saturated.
 	restartPeriod = time.Minute
 )
@@ -86,22 +88,31 @@ func (c *draftCell) getUtilization(addedRate float64) float64 {
 
 func (n *draftNode) isRestarting() bool { return !n.IsLive && n.Silence < restartPeriod }
 
-func (d *draft) computeCapacity(cell *draftCell) (capacity float64) {
-	isSaturated := cell.isSaturated()
-	for _, node := range cell.nodes {
-		if node.IsLive || (node.isRestarting() && !isSaturated) {
-			capacity += node.backoff.GetLoadShare()
-		}
+// computeCapacity counts the nodes that can lead. Those of a saturated cell count less if a request costs them more
+// than meanCost, the result of computeRequestCost for all nodes.
+func (c *draftCell) computeCapacity(meanCost float64) float64 {
+	isSaturated := c.isSaturated()
+	capacity := float64(max(1, countMatches(c.nodes, func(node *draftNode) bool {
+		return !node.IsSlow && (node.IsLive || node.isRestarting() && !isSaturated)
+	})))
+	if cost := computeRequestCost(c.nodes); isSaturated && cost > meanCost {
+		capacity *= max(meanCost/cost, minRelativeSpeed)
 	}
-	return max(1, capacity) * cell.backoff.GetLoadShare()
+	return capacity
+}
+
+// canCarry reports whether the cell's nodes have the CPU for its shards and for addedRate.
+func (c *draftCell) canCarry(addedRate float64) bool {
+	return computeRequestCost(c.nodes)*(c.requestRate+addedRate) <= maxCPUUsage*float64(len(c.nodes))
 }
 
 func (d *draft) balanceCellLoads(receivers []*draftCell) {
+	meanCost := computeRequestCost(d.nodes)
 	for _, cell := range d.cells {
-		cell.capacity = d.computeCapacity(cell)
+		cell.capacity = cell.computeCapacity(meanCost)
 	}
 	receivers = slices.DeleteFunc(receivers, func(cell *draftCell) bool {
-		return cell.isCongested() || slices.ContainsFunc(cell.nodes, func(node *draftNode) bool { return node.backoff.isOnTrial(d.now) })
+		return slices.ContainsFunc(cell.nodes, func(node *draftNode) bool { return node.isCongested || node.IsSlow })
 	})
 	if len(receivers) == 0 {
 		return
@@ -136,7 +147,8 @@ func (d *draft) shedShard(source *draftCell, receivers []*draftCell) {
 	for _, shard := range source.shards {
 		utilization := max(source.getUtilization(-shard.smoothedRate), (1+cellImbalanceTolerance/2)*destination.getUtilization(shard.smoothedRate))
 		// A nearly idle shard is not worth its move.
-		if utilization < bestUtilization && 4*shard.smoothedRate*float64(len(source.shards)) > source.requestRate && d.now >= shard.nextMoveTime {
+		isMovable := 4*shard.smoothedRate*float64(len(source.shards)) > source.requestRate && d.now >= shard.nextMoveTime
+		if utilization < bestUtilization && isMovable && destination.canCarry(shard.smoothedRate) {
 			best, bestUtilization = shard, utilization
 		}
 	}

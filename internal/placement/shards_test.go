@@ -43,7 +43,7 @@ func (c *modelCluster) checkRebalancing(maxRate float64) {
 func (c *modelCluster) congestNodes(maxRate float64) {
 	for index := range c.observed.Nodes {
 		if c.sumRates(index) > maxRate {
-			c.observed.Nodes[index].Delay = SlowMargin + time.Millisecond
+			c.observed.Nodes[index].Delay = saturatedDelay + time.Millisecond
 		}
 	}
 }
@@ -72,7 +72,7 @@ func TestBusiestCellPassesOnShardsAndKeepsThatWhenIdle(t *testing.T) {
 
 func TestCellThatLosesANodesCapacityPassesOnShards(t *testing.T) {
 	for name, injectFault := range map[string]func(c *modelCluster){
-		"stalled": func(c *modelCluster) { c.observed.Nodes[0].Delay = stalledDelay },
+		"stalled": func(c *modelCluster) { c.reportDelay(0, stalledDelay) },
 		"down":    func(c *modelCluster) { c.observed.Nodes[0].IsLive, c.observed.Nodes[0].Silence = false, restartPeriod },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -85,7 +85,7 @@ func TestCellThatLosesANodesCapacityPassesOnShards(t *testing.T) {
 }
 
 func TestCellThatCopesKeepsItsShards(t *testing.T) {
-	c := newLoadedCluster(t, 6, 3, func(c *modelCluster) { c.observed.Nodes[0].Delay = stalledDelay })
+	c := newLoadedCluster(t, 6, 3, func(c *modelCluster) { c.reportDelay(0, stalledDelay) })
 	if c.runPlans(10 * time.Minute); c.replicaMoveCount > 0 {
 		t.Errorf("replica_move_count=%d, expected 0", c.replicaMoveCount)
 	}
@@ -105,7 +105,9 @@ func TestCellOfWeakNodesPassesOnShards(t *testing.T) {
 	const maxCellRate = 27 * shardRate
 	sumCellRates := func(c *modelCluster) float64 { return c.sumRates(0) + c.sumRates(1) + c.sumRates(2) }
 	c := newLoadedCluster(t, 12, 3, func(c *modelCluster) {
+		c.setCPUUsages(0.5)
 		for index := range 3 {
+			c.observed.Nodes[index].CPUUsage *= 1.6
 			if sumCellRates(c) > maxCellRate {
 				c.observed.Nodes[index].Delay = stalledDelay
 			}

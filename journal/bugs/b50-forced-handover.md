@@ -45,3 +45,5 @@ At 250 kB/s, 22 of 24 runs then took 4.3 to 8.3 s, and two took 10.8 and 10.9 s.
 A hold-down after the first loss would avoid that, but would follow every short pause too. With large entries, as in `narrow_link_leader_keeps_its_shards.py`, the node led shards
 after 10 s in one of three runs before the fix, and in two of three with the last variant of the table. It led none after 15 s.
 A node that stops counting as slow at half of its load keeps that half, as designed.
+
+The remainder ended when nodes began to [report their own faults](../decisions/node-faults.md). A probe that is unanswered for a second now starts the handover, without the planner.

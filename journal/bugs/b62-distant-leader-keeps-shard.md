@@ -1,6 +1,6 @@
 # B62: a leader that no placement map reaches keeps its shard
 
-It is open.
+It ended when nodes began to [report their own faults](../decisions/node-faults.md). Each probe now carries the delay of its sender, which is the report that the last attempt below lacked.
 
 **Found by** an independent test of operator tools (`distant_leader_is_never_relieved.py`), in 3 of about 60 trials.
 

@@ -8,14 +8,12 @@ import pytest
 
 # The script, with its arguments, for each ID in the README's known issues. The slowest start first.
 KNOWN_ISSUES = {
-    "B62": "network/gradually_distant_leader_is_never_relieved.py",
     "E16": "search/uncached_flush_holds_inherited_vectors.py",
     "F1": "operations/damaged_segment_blocks_purge_of_other_collections.py",
     "A24": "operations/rollback_without_receipt_is_undetected.py",
     "B12": "search/large_write_on_slow_link_fails_reads.py",
     "F16": "writes/logged_filter_blocks_writes.py",
     "E17": "clients/handshakes_delay_clients_of_same_address.py",
-    "B50": "operations/narrow_link_delays_handover.py",
     "A37": "operations/latest_disks_lose_last_write.py",
     "B61": "clients/deletes_by_filter_fail_beside_paced_load.py",
     "F46": "writes/stalled_cache_disk_blocks_shutdown.py",
@@ -31,6 +29,8 @@ FIXED_COMMANDS = [
     "network/stalled_upload_cancels_other_flushes.py",
     "network/slow_link_keeps_indexed_flush.py",
     "search/saturated_link_stops_large_flushes.py",
+    "network/gradually_distant_leader_is_never_relieved.py",
+    "operations/narrow_link_delays_handover.py",
     "clients/python_client_dot_segment_deletes_parent.py",
     "operations/inaccessible_manifest_keeps_other_backups.py",
     "operations/killed_export_keeps_deleted_data.py",

@@ -14,6 +14,8 @@ const (
 	// A silent leader has exited if the connection to it is closed or refused at minDisconnectedTickCount consecutive
 	// ticks. The first one starts a new connection, which succeeds after a mere reset.
 	minDisconnectedTickCount = 2
+	// slowSuccessionRank follows the ranks of all other followers in a group of five.
+	slowSuccessionRank = 4
 )
 
 // Election replaces Raft's random timeout for one replica. The groups of a failed node get their next desired node as
@@ -31,6 +33,8 @@ type Candidate struct {
 	HasLostLeader bool
 	// SuccessionRank is the number of desired nodes, other than the lost leader, that precede this one.
 	SuccessionRank int64
+	// IsSlow is Faults.IsSlow. Such a node campaigns after all others.
+	IsSlow bool
 	// IsVoteUnsynced is set until the WAL has synced the vote that it received at VoteTick.
 	IsVoteUnsynced bool
 	VoteTick       int64
@@ -67,6 +71,9 @@ func (e *Election) IsLeaderLive(tick int64) bool {
 // ScheduleCampaign must be called at each tick without a live leader. It returns true to start a pre-vote.
 func (e *Election) ScheduleCampaign(c Candidate) bool {
 	if c.HasLostLeader {
+		if c.IsSlow {
+			c.SuccessionRank += slowSuccessionRank
+		}
 		// The other followers forget the leader within about one tick, and ignore pre-votes until then.
 		e.leaderLossTick, e.nextCampaignTick = c.Tick, c.Tick+1+c.SuccessionRank*raftgroup.HeartbeatTicks
 	}

@@ -7,7 +7,6 @@ package leadership
 
 import (
 	"slices"
-	"time"
 
 	"github.com/nerola/logvec/internal/log/raftgroup"
 )
@@ -59,8 +58,6 @@ type Leader struct {
 	// IsReplaced is set if the group has the replicas that it needs to remove this one.
 	IsReplaced        bool
 	IsSendingSnapshot bool
-	// QuorumRoundTrip is the round trip to the fastest majority. It is needed only beside a follower of PreferredRank.
-	QuorumRoundTrip time.Duration
 }
 
 // Follower describes another voter.
@@ -75,8 +72,8 @@ type Follower struct {
 	IsNearCommitIndex bool
 	// AcceptsAppends is false while the leader probes for its last entry, or sends it a snapshot.
 	AcceptsAppends bool
-	// RoundTrip is 0 if it is unknown. It is needed only for PreferredRank.
-	RoundTrip time.Duration
+	// IsSlow is Faults.IsSlow of its node.
+	IsSlow bool
 }
 
 func (f Follower) isCaughtUp() bool { return f.IsNearCommitIndex && f.AcceptsAppends }
@@ -113,17 +110,19 @@ func (o *Observation) HasSuccessor() bool {
 	return slices.ContainsFunc(o.Followers, o.acceptsLeadership) && o.CanElectSuccessor()
 }
 
-// mustTransfer reports whether any follower is a better leader. Starvation does not count if every quorum includes
-// the starved node: a handover would then only put the load of both survivors of a cell on one of them.
-func (o *Observation) mustTransfer() bool {
-	faults := o.Leader.Faults
-	return o.Leader.IsReplaced || faults.IsDraining || faults.IsDiskFull || faults.IsCheckpointDamaged ||
-		faults.IsStarved && o.hasMajority(false, o.acceptsLeadership)
+// hasHealthyMajority reports whether the voters that can lead and are not slow form a quorum. Otherwise every request
+// waits for a slow node anyway, and avoiding it would only put the load of two nodes on one.
+func (o *Observation) hasHealthyMajority() bool {
+	return o.hasMajority(!o.Leader.Faults.IsSlow, func(f Follower) bool { return o.acceptsLeadership(f) && !f.IsSlow })
 }
 
-// isTooDistant reports whether the round trip to f approaches the election timeout, and is twice that to the leader's
-// quorum. Such a node would lose the leadership again at once.
-func (o *Observation) isTooDistant(f Follower) bool {
-	const maxRoundTrip = raftgroup.ElectionTicks * raftgroup.TickInterval * 3 / 4
-	return f.RoundTrip >= maxRoundTrip && o.Leader.QuorumRoundTrip <= f.RoundTrip/2 && !o.Leader.Faults.IsSlow
+// mustYield reports whether a slow leader hands over without the planner, which it may be unable to reach.
+func (o *Observation) mustYield() bool {
+	return o.Leader.Faults.IsSeverelySlow && o.hasHealthyMajority()
+}
+
+// mustTransfer reports whether any follower is a better leader.
+func (o *Observation) mustTransfer() bool {
+	faults := o.Leader.Faults
+	return o.Leader.IsReplaced || faults.IsDraining || faults.IsDiskFull || faults.IsCheckpointDamaged || o.mustYield()
 }

@@ -109,13 +109,15 @@ func (p *Policy) SelectAction(o *Observation) Decision {
 func (p *Policy) selectSuccessor(o *Observation) (best Follower, needsEntry bool) {
 	leader := &o.Leader
 	for _, f := range o.Followers {
-		if !o.acceptsLeadership(f) || f.Rank == UndesiredRank {
+		if !o.acceptsLeadership(f) || f.Rank == UndesiredRank || f.IsSlow && o.hasHealthyMajority() {
 			continue
 		}
 		isStable, isCurrent := o.Tick-f.LastRefusalTick >= preferenceDelayTicks, p.HasRecentEntries(f.MatchIndex)
-		isPreferred := f.Rank == PreferredRank && f.DiskUsage <= max(returnDiskUsage, leader.DiskUsage) &&
-			!o.isTooDistant(f)
+		isPreferred := f.Rank == PreferredRank && f.DiskUsage <= max(returnDiskUsage, leader.DiskUsage)
 		if isPreferred && isStable && !isCurrent {
+			p.pauseForHandover(o, f)
+		}
+		if o.mustYield() && !f.isCaughtUp() {
 			p.pauseForHandover(o, f)
 		}
 		hasMoreSpace := leader.DiskUsage >= handoverDiskUsage && f.DiskUsage <= successorDiskUsage
@@ -131,7 +133,13 @@ func (p *Policy) selectSuccessor(o *Observation) (best Follower, needsEntry bool
 		case !isUseful || !f.isCaughtUp():
 		case isCurrent && (isPreferred || leader.Rank == PreferredRank && f.Rank == standbyRank):
 			return f, needsEntry
-		case best.ReplicaID == 0 || f.MatchIndex > best.MatchIndex:
+		case best.ReplicaID == 0:
+			best = f
+		case leader.Faults.IsSlow: // All followers lag, and the pause lets the planned one catch up.
+			if f.Rank < best.Rank {
+				best = f
+			}
+		case f.MatchIndex > best.MatchIndex:
 			best = f
 		}
 	}
@@ -156,7 +164,8 @@ func (p *Policy) pauseForHandover(o *Observation, successor Follower) {
 // forceHandover ends the leadership of a slow node that has completed no transfer within maxHandoverPauseTicks,
 // because its links delay its entries or their responses.
 func (p *Policy) forceHandover(o *Observation) bool {
-	if !o.Leader.Faults.IsSlow || !o.HasPlacement || o.Leader.Rank == PreferredRank {
+	isPlanned := o.Leader.Faults.IsSlow && o.HasPlacement && o.Leader.Rank != PreferredRank
+	if !isPlanned && !o.mustYield() {
 		p.forcedHandoverTick = 0
 	}
 	if p.forcedHandoverTick == 0 || o.Tick < p.forcedHandoverTick || !o.hasMajority(false, o.acceptsLeadership) {

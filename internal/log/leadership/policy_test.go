@@ -3,7 +3,6 @@ package leadership
 import (
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/nerola/logvec/internal/log/raftgroup"
 )
@@ -56,7 +55,7 @@ func TestSuccessor(t *testing.T) {
 		"draining":               {faults: Faults{IsDraining: true}, expectedID: 3},
 		"damaged checkpoint":     {faults: Faults{IsCheckpointDamaged: true}, expectedID: 3},
 		"full disk":              {faults: Faults{IsDiskFull: true}, expectedID: 3},
-		"starved":                {faults: Faults{IsStarved: true}, expectedID: 3},
+		"starved":                {faults: Faults{IsSlow: true, IsSeverelySlow: true}, expectedID: 3},
 		"stalled and blocked":    {faults: Faults{IsWALStalled: true, IsWALBlocked: true}, expectedID: 3},
 		"stalled with all disks": {faults: Faults{IsWALStalled: true}},
 		"replaced":               {Faults{}, func(g *testGroup) { g.Leader.IsReplaced = true }, 3},
@@ -67,12 +66,21 @@ func TestSuccessor(t *testing.T) {
 		"disk that is just full": {Faults{IsDiskFull: true}, func(g *testGroup) {
 			g.Leader.LastFreeSpaceTick = g.Tick
 		}, 0},
-		"starved in every quorum": {Faults{IsStarved: true}, func(g *testGroup) {
+		"starved in every quorum": {Faults{IsSlow: true, IsSeverelySlow: true}, func(g *testGroup) {
 			g.getFollower(2).IsLive = false
 		}, 0},
+		"starved beside a slow follower": {Faults{IsSlow: true, IsSeverelySlow: true}, func(g *testGroup) {
+			g.getFollower(2).IsSlow = true
+		}, 0},
+		"draining beside slow followers": {Faults{IsDraining: true}, func(g *testGroup) {
+			g.getFollower(2).IsSlow, g.getFollower(3).IsSlow = true, true
+		}, 3},
+		"preferred, slow and in every quorum": {Faults{}, func(g *testGroup) {
+			g.preferFollower(2).IsSlow, g.getFollower(3).IsLive = true, false
+		}, 2},
 		"preferred follower":     {Faults{}, func(g *testGroup) { g.preferFollower(2) }, 2},
 		"preferred but lagging":  {Faults{}, func(g *testGroup) { g.preferFollower(2).MatchIndex-- }, 0},
-		"preferred but distant":  {Faults{}, func(g *testGroup) { g.preferFollower(2).RoundTrip = time.Second }, 0},
+		"preferred but slow":     {Faults{}, func(g *testGroup) { g.preferFollower(2).IsSlow = true }, 0},
 		"preferred but full WAL": {Faults{}, func(g *testGroup) { g.preferFollower(2).DiskUsage = 0.75 }, 0},
 		"preferred but just ready": {Faults{}, func(g *testGroup) {
 			g.preferFollower(2).LastRefusalTick = g.Tick - 20
@@ -137,8 +145,8 @@ func TestSlowLeaderPausesProposalsAndThenStepsDown(t *testing.T) {
 func (g *testGroup) changeRandomly(random *rand.Rand) {
 	f, faults := &g.Followers[random.IntN(len(g.Followers))], &g.Leader.Faults
 	flags := []*bool{
-		&faults.IsDraining, &faults.IsDiskFull, &faults.IsWALStalled, &faults.IsStarved, &faults.IsSlow,
-		&f.IsLive, &f.IsLost, &f.IsNearCommitIndex, &f.AcceptsAppends,
+		&faults.IsDraining, &faults.IsDiskFull, &faults.IsWALStalled, &faults.IsSeverelySlow, &faults.IsSlow,
+		&f.IsSlow, &f.IsLive, &f.IsLost, &f.IsNearCommitIndex, &f.AcceptsAppends,
 	}
 	switch index := random.IntN(len(flags) + 4); index - len(flags) {
 	case 0:

@@ -94,7 +94,6 @@ func (n *Node) applyMap(current *placement.Map) {
 	for shard, nodes := range listDesiredNodes(current) {
 		n.host.SetDesiredReplicas(shard, nodes)
 	}
-	n.host.SetSlow(current.Members[n.config.Name].IsSlow)
 	n.currentMap.Store(current)
 }
 

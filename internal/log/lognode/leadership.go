@@ -20,10 +20,10 @@ type leadership struct {
 	startShardTime statemachine.Time
 	startTime      time.Time
 	// ctx is canceled when the leadership ends.
-	ctx                    context.Context
-	cancel                 context.CancelFunc
-	reads                  readQueue
-	requests, commandBytes rateMeter
+	ctx      context.Context
+	cancel   context.CancelFunc
+	reads    readQueue
+	requests rateMeter
 
 	mutex sync.Mutex // guards the fields below and the mutable fields of the proposals
 	// proposals holds each command from its arrival until it is answered. It is nil after the leadership has ended.
@@ -82,11 +82,9 @@ func (l *leadership) endLeadership() {
 	l.proposals, l.queue = nil, nil
 }
 
-// countRequest records a read barrier, or a command of commandBytes.
-func (l *leadership) countRequest(commandBytes int) {
-	if l.requests.count.Add(1); commandBytes > 0 {
-		l.commandBytes.count.Add(int64(commandBytes))
-	}
+// countRequest records a read barrier, or a command.
+func (l *leadership) countRequest() {
+	l.requests.count.Add(1)
 	l.replica.node.config.Controller.CountRequest()
 }
 

@@ -83,6 +83,8 @@ type Config struct {
 	FinalizationDelay time.Duration
 	// BatchInterval is passed to multiraft.Config. The default is DefaultBatchInterval.
 	BatchInterval time.Duration
+	// GetCPUTime is passed to multiraft.Config.
+	GetCPUTime func() time.Duration
 	// Build defaults to version.GetBuild. Tests set it to simulate an older binary.
 	Build version.Build
 	// SyncsCommitRecords delays each acknowledgement until a commit record in the object store covers it. No rollback
@@ -114,8 +116,6 @@ type Node struct {
 	member atomic.Pointer[membership.Member]
 	// initialMap gives routing hints until currentMap is known. It is empty unless this is a founding node.
 	initialMap     *placement.Map
-	barriers       barrierMeter
-	hasHighDelay   atomic.Bool
 	reportRequests chan struct{}
 	// readyBootID is the host's boot ID at the last time that IsReady was true.
 	readyBootID atomic.Uint64
@@ -174,7 +174,8 @@ func Start(config Config) (*Node, error) {
 		CheckpointInterval: config.CheckpointInterval, RetentionPeriod: config.RetentionPeriod, PurgeInterval: config.PurgeInterval,
 		BatchInterval: cmp.Or(config.BatchInterval, DefaultBatchInterval), SyncsCommitRecords: config.SyncsCommitRecords,
 		SnapshotFlushTimeout: snapshotFlushTimeout, Controller: config.Controller,
-		OnFatal: node.setFailure, OnDelay: node.reportHighDelay, Logger: config.Logger, Registerer: config.Registerer,
+		OnFatal: node.setFailure, OnHealthChange: node.requestReport, GetCPUTime: config.GetCPUTime,
+		Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if err != nil {
 		node.cancel()

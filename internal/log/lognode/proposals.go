@@ -71,7 +71,7 @@ func (l *leadership) submitProposal(attempt *proposal) {
 		l.answerProposal(attempt, attempt.call, header, recorded.payload)
 	}
 	if isNew {
-		l.countRequest(len(attempt.command.Body))
+		l.countRequest()
 		if attempt.service == statemachine.ServiceCollections {
 			l.replica.handle.CountArrival()
 		}

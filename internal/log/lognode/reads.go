@@ -84,7 +84,7 @@ func (l *leadership) submitRead(pending *read, needsBarrier bool) {
 		l.enqueueRead(pending)
 		return
 	}
-	l.countRequest(0)
+	l.countRequest()
 	pending.arrivalTime, pending.hasBarrier = l.getTime(), true
 	// Reads share a round only if it starts after their arrival (I9).
 	l.replica.handle.ReadIndex(func(err error) {

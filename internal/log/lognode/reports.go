@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/overload"
 )
@@ -29,38 +28,9 @@ func (m *rateMeter) measureRate(age time.Duration) *float64 {
 	return m.rate
 }
 
-const (
-	// lateBarrierDuration leaves a query little of its 50 ms.
-	lateBarrierDuration = 32 * time.Millisecond
-	// minBarrierCount in one window makes their late share meaningful.
-	minBarrierCount = 50
-)
-
-// barrierMeter measures the share of a node's read barriers that are late.
-type barrierMeter struct {
-	count, lateCount atomic.Int64
-	// The heartbeat goroutine owns the rest.
-	windowStartTime time.Time
-	lateShare       float64
-}
-
 func (n *Node) recordBarrier(duration time.Duration) {
 	n.metrics.barrierSeconds.Observe(duration.Seconds())
 	n.config.Controller.ReportLatency(overload.ResourceLink, duration)
-	if n.barriers.count.Add(1); duration > lateBarrierDuration {
-		n.barriers.lateCount.Add(1)
-	}
-}
-
-// measureLateShare returns the share in the last complete window, or 0 if that had few barriers.
-func (m *barrierMeter) measureLateShare() float64 {
-	if time.Since(m.windowStartTime) >= minRateWindow {
-		m.windowStartTime, m.lateShare = time.Now(), 0
-		if count, lateCount := m.count.Swap(0), m.lateCount.Swap(0); count >= minBarrierCount {
-			m.lateShare = float64(lateCount) / float64(count)
-		}
-	}
-	return m.lateShare
 }
 
 // requestReport sends the next heartbeat at once, so that views and routes follow a new leader.
@@ -71,15 +41,9 @@ func (n *Node) requestReport() {
 	}
 }
 
-// reportHighDelay lets the planner see when a high delay starts and ends, more exactly than heartbeats would.
-func (n *Node) reportHighDelay(delay time.Duration) {
-	if wasHigh := n.hasHighDelay.Swap(delay > placement.SlowMargin); wasHigh || delay > placement.SlowMargin {
-		n.requestReport()
-	}
-}
-
 func (n *Node) collectLogReport() membership.LogReport {
-	logReport := membership.LogReport{Delay: n.host.GetDelay(), LateShare: n.barriers.measureLateShare()}
+	health := n.host.GetHealth()
+	logReport := membership.LogReport{Delay: health.Delay, CPUUsage: health.CPUUsage, SlowCause: string(health.SlowCause)}
 	for shard, replica := range n.getReplicas() {
 		status := replica.handle.GetStatus()
 		if !status.IsLeader {
@@ -88,9 +52,6 @@ func (n *Node) collectLogReport() membership.LogReport {
 		report := membership.ShardReport{Shard: shard, Term: status.Term, Version: replica.versions.GetVersion()}
 		if leadership := replica.leadership.Load(); leadership != nil {
 			report.RequestRate = leadership.requests.measureRate(time.Since(leadership.startTime))
-			if rate := leadership.commandBytes.measureRate(time.Since(leadership.startTime)); rate != nil {
-				logReport.WriteRate += *rate
-			}
 		}
 		for _, member := range status.Members {
 			if member.IsLearner {

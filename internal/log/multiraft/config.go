@@ -21,7 +21,7 @@ import (
 
 const (
 	tickInterval, heartbeatTicks, electionTicks = raftgroup.TickInterval, raftgroup.HeartbeatTicks, raftgroup.ElectionTicks
-	maxSuccessorLagTicks, unstableTicks         = leadership.MaxSuccessorLagTicks, leadership.UnstableTicks
+	maxSuccessorLagTicks                        = leadership.MaxSuccessorLagTicks
 )
 
 // DefaultRetentionPeriod is the default of Config.RetentionPeriod.
@@ -80,8 +80,10 @@ type Config struct {
 	SyncsCommitRecords bool
 	// SnapshotFlushTimeout is how long a snapshot waits for a flush that makes no progress. With 0 it requests none.
 	SnapshotFlushTimeout time.Duration
-	// OnDelay, if not nil, receives each new value of Host.GetDelay. It must not block.
-	OnDelay func(time.Duration)
+	// OnHealthChange, if not nil, is called after each change of Health.SlowCause. It must not block.
+	OnHealthChange func()
+	// GetCPUTime returns the CPU time of the process per processor. With nil, the node assumes idle processors.
+	GetCPUTime func() time.Duration
 	// OnFatal reports that the host has stopped, for example after a failed fsync, and that the process
 	// should exit. The default panics.
 	OnFatal    func(error)

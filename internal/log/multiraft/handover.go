@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -14,10 +13,10 @@ import (
 
 func (s *session) getFaults() leadership.Faults {
 	return leadership.Faults{
-		IsDraining: s.host.isDraining.Load(), IsSlow: s.host.isSlow.Load(),
+		IsDraining: s.host.isDraining.Load(),
 		IsDiskFull: s.isDiskFull(), IsWALStalled: s.isWALStalled(), IsWALBlocked: s.isWALBlocked(),
 		IsCheckpointDamaged: s.checkpointer.hasRebuildFailed.Load(),
-		IsStarved:           s.latency.starvation.IsStarved(), IsUnstable: s.isUnstable(),
+		IsSlow:              s.latency.health.GetSlowCause() != "", IsSeverelySlow: s.latency.health.IsSeverelySlow(),
 	}
 }
 
@@ -55,12 +54,9 @@ func (r *Replica) observeGroup(desired []Node) *leadership.Observation {
 				DiskUsage: remote.peer.diskUsage, LastVoteRefusalTick: remote.peer.lastVoteRefusalTick,
 			},
 			ReplicaID: m.ReplicaID, IsLive: s.isRecent(remote.lastHeardTick), IsLost: r.isLost(m),
+			IsSlow:          remote.peer.latency.isSlow,
 			LastRefusalTick: remote.peer.lastRefusalTick, AcceptsAppends: progress.State == tracker.StateReplicate,
 			IsNearCommitIndex: appliedIndex >= r.configChangeIndex && appliedIndex+maxCaughtUpLag >= r.commitIndex,
-		}
-		if follower.Rank == leadership.PreferredRank {
-			follower.RoundTrip = getKnownLatency(remote.peer.latency.getRoundTrip(time.Now()))
-			o.Leader.QuorumRoundTrip = r.computeQuorumRoundTrip(time.Now())
 		}
 		o.Followers = append(o.Followers, follower)
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/leadership"
 	"github.com/nerola/logvec/internal/log/raftstore"
 )
 
@@ -66,16 +67,16 @@ func TestSlowLeaderYieldsWithoutItsQueuedEntries(t *testing.T) {
 			time.Sleep(3 * time.Second)
 			node, leader := c.waitForLeader(0)
 			followers := c.getOtherNodes(node)
+			c.network.SetBandwidth(node.Address, 50_000)
+			leader.submitCommand(c.lastCommandID.Add(1), 600_000)
+			time.Sleep(time.Second)
+			c.setPlacement(0, followers[0], followers[1], node)
+			time.Sleep(4500 * time.Millisecond) // After an earlier separation, the followers would report delays too.
 			if areFollowersSeparated {
 				c.network.Block(followers[0].Address, followers[1].Address)
 				c.network.Block(followers[1].Address, followers[0].Address)
 			}
-			c.network.SetBandwidth(node.Address, 50_000)
-			leader.submitCommand(c.lastCommandID.Add(1), 600_000)
-			time.Sleep(time.Second)
-			node.host.SetSlow(true)
-			c.setPlacement(0, followers[0], followers[1], node)
-			c.waitUntil("the slow node has stepped down", 6*time.Second, func() bool { return !leader.replica.GetStatus().IsLeader })
+			c.waitUntil("the slow node has stepped down", 1500*time.Millisecond, func() bool { return !leader.replica.GetStatus().IsLeader })
 			if areFollowersSeparated {
 				c.network.SetBandwidth(node.Address, 0)
 				c.writeToAllGroups(1, 64)
@@ -135,21 +136,38 @@ func TestLeadershipDoesNotKeepReturningToANodeWithASaturatedLink(t *testing.T) {
 		c.checkConvergence()
 		c.waitUntil("the node leads group=1", 10*time.Second, isLeadingIdleGroup)
 		c.network.SetBandwidth(node.Address, 50_000)
-		for range 2 {
-			c.waitUntilLeaderIs(true, node, 10*time.Second)
-			if delay := node.host.GetDelay(); delay >= time.Second {
-				t.Errorf("delay=%v before the second loss, expected less than 1s", delay)
-			}
-			node.getApplication(0).submitCommand(c.lastCommandID.Add(1), 100_000)
-			c.waitUntilLeaderIs(false, node, 2*time.Second)
-		}
+		node.getApplication(0).submitCommand(c.lastCommandID.Add(1), 100_000)
+		c.waitUntilLeaderIs(false, node, 2*time.Second)
 		time.Sleep(time.Second)
 		expectedCount := node.getCounter("logvec_raft_elections_won_total")
-		time.Sleep(6 * time.Second)
-		if count, delay := node.getCounter("logvec_raft_elections_won_total"), node.host.GetDelay(); count != expectedCount || delay < time.Second {
-			t.Errorf("election_count=%v delay=%v, expected %v and at least 1s", count, delay, expectedCount)
+		time.Sleep(55 * time.Second)
+		count, cause := node.getCounter("logvec_raft_elections_won_total"), node.host.GetHealth().SlowCause
+		if count != expectedCount || cause != leadership.CauseLink || isLeadingIdleGroup() {
+			t.Errorf("election_count=%v slow_cause=%q, expected %v, the link and no leadership", count, cause, expectedCount)
 		}
 		c.network.SetBandwidth(node.Address, 0)
 		c.waitUntilLeaderIs(true, node, 10*time.Second)
 	})
+}
+
+// A gradual delay causes no election timeout, and no call to the planner would succeed.
+func TestDistantLeaderYieldsOnlyToAMajorityThatIsNear(t *testing.T) {
+	for _, areAllDistant := range []bool{false, true} {
+		runBalancedCluster(t, 3, func(_ *testing.T, c *testCluster) {
+			stopWrites, startTime := c.startWrites(0, 100*time.Millisecond, 64), time.Now()
+			c.network.SetDelay(func(from, to string) time.Duration {
+				if areAllDistant || from == c.nodes[0].Name || to == c.nodes[0].Name {
+					return min(time.Since(startTime)/4, 550*time.Millisecond)
+				}
+				return 0
+			})
+			if areAllDistant {
+				c.requireElectionCount(0, func() { time.Sleep(20 * time.Second) })
+			} else {
+				c.waitUntilLeaderIs(false, c.nodes[0], 10*time.Second)
+			}
+			c.network.SetDelay(nil)
+			stopWrites()
+		})
+	}
 }

@@ -84,8 +84,7 @@ type Host struct {
 
 	walShares statemachine.WALShares
 
-	delay                               atomic.Int64 // a time.Duration
-	isSlow                              atomic.Bool
+	health                              atomic.Pointer[Health]
 	isRejoining                         atomic.Bool // from the loss of the disk until FinishRejoin
 	config                              Config
 	metrics                             *metrics
@@ -274,12 +273,6 @@ func (h *Host) getDesiredNodes(group statemachine.ShardID) []Node {
 	defer h.desiredMutex.Unlock()
 	return h.desiredNodes[group]
 }
-
-// GetDelay returns what this node adds to a request as a leader. It is measured also while the node leads no group.
-func (h *Host) GetDelay() time.Duration { return time.Duration(h.delay.Load()) }
-
-// SetSlow makes the node hand its groups to their preferred leaders also if its links keep those behind.
-func (h *Host) SetSlow(isSlow bool) { h.isSlow.Store(isSlow) }
 
 // GetReplicas returns the started replicas, ordered by group.
 func (h *Host) GetReplicas() []*Replica { return slices.Clone(*h.replicas.Load()) }

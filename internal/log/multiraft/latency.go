@@ -10,28 +10,24 @@ import (
 
 	"github.com/nerola/logvec/internal/log/leadership"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/rpc"
 )
 
 // Nodes that share a group probe each other. A probe and its reply are ordinary messages, so a round trip
 // includes both send queues and both Raft loops. Intervals use the clock, because a starved node loses ticks.
 
 const (
-	probeInterval      = 250 * time.Millisecond
+	probeInterval      = leadership.SampleInterval
 	latencySampleCount = 9
 	// minLatencySampleCount keeps the setup of a connection from being the median.
 	minLatencySampleCount = 3
 	maxLatencyAge         = 3 * time.Second
-	// The age of a probe that has waited maxProbeWait behind large entries is a sample, because its reply may come after maxLatencyAge.
-	maxProbeWait   = 2 * time.Second
+	// minOverdueAge is the age from which an unanswered probe to a live peer counts as a round trip. Behind a saturated
+	// link, the replies would arrive only after several elections.
+	minOverdueAge  = 3 * probeInterval
 	unknownLatency = time.Duration(math.MaxInt64)
-	// A request passes the leader's loop when it arrives and when a follower has answered.
-	loopPassCount = 2
 	// syncDivisor discounts the leader's syncs, because an entry commits without them until the WAL's queue is full.
 	syncDivisor = 4
-	// fullDiskDelay keeps the planner from giving load to a node that cannot lead.
-	fullDiskDelay = time.Second
-	// unstableDelay does the same during leadership.Faults.IsUnstable.
-	unstableDelay = time.Second
 )
 
 // latencyWindow holds the latest samples of one latency.
@@ -79,14 +75,21 @@ type peerLatency struct {
 	// remoteRoundTrip is the median that the peer has measured, or zero.
 	remoteRoundTrip time.Duration
 	lastProbeTime   time.Time
-	// queuedProbeTime is when the first probe since the last reply entered peer.largeFrame, or zero.
-	queuedProbeTime time.Time
+	// answeredTime is when the last answered probe was sent. A silence of the peer or a pause of this node advances it.
+	answeredTime time.Time
+	// delay and isSlow are the peer's Health. hasDelay is false until it has sent one.
+	delay            time.Duration
+	hasDelay, isSlow bool
 }
 
 // getRoundTrip takes the higher of both nodes' medians, because a node that runs in short slices sends
 // its own probes only while it runs.
 func (l *peerLatency) getRoundTrip(now time.Time) time.Duration {
-	return max(l.roundTrips.getMedian(now), l.remoteRoundTrip)
+	median := l.roundTrips.getMedian(now)
+	if age := l.lastProbeTime.Sub(l.answeredTime) - probeInterval; age >= minOverdueAge {
+		median = max(getKnownLatency(median), age)
+	}
+	return max(median, l.remoteRoundTrip)
 }
 
 // latencyMonitor measures what this node adds to a request.
@@ -98,11 +101,10 @@ type latencyMonitor struct {
 	tickDueTime time.Time
 	// The loopLock guards the rest.
 	probeEpoch, lastProbeTime time.Time
-	// A sample is the maximum of one probeInterval, so that the median shows a node that stalls only part of the time.
-	syncDurations, tickLatenesses latencyWindow
-	longestTickLateness           time.Duration
-	unstableEndTick               int64
-	starvation                    leadership.StarvationDetector
+	// A sample is the longest sync of one probeInterval.
+	syncDurations latencyWindow
+	stalls        leadership.StallMeter
+	health        leadership.Health
 }
 
 func (l *latencyMonitor) recordSyncSeconds(seconds float64) {
@@ -113,44 +115,40 @@ func (l *latencyMonitor) recordSyncSeconds(seconds float64) {
 	}
 }
 
-// measureLatencies runs at each tick. Once per probeInterval it probes the peers, and publishes the node's delay.
+// measureLatencies runs at each tick. Once per probeInterval it probes the peers, and updates the node's Health.
 func (l *latencyMonitor) measureLatencies() {
-	s := l.session
-	now := time.Now()
-	l.starvation.ObserveTick(now)
+	s, now := l.session, time.Now()
+	tick := leadership.Tick{Time: now}
 	if !l.tickDueTime.IsZero() {
-		l.longestTickLateness = max(l.longestTickLateness, now.Sub(l.tickDueTime))
+		tick.Lateness = now.Sub(l.tickDueTime)
 	}
+	if s.config.GetCPUTime != nil {
+		tick.CPUTime = s.config.GetCPUTime()
+	}
+	l.stalls.ObserveTick(tick)
 	if now.Sub(l.lastProbeTime) < probeInterval-tickInterval/2 {
 		return
 	}
 	l.lastProbeTime = now
 	runningSync := time.Duration(s.tickCount-s.lastWALProgress) * tickInterval
 	l.syncDurations.addSample(max(time.Duration(l.longestSync.Swap(0)), runningSync), now)
-	l.tickLatenesses.addSample(l.longestTickLateness, now)
-	l.longestTickLateness = 0
+	sample := leadership.Sample{Time: now, DiskDelay: getKnownLatency(l.syncDurations.getMedian(now)) / syncDivisor}
 	roundTrip, usesLargeFrame := unknownLatency, l.areMostAppendsLarge()
 	for _, r := range s.replicas {
 		for _, remote := range r.remotes {
-			l.sendProbe(remote.peer, now, usesLargeFrame)
+			if p := remote.peer; !p.latency.lastProbeTime.Equal(now) {
+				l.sendProbe(p, now, usesLargeFrame)
+				if p.latency.hasDelay && s.isRecent(p.lastHeardTick) {
+					sample.PeerDelays = append(sample.PeerDelays, p.latency.delay)
+				}
+			}
 		}
 		// A node with a slow link is far from the quorum of every group.
 		roundTrip = min(roundTrip, r.computeQuorumRoundTrip(now))
 	}
-	s.batcher.roundTrip = getKnownLatency(roundTrip)
-	delay := getKnownLatency(roundTrip) + loopPassCount*getKnownLatency(l.tickLatenesses.getMedian(now)) +
-		getKnownLatency(l.syncDurations.getMedian(now))/syncDivisor
-	if s.isDiskFull() {
-		delay += fullDiskDelay
-	}
-	if s.isUnstable() {
-		delay += unstableDelay
-	}
-	s.host.delay.Store(int64(delay))
-	s.host.metrics.delaySeconds.Set(delay.Seconds())
-	if s.config.OnDelay != nil {
-		s.config.OnDelay(delay)
-	}
+	sample.LinkDelay = getKnownLatency(roundTrip)
+	s.batcher.roundTrip = sample.LinkDelay
+	l.updateHealth(sample)
 }
 
 // getKnownLatency returns 0 for unknownLatency.
@@ -167,7 +165,8 @@ func (l *latencyMonitor) areMostAppendsLarge() bool {
 	leaderCount, largeCount := 0, 0
 	for _, r := range l.session.replicas {
 		if r.leadership.IsLeader {
-			if leaderCount++; l.session.isRecent(r.lastLargeAppendTick) {
+			hasQueuedEntries := r.lastLargeAppendTick != 0 && r.uncommittedBytes >= rpc.MinLargeMessageBytes
+			if leaderCount++; l.session.isRecent(r.lastLargeAppendTick) || hasQueuedEntries {
 				largeCount++
 			}
 		}
@@ -176,19 +175,13 @@ func (l *latencyMonitor) areMostAppendsLarge() bool {
 }
 
 func (l *latencyMonitor) sendProbe(p *peer, now time.Time, usesLargeFrame bool) {
-	if p.latency.lastProbeTime.Equal(now) {
-		return
+	hasPaused := now.Sub(p.latency.lastProbeTime) > 2*probeInterval
+	if hasPaused || !l.session.isRecent(p.lastHeardTick) {
+		p.latency.answeredTime = now
 	}
 	p.latency.lastProbeTime = now
-	switch age := now.Sub(p.latency.queuedProbeTime); {
-	case !usesLargeFrame || !l.session.isRecent(p.lastHeardTick):
-		p.latency.queuedProbeTime = time.Time{}
-	case p.latency.queuedProbeTime.IsZero():
-		p.latency.queuedProbeTime = now
-	case age >= maxProbeWait:
-		p.latency.roundTrips.addSample(age, now)
-	}
 	probe := &raftpb.Message{Type: messageProbe.Enum(), Term: &l.session.bootID, Index: new(uint64(now.Sub(l.probeEpoch)))}
+	probe.LogTerm = new(uint64(l.session.host.GetHealth().Delay) + 1)
 	if median := p.latency.roundTrips.getMedian(now); median != unknownLatency {
 		probe.Commit = new(uint64(median))
 	}
@@ -202,17 +195,19 @@ func (l *latencyMonitor) sendProbe(p *peer, now time.Time, usesLargeFrame bool) 
 
 func (l *latencyMonitor) answerProbe(p *peer, m *receivedMessage) {
 	p.latency.remoteRoundTrip = time.Duration(m.commitIndex)
+	p.latency.delay, p.latency.hasDelay = time.Duration(m.logTerm-1), m.logTerm != 0
 	l.session.transport.queueMessage(p, 0, &raftpb.Message{Type: messageProbeReply.Enum(), Term: &m.term, Index: &m.index}, replicaReport{})
 }
 
 func (l *latencyMonitor) recordProbeReply(p *peer, m *receivedMessage) {
 	if now := time.Now(); m.term == l.session.bootID {
-		p.latency.roundTrips.addSample(now.Sub(l.probeEpoch)-time.Duration(m.index), now)
-		p.latency.queuedProbeTime = time.Time{}
+		sendTime := l.probeEpoch.Add(time.Duration(m.index))
+		p.latency.roundTrips.addSample(now.Sub(sendTime), now)
+		if sendTime.After(p.latency.answeredTime) {
+			p.latency.answeredTime = sendTime
+		}
 	}
 }
-
-func (s *session) isUnstable() bool { return s.tickCount < s.latency.unstableEndTick }
 
 func (r *Replica) computeQuorumRoundTrip(now time.Time) time.Duration {
 	roundTrips := make([]time.Duration, 0, 8)

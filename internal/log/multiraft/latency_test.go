@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/leadership"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -62,7 +63,7 @@ func TestOnlyTheStarvedNodeHasADelay(t *testing.T) {
 			for endTime := time.Now().Add(2 * time.Second); time.Now().Before(endTime); time.Sleep(cycle.running * time.Millisecond) {
 				c.nodes[0].host.session.Load().runLocked(func() { time.Sleep(cycle.stopped * time.Millisecond) })
 			}
-			delay, peerDelay := c.nodes[0].host.GetDelay(), max(c.nodes[1].host.GetDelay(), c.nodes[2].host.GetDelay())
+			delay, peerDelay := c.nodes[0].host.GetHealth().Delay, max(c.nodes[1].host.GetHealth().Delay, c.nodes[2].host.GetHealth().Delay)
 			if delay < cycle.minDelay*time.Millisecond || peerDelay > 2*time.Millisecond {
 				t.Errorf("stopped for %d of %d ms: delay=%s and peer_delay=%s", cycle.stopped, cycle.stopped+cycle.running, delay, peerDelay)
 			}
@@ -105,11 +106,11 @@ func TestLeaderBehindANarrowLinkYields(t *testing.T) {
 		}
 		stopWrites := c.startWrites(0, 50*time.Millisecond, 10_000)
 		c.requireElectionCount(1, func() {
-			// The test acts as the planner, which confirms a high delay for up to 2.5 s.
+			// The test acts as the planner.
 			startTime := time.Now()
-			c.waitUntil("the delay is high", slowLeaderTimeout, func() bool { return c.nodes[0].host.GetDelay() > 20*time.Millisecond })
-			time.Sleep(2500 * time.Millisecond)
-			c.nodes[0].host.SetSlow(true)
+			c.waitUntil("the node reports its link", slowLeaderTimeout, func() bool {
+				return c.nodes[0].host.GetHealth().SlowCause == leadership.CauseLink
+			})
 			for _, n := range c.nodes {
 				n.host.SetDesiredReplicas(0, c.groups[1])
 			}
@@ -180,14 +181,16 @@ func TestLeadershipDoesNotMoveToAFollowerThatReceivesEntriesLate(t *testing.T) {
 	})
 }
 
-func TestNodeWithAFullDiskHasADelay(t *testing.T) {
+func TestNodeWithAFullDiskReportsIt(t *testing.T) {
 	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
 		c.checkConvergence()
 		follower := c.nodes[2]
 		follower.disk.IsFull.Store(true)
 		follower.host.session.Load().wal.Rotate() // No record waits for a sync.
 		time.Sleep(10 * time.Second)
-		c.waitUntil("the delay is high", 0, func() bool { return follower.host.GetDelay() >= time.Second })
+		c.waitUntil("the node reports its disk", 0, func() bool {
+			return follower.host.GetHealth().SlowCause == leadership.CauseDisk
+		})
 		c.endFaults()
 	})
 }

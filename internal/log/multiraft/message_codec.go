@@ -24,11 +24,14 @@ const (
 	flagRefusesLeadership = 1 << 1
 	// flagCannotStoreVote marks a node whose disk is full or stalled.
 	flagCannotStoreVote = 1 << 3
+	// flagIsSlow is leadership.Faults.IsSlow. Release 52382ff ignores it.
+	flagIsSlow = 1 << 4
 
 	diskUsageScale = 255
 
 	// messageProbe belongs to no group. term is the sender's boot ID, index its clock, and commitIndex its
-	// median round trip to the receiver, or zero. Times are in nanoseconds.
+	// median round trip to the receiver, or zero. logTerm is its Health.Delay plus 1, which release 52382ff
+	// neither sets nor reads. Times are in nanoseconds.
 	messageProbe raftpb.MessageType = 102
 	// messageProbeReply returns the term and index of a probe.
 	messageProbeReply raftpb.MessageType = 103

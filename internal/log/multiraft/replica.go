@@ -63,9 +63,8 @@ type Replica struct {
 	recentCommittedBytes [maxSuccessorLagTicks]int
 	lastLargeAppendTick  int64
 
-	policy       leadership.Policy
-	election     leadership.Election
-	quorumLosses leadership.QuorumLossDetector
+	policy   leadership.Policy
+	election leadership.Election
 }
 
 func (s *session) newReplica(group statemachine.ShardID, state replicaState) *Replica {

@@ -85,9 +85,6 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 		}
 		trimCommittedEntries(&m.message, r.node.BasicStatus().GetCommit())
 	case raftpb.MsgPreVote:
-		if r.leadership.IsLeader {
-			r.quorumLosses.ObserveTimeout(s.tickCount)
-		}
 		if r.contestPreVote(m) {
 			return
 		}

@@ -87,9 +87,6 @@ func (r *Replica) tickRaft() {
 	r.policy.ObserveLog(r.session.tickCount, r.log.GetLastIndex(), r.session.isWALStalled())
 	r.recentCommittedBytes[r.session.tickCount%maxSuccessorLagTicks] = 0
 	r.lacksQuorumContact = r.leaderID == r.id && !r.hasHeardQuorum()
-	if r.lacksQuorumContact {
-		r.quorumLosses.ObserveTimeout(r.session.tickCount)
-	}
 	r.tickRestart()
 	r.repeatLostReadRound()
 	if r.leaderID != r.id {
@@ -124,11 +121,14 @@ func (r *Replica) advanceRaft() {
 // getCommitWindowBytes limits uncommittedBytes to what has committed within maxSuccessorLagTicks. Behind a saturated
 // link, commands then wait where the next leader can take them over, and not for seconds in the send queues.
 func (r *Replica) getCommitWindowBytes() int {
-	committedBytes := 0
+	return min(max(r.sumRecentCommittedBytes(), minCommitWindowBytes), maxUncommittedBytes)
+}
+
+func (r *Replica) sumRecentCommittedBytes() (committedBytes int) {
 	for _, byteCount := range r.recentCommittedBytes {
 		committedBytes += byteCount
 	}
-	return min(max(committedBytes, minCommitWindowBytes), maxUncommittedBytes)
+	return committedBytes
 }
 
 func (r *Replica) buildProposal() (isProposed bool) {
@@ -240,9 +240,6 @@ func (r *Replica) setLeadership(leadership Leadership) {
 		r.session.logger.Info("became leader", "group", r.group, "term", r.term)
 		r.session.host.metrics.electionsWon.Inc()
 		r.configChangeIndex = r.appliedIndex
-	} else if r.leadership.IsLeader && r.quorumLosses.ObserveLeadershipEnd(r.session.tickCount) {
-		r.session.logger.Warn("lost the quorum repeatedly as the leader", "group", r.group)
-		r.session.latency.unstableEndTick = r.session.tickCount + unstableTicks
 	}
 	r.leadership, r.uncommittedBytes = leadership, 0
 	r.policy.ObserveLeaderChange()

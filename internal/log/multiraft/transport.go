@@ -126,10 +126,14 @@ func (t *transport) queueAnsweredPeers() {
 func (t *transport) sendFrames() {
 	s := t.session
 	var flags uint8
-	if faults := s.getFaults(); !faults.CanStoreVote() {
+	faults := s.getFaults()
+	if !faults.CanStoreVote() {
 		flags = flagRefusesLeadership | flagCannotStoreVote
 	} else if faults.RefusesLeadership() {
 		flags = flagRefusesLeadership
+	}
+	if faults.IsSlow {
+		flags |= flagIsSlow
 	}
 	for _, p := range t.outputPeers {
 		t.headerBuffer = appendFrameHeader(t.headerBuffer[:0], flags|p.flags,
@@ -205,6 +209,7 @@ func (t *transport) processFrame(frame []byte) {
 	if header.flags&flagCannotStoreVote != 0 {
 		p.lastVoteRefusalTick = s.tickCount
 	}
+	p.latency.isSlow = header.flags&flagIsSlow != 0
 	p.lastHeardTick, p.diskUsage = s.tickCount, float64(header.diskUsage)/diskUsageScale
 	if header.flags&flagReplyRequested != 0 {
 		t.queuePeer(p, 0)

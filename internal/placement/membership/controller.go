@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -108,15 +109,8 @@ func (c *controller) logPlan(plan *plan) {
 	if plan.Targets == nil {
 		return
 	}
-	for name, backoff := range plan.Backoffs {
-		if backoff.Level != c.loggedLayout.Backoffs[name].Level {
-			c.config.Logger.Warn("setting the load share of a slow node", "slow_node", name, "load_share", backoff.GetLoadShare(), "hold_down", backoff.HoldDown)
-		}
-	}
-	for cell, backoff := range plan.CellBackoffs {
-		if backoff.Level != c.loggedLayout.CellBackoffs[cell].Level {
-			c.config.Logger.Warn("setting the load share of a slow cell", "cell", cell, "load_share", backoff.GetLoadShare(), "hold_down", backoff.HoldDown)
-		}
+	if !maps.Equal(plan.Backoffs, c.loggedLayout.Backoffs) {
+		c.config.Logger.Warn("the set of slow nodes has changed", "slow_nodes", slices.Sorted(maps.Keys(plan.Backoffs)))
 	}
 	for shard, previousCell := range c.loggedLayout.ShardCells {
 		if cell := plan.ShardCells[shard]; cell != previousCell {
@@ -240,7 +234,7 @@ func (m *machine) buildObservationLocked(reports []leaderReport, now statemachin
 				IsDead: isDead[name], MayReturn: m.mayReturnLocked(registered, now),
 				MayBeSuccessor: m.mayBeSuccessorLocked(registered, now),
 				Silence:        m.observations.getSilenceLocked(registered, now), Delay: m.observations.heartbeats[name].Delay,
-				LateShare: m.observations.heartbeats[name].LateShare, WriteRate: m.observations.heartbeats[name].WriteRate,
+				CPUUsage: m.observations.heartbeats[name].CPUUsage, IsSlow: m.observations.heartbeats[name].SlowCause != "",
 			})
 		}
 	}

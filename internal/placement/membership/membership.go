@@ -80,8 +80,9 @@ type ShardReport struct {
 type LogReport struct {
 	// Shards holds the shards that the node leads.
 	Shards []ShardReport `cbor:",omitempty"`
-	// Delay, LateShare and WriteRate are those of placement.NodeObservation.
-	Delay     time.Duration `cbor:",omitempty"`
-	LateShare float64       `cbor:",omitempty"`
-	WriteRate float64       `cbor:",omitempty"`
+	// Delay and CPUUsage are those of placement.NodeObservation.
+	Delay    time.Duration `cbor:",omitempty"`
+	CPUUsage float64       `cbor:",omitempty"`
+	// SlowCause names the node's fault, or is empty.
+	SlowCause string `cbor:",omitempty"`
 }

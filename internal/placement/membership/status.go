@@ -35,6 +35,7 @@ type NodeStatus struct {
 	IsLive       bool               `json:"is_live"`
 	HeartbeatAge time.Duration      `json:"heartbeat_age_ns"`
 	Delay        time.Duration      `json:"delay_ns,omitempty"`
+	SlowCause    string             `json:"slow_cause,omitempty"`
 	ReplicaCount int                `json:"replica_count"`
 	LeaderCount  int                `json:"leader_count"`
 	Statistics   map[string]float64 `json:"statistics"`
@@ -73,7 +74,7 @@ func (m *machine) buildStatusLocked(query *statemachine.Query) *Status {
 			nodeStatus := NodeStatus{
 				Member: published.Members[node.Name], State: registered.State, IsLive: m.observations.isLiveLocked(node.Name, now),
 				HeartbeatAge: m.observations.getSilenceLocked(registered, now), Statistics: m.observations.heartbeats[node.Name].Statistics,
-				Delay: m.observations.heartbeats[node.Name].Delay,
+				Delay: m.observations.heartbeats[node.Name].Delay, SlowCause: m.observations.heartbeats[node.Name].SlowCause,
 			}
 			nodeStatus.Build, _ = m.observations.getBuildLocked(registered, now)
 			for _, shard := range status.Shards {

@@ -19,28 +19,13 @@ func TestStarvationNeedsTwoStallsAndEndsWithRegularTicks(t *testing.T) {
 		{slices.Concat(stalls, slices.Repeat([]time.Duration{raftgroup.TickInterval}, 9)), true},
 		{slices.Concat(stalls, slices.Repeat([]time.Duration{raftgroup.TickInterval}, 10)), false},
 	} {
-		detector, now := StarvationDetector{}, time.Unix(1, 0)
+		detector, now := StallMeter{}, time.Unix(1, 0)
 		for _, gap := range test.gaps {
 			now = now.Add(gap)
-			detector.ObserveTick(now)
+			detector.ObserveTick(Tick{Time: now})
 		}
 		if detector.IsStarved() != test.isExpected {
 			t.Errorf("gaps=%v: is_starved=%t, expected %t", test.gaps, detector.IsStarved(), test.isExpected)
-		}
-	}
-}
-
-func TestOnlyRepeatedTimeoutsMakeANodeUnstable(t *testing.T) {
-	var detector QuorumLossDetector
-	for _, end := range []struct {
-		tick                   int64
-		hasTimeout, isExpected bool
-	}{{100, true, false}, {200, false, false}, {300, true, true}, {300 + repeatedLossTicks, true, false}} {
-		if end.hasTimeout {
-			detector.ObserveTimeout(end.tick - 1)
-		}
-		if isUnstable := detector.ObserveLeadershipEnd(end.tick); isUnstable != end.isExpected {
-			t.Errorf("%+v: is_unstable=%t", end, isUnstable)
 		}
 	}
 }

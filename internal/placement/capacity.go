@@ -1,0 +1,118 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// This file says how much more load a node can carry. Whether it is slow is the node's own report
+// (journal/decisions/node-faults.md).
+
+const (
+	// A node is saturated above saturatedDelay or maxCPUUsage, and congested until congestionPeriod after that. No plan
+	// raises its predicted CPU usage above maxCPUUsage.
+	saturatedDelay   = 20 * time.Millisecond
+	maxCPUUsage      = 0.85
+	congestionPeriod = 10 * time.Second
+	// minDownSilence distinguishes a node that is down from one whose first heartbeat has yet to reach a new leader.
+	minDownSilence = 5 * time.Second
+	// noLoadLevel is the Backoff.Level of a slow node.
+	noLoadLevel = 4
+)
+
+// Backoff is the stored mark of a slow node. Only release 52382ff sets other values than Level = noLoadLevel. Its
+// fields remain, so that all replicas store the same state for a plan of that release.
+type Backoff struct {
+	Level        int
+	ChangeTime   statemachine.Time
+	HoldDown     time.Duration
+	IsRecovering bool
+	WriteRate    float64 `cbor:",omitempty"`
+}
+
+// nodeHistory is what a Planner remembers of one node.
+type nodeHistory struct {
+	// smoothedCPUUsage and smoothedLeaderRate lag equally, so they describe the same load also just after a handover.
+	smoothedCPUUsage, smoothedLeaderRate float64
+	congestionEndTime                    statemachine.Time
+}
+
+// recordNodeLoads gives the current reports the weight newWeight in the averages.
+func (d *draft) recordNodeLoads(newWeight float64) {
+	leaderRates := make(map[string]float64, len(d.nodes))
+	for _, shard := range d.shards {
+		if shard.RequestRate != nil {
+			leaderRates[shard.Leader] += shard.getWeightedRate()
+		}
+	}
+	for _, node := range d.nodes {
+		history, isKnown := d.previous.nodes[node.Name]
+		if !node.IsLive {
+			continue
+		}
+		weight := newWeight
+		if !isKnown {
+			weight = 1
+		}
+		history.smoothedCPUUsage += weight * (node.CPUUsage - history.smoothedCPUUsage)
+		history.smoothedLeaderRate += weight * (leaderRates[node.Name] - history.smoothedLeaderRate)
+		node.nodeHistory = history
+		if node.isSaturated() {
+			node.congestionEndTime = d.now + statemachine.Time(congestionPeriod)
+		}
+		node.isCongested, d.next.nodes[node.Name] = d.now < node.congestionEndTime, node.nodeHistory
+	}
+}
+
+// mayBeLive differs from IsLive only after a change of the system shard's leader.
+func (n *draftNode) mayBeLive() bool { return n.IsLive || n.Silence < minDownSilence }
+
+func (n *draftNode) isHealthy() bool { return n.mayBeLive() && !n.IsSlow }
+
+// isSaturated reports whether load, and no fault, delays the node's requests.
+func (n *draftNode) isSaturated() bool {
+	return n.IsLive && !n.IsSlow && (n.Delay > saturatedDelay || n.smoothedCPUUsage > maxCPUUsage)
+}
+
+func (c *draftCell) isSaturated() bool { return slices.ContainsFunc(c.nodes, (*draftNode).isSaturated) }
+
+// hasHealthyMajority reports whether the shard has a quorum without its slow nodes. Otherwise every request waits for
+// one of them, whichever node leads.
+func (s *draftShard) hasHealthyMajority() bool {
+	return 2*countMatches(s.target, (*draftNode).isHealthy) > len(s.target)
+}
+
+// getWeightedRate omits the requests of the system shard.
+func (s *draftShard) getWeightedRate() float64 { return float64(s.getWeight()) * s.smoothedRate }
+
+// computeRequestCost returns the CPU usage, summed over nodes, for each request per second that they lead. It is 0 if
+// that is unknown. Idle nodes count as idleNodeLoad, so that background work is not charged to a few requests.
+func computeRequestCost(nodes []*draftNode) float64 {
+	cpuUsage, rate := 0.0, 0.0
+	for _, node := range nodes {
+		cpuUsage, rate = cpuUsage+node.smoothedCPUUsage, rate+node.smoothedLeaderRate
+	}
+	return cpuUsage / max(rate, idleNodeLoad)
+}
+
+// canCarry reports whether node has the CPU for the shards that it is charged with, and for addedRate.
+func (b *leaderBalancer) canCarry(node *draftNode, addedRate float64) bool {
+	return node.smoothedCPUUsage+b.leaderCost*(node.leaderRate+addedRate-node.smoothedLeaderRate) <= maxCPUUsage
+}
+
+// acceptsForBalance reports whether successor may take shard from leader. A congested node only
+// gets its even share of the shards: clients that wait for its answers lower its rates, so it looks underused.
+func (b *leaderBalancer) acceptsForBalance(shard *draftShard, leader, successor *draftNode) bool {
+	if (successor.isCongested || successor.IsSlow) && successor.chargedShardCount+1 >= leader.chargedShardCount {
+		return false
+	}
+	// A slow node only relieves a healthy one that is overloaded. Two slow ones would pass the cause back and forth.
+	evenShardCount := float64(len(b.cell.shards)) / float64(len(b.cell.nodes))
+	isOverloaded := leader.isCongested || float64(leader.chargedShardCount) > maxInheritedShare*evenShardCount
+	if successor.IsSlow && (leader.IsSlow || !isOverloaded) {
+		return false
+	}
+	return b.canCarry(successor, shard.getWeightedRate())
+}
