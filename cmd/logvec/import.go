@@ -5,10 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"math"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -62,6 +59,7 @@ func newImportCommand() *cobra.Command {
 		flags.StringVar(&options.Fields[index], name+"-field", name, "field or column with the "+name)
 	}
 	flags.StringVar((*string)(&options.OtherFields), "other-fields", string(transfer.RejectOtherFields), "treatment of any other field: error, metadata or ignore")
+	flags.StringVar((*string)(&options.PartitionValues), "partition-values", "", "type of numbers and booleans in directory names such as year=2026: string or literal")
 	flags.IntVar(&options.BatchSize, "batch-size", transfer.DefaultBatchSize, "most records in one request")
 	// Off by default because it changes the insertion order; it gains throughput. See journal/decisions/import-export.md.
 	flags.IntVar(&options.Concurrency, "concurrency", 1, "requests in flight; above 1, only the writes of one ID keep the file's order")
@@ -74,6 +72,8 @@ func newImportCommand() *cobra.Command {
 			return errors.New("--collection is required")
 		case !slices.Contains([]transfer.OtherFields{transfer.RejectOtherFields, transfer.StoreOtherFields, transfer.IgnoreOtherFields}, options.OtherFields):
 			return fmt.Errorf("--other-fields=%s: expected error, metadata or ignore", options.OtherFields)
+		case !slices.Contains([]transfer.PartitionValues{"", transfer.StringPartitionValues, transfer.LiteralPartitionValues}, options.PartitionValues):
+			return fmt.Errorf("--partition-values=%s: expected string or literal", options.PartitionValues)
 		case options.BatchSize < 1 || options.Concurrency < 1:
 			return errors.New("--batch-size and --concurrency must be at least 1")
 		case len(slices.Compact(slices.Sorted(slices.Values(options.Fields[:])))) < len(options.Fields):
@@ -110,6 +110,9 @@ func newImportCommand() *cobra.Command {
 			if err := client.OpenCollection(ctx, target.collection, settings); err != nil {
 				return err
 			}
+			if settings.Space == "" {
+				command.PrintErrf("Neither the file nor --space names a distance function. The collection has space=%s.\n", client.GetSpace())
+			}
 			destination, verb = &client, "Imported"
 		}
 		recordCount, err := transfer.Import(ctx, source, destination, &options)
@@ -120,62 +123,4 @@ func newImportCommand() *cobra.Command {
 		return err
 	}
 	return command
-}
-
-// openSource returns its input too, which the caller closes.
-func openSource(path, formatName string, options *transfer.ImportOptions) (*transfer.Source, io.Closer, error) {
-	format, err := transfer.SelectFormat(formatName, path)
-	file, size := os.Stdin, int64(-1)
-	if err == nil && path != "-" {
-		file, err = os.Open(path)
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-		size = info.Size()
-	}
-	if format == transfer.FormatJSONLines {
-		input, err := checkNamedFields(file, size >= 0, options)
-		if err != nil {
-			return nil, nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
-		}
-		return transfer.OpenJSONLines(input, size), input, nil
-	}
-	var source *transfer.Source
-	if err = errors.New("a Parquet source must be one regular file, because its index is at its end"); size >= 0 {
-		source, err = transfer.OpenParquet(file, size, options)
-	}
-	if err != nil {
-		return nil, nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
-	}
-	return source, file, nil
-}
-
-// spooledInput is a stream whose first bytes are read again from a temporary file.
-type spooledInput struct {
-	io.Reader
-	spool, stream *os.File
-}
-
-func (s spooledInput) Close() error { return errors.Join(s.spool.Close(), s.stream.Close()) }
-
-// checkNamedFields runs transfer.CheckNamedFields, and returns the whole content of file, also what the check has read.
-func checkNamedFields(file *os.File, isRegular bool, options *transfer.ImportOptions) (io.ReadCloser, error) {
-	if len(options.NamedFields) == 0 {
-		return file, nil
-	}
-	if isRegular {
-		return file, transfer.CheckNamedFields(io.NewSectionReader(file, 0, math.MaxInt64), options)
-	}
-	spool, err := os.CreateTemp("", "logvec-import-")
-	if err != nil {
-		return nil, err
-	}
-	// The open file outlasts its name, so no copy remains after a kill.
-	err = errors.Join(os.Remove(spool.Name()), transfer.CheckNamedFields(io.TeeReader(file, spool), options))
-	if err != nil {
-		return nil, errors.Join(err, spool.Close())
-	}
-	return spooledInput{io.MultiReader(io.NewSectionReader(spool, 0, math.MaxInt64), file), spool, file}, nil
 }

@@ -21,6 +21,10 @@ Only the space was exported, and in Parquet only in the footer, which DuckDB, pa
 a pipe, and a header record does not survive a filter. So every record has the settings, which Parquet stores once per row group. Collection
 metadata can have 1 MiB, so above 1 KiB later records have only a reference to the first, whose loss the import then detects.
 
+If the user removes those columns, the file has the same bytes as one that another program wrote, so no import can recover the space. Requiring `--space`
+for every such file would break each documented import of an `l2` file. Hiding the space in the IDs, vectors or metadata would change the records for other readers.
+The import names the space that it uses instead.
+
 ## G6: a named field that the file lacks
 
 A field of JSON Lines can be sparse, so the first line proves nothing, and a check at the end comes after the writes. The import reads

@@ -17,25 +17,28 @@ type LineFields [len(columnNames)]string
 // DefaultLineFields are the names that AppendLine writes.
 var DefaultLineFields = LineFields{"id", "embedding", "document", "uri", "metadata"}
 
-// lineMetadataRules accept empty arrays, which data frame libraries write for an absent value.
-var lineMetadataRules = metadataRules{allowsNull: true, allowsArray: true, isEmptyArrayNull: true, isMerged: true}
+// lineMetadataRules accept empty arrays and NaN, which data frame libraries write for an absent value.
+var lineMetadataRules = metadataRules{allowsNull: true, allowsArray: true, hasDataFrameNulls: true, isMerged: true}
 
-// ParseLine decodes one record by the rules of an upsert, except that an integer ID becomes its text, and that
-// the metadata may be that of several upserts.
+// ParseLine decodes one record by the rules of an upsert, except that an integer ID becomes its text, that NaN is null,
+// that the embedding and the metadata may be strings of JSON, and that the metadata may be that of several upserts.
 // visitOther receives each other field that is not null, with its JSON text, and may reject it.
 func (p *Parser) ParseLine(line []byte, fields *LineFields, visitOther func(name, value []byte) error) (parsed record.Record, _ error) {
 	err := p.parseBody(line, fields[:], func(name []byte) bool {
+		if p.decoder.SkipNaN() {
+			return true
+		}
 		switch writeColumn(slices.Index(fields[:], string(name))) {
 		case columnIDs:
 			parsed.ID = p.readLineID()
 		case columnEmbeddings:
-			parsed.Vector = p.readVector(new(int))
+			p.decoder.ReadQuotedOrPlain('[', func() { parsed.Vector = p.readVector(new(int)) })
 		case columnDocuments:
 			parsed.Document = p.readText(maxDocumentBytes)
 		case columnURIs:
 			parsed.URI = p.readText(maxURIBytes)
 		case columnMetadatas:
-			parsed.Metadata = p.readMetadata(lineMetadataRules)
+			p.decoder.ReadQuotedOrPlain('{', func() { parsed.Metadata = p.readMetadata(lineMetadataRules) })
 		default:
 			if err := visitOther(name, p.decoder.SkipValue()); err != nil {
 				p.decoder.Fail(err)

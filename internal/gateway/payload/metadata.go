@@ -12,8 +12,8 @@ import (
 // metadataRules says which values a metadata object may have besides scalars.
 type metadataRules struct {
 	allowsNull, allowsArray bool
-	// isEmptyArrayNull reads [] as null.
-	isEmptyArrayNull bool
+	// hasDataFrameNulls reads [] and NaN as null.
+	hasDataFrameNulls bool
 	// isMerged omits the limits of one write on the key count and the total size, which a stored record can exceed.
 	isMerged bool
 }
@@ -29,7 +29,7 @@ func (p *Parser) readMetadata(rules metadataRules) record.Metadata {
 		}
 		startIndex := len(p.valueArena)
 		switch {
-		case rules.allowsNull && p.decoder.SkipNull(), rules.isEmptyArrayNull && p.decoder.SkipEmptyArray():
+		case rules.allowsNull && p.decoder.SkipNull(), rules.hasDataFrameNulls && (p.decoder.SkipEmptyArray() || p.decoder.SkipNaN()):
 			p.valueArena = record.AppendNullValue(p.valueArena)
 		case rules.allowsArray && p.decoder.PeekKind() == jsoncodec.KindArray:
 			p.readArrayValue()

@@ -76,7 +76,7 @@ func (c *Client) OpenCollection(ctx context.Context, name string, settings Setti
 		}
 	}
 	if actual := c.collection.Configuration.HNSW.Space; err == nil && space != "" && space != actual {
-		err = fmt.Errorf("it exists with space=%s, not %s; set --space=%s to import into it", actual, space, actual)
+		err = fmt.Errorf("it exists with space=%s, not %s; import into a new collection, or set --space=%s to accept its ranking", actual, space, actual)
 	}
 	if err == nil {
 		err = c.enableKeys(ctx)
@@ -86,6 +86,9 @@ func (c *Client) OpenCollection(ctx context.Context, name string, settings Setti
 	}
 	return nil
 }
+
+// GetSpace returns the distance function of the open collection.
+func (c *Client) GetSpace() string { return c.collection.Configuration.HNSW.Space }
 
 // GetDimension implements Destination.
 func (c *Client) GetDimension() int { return c.collection.Dimension }

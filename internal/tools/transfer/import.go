@@ -30,7 +30,8 @@ type ImportOptions struct {
 	Fields      payload.LineFields
 	OtherFields OtherFields
 	// NamedFields are the elements of Fields that the user chose. The file must have each of them.
-	NamedFields []string
+	NamedFields     []string
+	PartitionValues PartitionValues
 	// BatchSize bounds the records of one request.
 	BatchSize int
 	// Concurrency bounds the requests in flight. It is 1 by default, because only then is the insertion order

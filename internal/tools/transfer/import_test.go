@@ -167,9 +167,8 @@ func TestErrorNamesTheLineAndTheFieldAndEndsTheImportThere(t *testing.T) {
 		}
 	}
 	for name, expected := range map[string]string{
-		"special-nan.parquet":       "row 2: embedding: element 1 is NaN",
-		"special-timestamp.parquet": "row 1: metadata: created: the Parquet type TIMESTAMP",
-		"special-nested.parquet":    "row 1: metadata.owner: expected a string, number or boolean",
+		"special-nan.parquet":    "row 2: embedding: element 1 is NaN",
+		"special-nested.parquet": "row 1: metadata.owner: expected a string, number or boolean",
 	} {
 		if _, err := importSample(t, name); err == nil || !strings.HasPrefix(err.Error(), expected) {
 			t.Errorf("%s: error = %v, expected %s", name, err, expected)

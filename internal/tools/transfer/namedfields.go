@@ -45,7 +45,7 @@ func CheckNamedFields(input io.Reader, options *ImportOptions) error {
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
-			return fmt.Errorf("line %d: %w", number, err)
+			return fmt.Errorf("%s %d: %w", source.unit, number, err)
 		}
 		decoder.Reset(line)
 		for key := range decoder.IterateObject() {
@@ -53,7 +53,9 @@ func CheckNamedFields(input io.Reader, options *ImportOptions) error {
 			if isListed && !slices.Contains(names, string(key)) {
 				names = append(names, string(key))
 			}
-			decoder.SkipValue()
+			if !decoder.SkipNaN() {
+				decoder.SkipValue()
+			}
 		}
 		hasRecord = hasRecord || !decoder.HasFailed()
 	}

@@ -40,16 +40,22 @@ type parquetReader struct {
 	// groupEnd is the value of rowCount at the end of the current group.
 	groupEnd int64
 	// rows reads the current group. It is nil between two groups.
-	rows         parquet.Rows
-	buffer       []parquet.Row
-	pending      []parquet.Row
-	columns      [][]parquet.Value
-	encodeRecord valueEncoder
-	rowCount     int64
+	rows            parquet.Rows
+	buffer          []parquet.Row
+	pending         []parquet.Row
+	columns         [][]parquet.Value
+	encodeRecord    valueEncoder
+	partitionFields []partitionField
+	rowCount        int64
 }
 
 // OpenParquet reads the columns of a Parquet file as the fields of JSON Lines.
-func OpenParquet(input io.ReaderAt, size int64, options *ImportOptions) (_ *Source, err error) {
+func OpenParquet(input io.ReaderAt, size int64, options *ImportOptions) (*Source, error) {
+	return openParquetPartition(input, size, options, nil)
+}
+
+// openParquetPartition adds those of partitionFields to each record that the file has no column for.
+func openParquetPartition(input io.ReaderAt, size int64, options *ImportOptions, partitionFields []partitionField) (_ *Source, err error) {
 	defer recoverDecoderPanic(&err)
 	file, err := parquet.OpenFile(input, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(1<<20))
 	if err != nil {
@@ -64,6 +70,10 @@ func OpenParquet(input io.ReaderAt, size int64, options *ImportOptions) (_ *Sour
 			selected = append(selected, column)
 		}
 	}
+	partitionFields = slices.DeleteFunc(slices.Clone(partitionFields), func(field partitionField) bool { return slices.Contains(names, field.name) })
+	for _, field := range partitionFields {
+		names = append(names, field.name)
+	}
 	embeddingName, metadataName := options.Fields[1], options.Fields[4]
 	for index, name := range options.Fields {
 		isRequired := index < 2 || slices.Contains(options.NamedFields, name)
@@ -73,6 +83,7 @@ func OpenParquet(input io.ReaderAt, size int64, options *ImportOptions) (_ *Sour
 		}
 	}
 	reader := &parquetReader{input: input, file: file, buffer: make([]parquet.Row, readRowCount), columns: make([][]parquet.Value, len(file.Schema().Columns()))}
+	reader.partitionFields = partitionFields
 	for _, column := range selected {
 		reader.leaves = append(reader.leaves, listLeaves(column)...)
 	}
@@ -122,7 +133,11 @@ func (r *parquetReader) appendLine(destination []byte) (_ []byte, err error) {
 	}
 	r.pending = r.pending[1:]
 	r.rowCount++
-	return r.encodeRecord(destination, r.columns)
+	line, err := r.encodeRecord(destination, r.columns)
+	if err != nil {
+		return line, err
+	}
+	return appendPartitionFields(line, len(line)-len(destination) == len("{}"), r.partitionFields), nil
 }
 
 // readRows replaces pending, possibly with no row. It returns io.EOF only after the last group.
@@ -315,7 +330,7 @@ type scalarEncoder func(destination []byte, value parquet.Value) ([]byte, error)
 
 func (s parquetSchema) createScalarEncoder(leaf *parquet.Column) scalarEncoder {
 	leafType, kind := s.getType(leaf), leaf.Type().Kind()
-	readFloat := createFloatReader(leafType)
+	readFloat, encodeTime := createFloatReader(leafType), createTimeEncoder(leaf)
 	return func(destination []byte, value parquet.Value) ([]byte, error) {
 		switch {
 		case value.IsNull():
@@ -344,6 +359,8 @@ func (s parquetSchema) createScalarEncoder(leaf *parquet.Column) scalarEncoder {
 			return jsoncodec.AppendString(destination, value.ByteArray()), nil
 		case leafType == typeText:
 			return destination, fmt.Errorf("%.40q is not UTF-8", value.ByteArray())
+		case encodeTime != nil:
+			return encodeTime(destination, value)
 		case leafType == typeUUID:
 			return strconv.AppendQuote(destination, uuid.UUID(value.ByteArray()).String()), nil
 		}

@@ -43,7 +43,7 @@ func (r *countingReader) Read(destination []byte) (int, error) {
 }
 
 // OpenJSONLines reads UTF-8, or the encoding that a byte order mark names. size is -1 if unknown. It waits for the
-// first line that is not blank, which gives the Source its settings.
+// first line that is not blank, which gives the Source its settings. The file may also be one array of records.
 func OpenJSONLines(input io.Reader, size int64) *Source {
 	const bufferBytes = 1 << 20
 	counter := &countingReader{Reader: input}
@@ -59,6 +59,9 @@ func OpenJSONLines(input io.Reader, size int64) *Source {
 		}
 		return destination, fmt.Errorf("the line exceeds the limit of %d bytes; JSON Lines has one record per line", payload.MaxBodyBytes)
 	}}
+	if startsWithArray(lines) {
+		source.unit, source.appendLine = "element", createElementReader(lines)
+	}
 	source.peekCollectionFields()
 	return source
 }
