@@ -10,7 +10,9 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/signal"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -72,6 +74,8 @@ func newRoleCommand(role, summary string, heapGrowthPercent int, start func(cont
 			return err
 		}
 		defer p.logWriter.FlushLines()
+		// The kernel sends SIGHUP when the terminal closes, or when the shell that started a paused node exits.
+		signal.Ignore(syscall.SIGHUP)
 		panics.SetLogger(p.logger)
 		process.ConfigureRuntime(heapGrowthPercent, p.processorCount)
 		return p.runRole(command.Context(), start)

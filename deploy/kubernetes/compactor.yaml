@@ -1,9 +1,12 @@
 apiVersion: apps/v1
-kind: Deployment
+kind: StatefulSet
 metadata:
   name: compactor
 spec:
+  serviceName: compactor
   replicas: 2
+  podManagementPolicy: Parallel
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: logvec, role: compactor}
   template:

@@ -19,6 +19,8 @@ spec:
   serviceName: log
   replicas: 3
   podManagementPolicy: Parallel
+  # rollout.sh restarts the pods. A rolling update would ignore the other roles, and pods with lower ordinals that are down.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: logvec, role: log}
   template:

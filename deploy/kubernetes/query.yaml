@@ -29,6 +29,7 @@ spec:
   serviceName: query
   replicas: 3
   podManagementPolicy: Parallel
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: logvec, role: query}
   template:

@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -186,6 +187,22 @@ func TestStatusPageInBrowser(t *testing.T) {
 	} {
 		if !strings.Contains(document, expected) {
 			t.Fatalf("expected %q in:\n%s", expected, document)
+		}
+	}
+}
+
+func TestNodeIgnoresSIGHUP(t *testing.T) {
+	process, _, _ := startCluster(t).startQueryNode()
+	requireNoError(t, process.Process.Signal(syscall.SIGHUP))
+	if process.stopProcess(syscall.SIGTERM); !process.ProcessState.Success() {
+		t.Errorf("state=%v, expected the orderly shutdown of SIGTERM", process.ProcessState)
+	}
+}
+
+func TestKubernetesRestartsNoPodByItself(t *testing.T) {
+	for _, role := range []string{"log", "query", "compactor"} {
+		if manifest := readRepositoryFile(t, "deploy/kubernetes/"+role+".yaml"); !strings.Contains(manifest, "updateStrategy: {type: OnDelete}") {
+			t.Errorf("role=%s has a rolling update, which ignores the order of docs/upgrade.md", role)
 		}
 	}
 }

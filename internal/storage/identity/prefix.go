@@ -3,6 +3,7 @@ package identity
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,8 +27,6 @@ const (
 	registrationKeyPrefix = keyPrefix + "processes/"
 	foundingKey           = keyPrefix + "founders"
 	nonceKeyPrefix        = keyPrefix + "nonces/"
-	// probeKey is deleted, and never written.
-	probeKey = keyPrefix + "probe"
 	// sampleKeyCount keys of each endpoint are checked against the order of the endpoints.
 	sampleKeyCount = 100
 
@@ -231,9 +230,18 @@ func checkWrites(ctx context.Context, store objectstore.Store, records []prefixR
 				return err
 			})
 		}
-		checks.Go(func() error { return endpoint.DeleteObject(ctx, probeKey) })
+		checks.Go(func() error { return checkDeletion(ctx, endpoint) })
 		return checks.Wait()
 	})
+}
+
+// checkDeletion deletes an object that exists, because Object Lock does not protect a missing one.
+func checkDeletion(ctx context.Context, endpoint objectstore.Store) error {
+	key := nonceKeyPrefix + rand.Text()
+	if err := endpoint.PutObject(ctx, key, nil); err != nil {
+		return err
+	}
+	return endpoint.DeleteObject(ctx, key)
 }
 
 // Access is what a node does with the object store.

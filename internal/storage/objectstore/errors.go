@@ -53,6 +53,10 @@ func (s *s3Store) classifyError(requested action, key string, err error) error {
 	case "NotImplemented":
 		remedy = "it does not implement this request or one of its headers, such as the precondition of a conditional PUT"
 	}
+	// Amazon S3 reports a locked version as AccessDenied, and MinIO as InvalidRequest.
+	if code := getAPIErrorCode(err); requested == actionDeleteVersion && (code == "AccessDenied" || code == "InvalidRequest") {
+		remedy = fmt.Sprintf("the credentials need the permission %s on bucket=%s, and the bucket must have no Object Lock retention", requested.permission, s.bucket)
+	}
 	if remedy != "" {
 		err = fmt.Errorf("%w: %s: %w", ErrMisconfigured, remedy, err)
 	}
