@@ -18,6 +18,7 @@ import (
 	awsconfig "github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/middleware"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
@@ -81,6 +82,7 @@ func NewS3(config S3Config) (Store, error) {
 			RequestChecksumCalculation:   aws.RequestChecksumCalculationWhenRequired,
 			ResponseChecksumValidation:   aws.ResponseChecksumValidationWhenRequired,
 			ContinueHeaderThresholdBytes: -1,
+			APIOptions:                   []func(*middleware.Stack) error{setAcceptEncodingAfterSigning},
 		})
 		stores = append(stores, &s3Store{
 			client: client, credentials: provider, httpClient: httpClient, pacedHTTPClient: pacedHTTPClient,
@@ -93,6 +95,7 @@ func NewS3(config S3Config) (Store, error) {
 // newHTTPClient leaves the receive buffer to the kernel if receiveBufferBytes is 0.
 func newHTTPClient(receiveBufferBytes int) *http.Client {
 	return &http.Client{Transport: &http.Transport{
+		Proxy: http.ProxyFromEnvironment,
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			connection, err := (&net.Dialer{Timeout: dialTimeout, Control: limitUnsentBytes}).DialContext(ctx, network, address)
 			if socket, isTCP := connection.(*net.TCPConn); isTCP {
@@ -111,6 +114,15 @@ func newHTTPClient(receiveBufferBytes int) *http.Client {
 		IdleConnTimeout:     idleConnectionExpiry,
 		DisableCompression:  true,
 	}}
+}
+
+// setAcceptEncodingAfterSigning excludes that header from the signature, because some front ends rewrite it.
+func setAcceptEncodingAfterSigning(stack *middleware.Stack) error {
+	setHeader, err := stack.Finalize.Remove("DisableAcceptEncodingGzip")
+	if err != nil {
+		return err
+	}
+	return stack.Finalize.Add(setHeader, middleware.After)
 }
 
 func (c *S3Config) createCredentialsProvider() (aws.CredentialsProvider, error) {

@@ -127,3 +127,13 @@ func TestListingOfNormalizedKeysNamesThePrefix(t *testing.T) {
 	_, err = store.ListObjects(t.Context(), "backups/", "", 1)
 	requireMisconfiguration(t, err, "--s3-prefix")
 }
+
+func TestAcceptEncodingIsNotSigned(t *testing.T) {
+	store := createStore(t, "secret", startMock(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("Accept-Encoding") != "identity" || strings.Contains(request.Header.Get("Authorization"), "accept-encoding") {
+			t.Errorf("method=%s has headers=%v", request.Method, request.Header)
+		}
+	})))
+	requireSuccess(t, store.PutObject(t.Context(), "a", nil))
+	requireSuccess(t, store.DeleteObject(t.Context(), "a"))
+}
