@@ -455,6 +455,22 @@ paths:
           headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/QueryResult"}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/search:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection_id"
+    post:
+      operationId: searchRecords
+      summary: Rank records by vectors, keywords and metadata
+      x-access: read
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Searches"}}}}
+      responses:
+        "200":
+          description: Success
+          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/SearchResult"}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/count:
     parameters:
       - $ref: "#/components/parameters/tenant"
@@ -811,7 +827,7 @@ components:
       properties:
         metadata: {$ref: "#/components/schemas/CollectionMetadata"}
         configuration: {$ref: "#/components/schemas/Configuration"}
-        schema: {type: object, description: Only the settings of the vector index are read}
+        schema: {type: object, description: See "Sparse vectors" in hybrid-search.md}
         get_or_create: {type: boolean, default: false}
     UpdateCollection:
       type: object
@@ -828,7 +844,7 @@ components:
         database: {type: string}
         metadata: {$ref: "#/components/schemas/CollectionMetadata"}
         configuration_json: {$ref: "#/components/schemas/Configuration"}
-        schema: {type: object, description: Lists only the vector index and its space}
+        schema: {type: object, description: The schema of the creation with the built-in defaults}
         dimension: {type: [integer, "null"]}
         version: {const: 0}
         log_position: {const: 0}
@@ -848,6 +864,7 @@ components:
           oneOf:
             - {$ref: "#/components/schemas/Scalar"}
             - {type: array, minItems: 1, items: {$ref: "#/components/schemas/Scalar"}}
+            - {$ref: "#/components/schemas/SparseVector"}
             - {type: "null", description: Removes the key in upsert and update}
     Write:
       type: object
@@ -922,6 +939,41 @@ components:
         metadatas: {type: [array, "null"], items: {$ref: "#/components/schemas/Metadatas"}}
         distances: {type: [array, "null"], items: {type: array, items: {type: number}}}
         include: {$ref: "#/components/schemas/Include"}
+    SparseVector:
+      type: object
+      required: [indices, values]
+      properties:
+        "#type": {const: sparse_vector}
+        indices: {type: array, items: {type: integer, minimum: 0, maximum: 4294967295}, description: Strictly ascending}
+        values: {type: array, items: {type: number, format: float}}
+        tokens: {type: array, items: {type: string}}
+    Searches:
+      type: object
+      description: See hybrid-search.md
+      required: [searches]
+      properties:
+        read_level: {enum: [index_and_wal, index_only, index_and_bounded_wal], description: No effect}
+        searches:
+          type: array
+          maxItems: 256
+          items:
+            type: object
+            properties:
+              filter: {type: object, maxProperties: 1}
+              rank: {type: object, minProperties: 1, maxProperties: 1}
+              group_by: {type: object, properties: {keys: {type: array, items: {type: string}}, aggregate: {type: object}}}
+              limit: {type: object, properties: {offset: {type: integer, minimum: 0}, limit: {type: integer, minimum: 0}}}
+              select: {type: object, properties: {keys: {type: array, items: {type: string}}}}
+    SearchResult:
+      type: object
+      description: Each column has one element per search, which is null if that search does not select it
+      properties:
+        ids: {type: array, items: {$ref: "#/components/schemas/IDs"}}
+        documents: {type: array, items: {$ref: "#/components/schemas/Texts"}}
+        embeddings: {type: array, items: {$ref: "#/components/schemas/Vectors"}}
+        metadatas: {type: array, items: {$ref: "#/components/schemas/Metadatas"}}
+        scores: {type: array, items: {type: [array, "null"], items: {type: [number, "null"]}}}
+        select: {type: array, items: {type: array, items: {type: string}}}
     IndexingStatus:
       type: object
       properties:

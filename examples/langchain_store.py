@@ -1,6 +1,7 @@
 """Use logvec as a LangChain vector store."""
 
-from common import connect_client
+from chromadb import K, Knn, Search
+from common import connect_client, embed_text
 from langchain_chroma import Chroma
 from langchain_embeddings import HashedEmbeddings
 
@@ -23,6 +24,10 @@ print(f"found: {document.page_content} ({score:.2f})")
 
 retriever = store.as_retriever(search_type="mmr", search_kwargs={"k": 2, "fetch_k": 3})
 print("diverse:", [document.id for document in retriever.invoke("Ann drinks tea")])
+
+search = Search().rank(Knn(query=embed_text("black coffee"))).limit(1)
+[document] = store.hybrid_search(search.select(K.DOCUMENT, K.METADATA))
+print("searched:", document.page_content)
 
 store.delete(["ann-drink", "ann-commute"])
 print("after delete:", store.get()["ids"])

@@ -12,6 +12,7 @@ import (
 var validBodies = map[string][]string{
 	"query":  {`{"query_embeddings":[[1]]}`, `{"query_embeddings":[]}`, `{"query_embeddings":[[1]],"n_results":0}`},
 	"get":    {`{}`, `{"ids":[]}`, `{"limit":0}`},
+	"search": {`{"searches":[]}`, `{"searches":[{"rank":{"$bm25":{"query":"a"}}}]}`, `{"searches":[{"rank":{"$val":1}}]}`},
 	"add":    {`{"ids":["new"],"embeddings":[[1]]}`, `{"ids":[],"embeddings":[]}`},
 	"upsert": {`{"ids":["new"],"embeddings":[[1]]}`},
 	"update": {`{"ids":["secret-other"],"metadatas":[{"k":2}]}`},
@@ -84,7 +85,7 @@ func TestReadOnlyKeyChangesNothing(t *testing.T) {
 	forEachRequest(s, owner, owner, func(r *route, method, path, body string) {
 		switch {
 		case r.method == anyMethod:
-		case r.name == "query" || r.name == "get" || r.name == "count_matches" ||
+		case r.name == "query" || r.name == "get" || r.name == "search" || r.name == "count_matches" ||
 			(method == "GET" && !strings.HasSuffix(r.name, "_tenants") && r.name != "list_keys" && r.name != "routes"):
 			s.requireResponse(owner.readOnlyKey, method, path, body, 200)
 		default:

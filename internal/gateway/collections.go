@@ -6,6 +6,7 @@ import (
 
 	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/catalog"
 )
 
@@ -24,6 +25,15 @@ func (g *Gateway) createCollection(ctx context.Context, e *exchange) error {
 	if e.principal.IsReadOnly {
 		return e.newReadOnlyError()
 	}
+	if request.ConfigurationWithoutSchema != nil {
+		// Earlier releases accept disabled indexes without effect, and so does an upgrade that is not finalized.
+		switch err := g.config.Shards.RequireVersion(ctx, e.reference, version.Search, "a schema"); {
+		case errcode.GetCode(err) == errcode.VersionNotActive:
+			request.Configuration, request.RestrictsFilters = request.ConfigurationWithoutSchema, false
+		case err != nil:
+			return err
+		}
+	}
 	// The cached max_collections may be stale, even if it is unlimited.
 	owner, err := g.config.Tenants.ReadLatestVersion(ctx, e.owner)
 	if err == nil && request.AddsStoredBytes() {
@@ -32,7 +42,7 @@ func (g *Gateway) createCollection(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
-	entry, err := g.config.Catalog.CreateCollection(ctx, owner, e.reference.Database, request)
+	entry, err := g.config.Catalog.CreateCollection(ctx, owner, e.reference.Database, request.CreateRequest)
 	if err == nil {
 		g.setCollectionResponse(e, &entry)
 	}

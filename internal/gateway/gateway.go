@@ -76,6 +76,7 @@ type Gateway struct {
 	logLimiter *rate.Limiter
 	deadlines  sharedDeadlines
 	buffers    bufferPools
+	schemas    schemaCache
 	server     server
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/catalog"
 )
 
 const (
@@ -17,11 +18,15 @@ const (
 	maxUnqueuedBodyBytes = 16 << 10
 )
 
-// decodeBody calls parse, which uses e.parser, and refuses a request that needs a later cluster version.
+// decodeBody calls parse, which uses e.parser, and refuses a request that needs a later cluster version or a
+// disabled index.
 func decodeBody[T any](ctx context.Context, g *Gateway, e *exchange, parse func(body []byte) (T, error)) (T, error) {
 	decoded, err := parseMetered(ctx, g, e, parse)
 	if required, feature := e.parser.GetRequiredVersion(); err == nil && required > version.Base {
 		err = g.config.Shards.RequireVersion(ctx, e.reference, required, feature)
+	}
+	if err == nil && catalog.MayRestrictFilters(e.reference.ID) && e.parser.HasFilter() {
+		err = g.checkWithSchema(ctx, e, e.parser.CheckFilters)
 	}
 	return decoded, err
 }

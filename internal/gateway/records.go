@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"strconv"
 
 	"github.com/nerola/logvec/internal/engine/record"
@@ -16,9 +15,6 @@ import (
 
 // cacheTierNames are the values of the x-logvec-cache header.
 var cacheTierNames = [...]string{query.TierWarm: "memory", query.TierDisk: "disk", query.TierCold: "object-store"}
-
-// readLevels are accepted and have no effect: every read is linearizable.
-var readLevels = []string{"index_and_wal", "index_only", "index_and_bounded_wal"}
 
 func (g *Gateway) createWriteHandler(operation record.Operation, successStatus int) handlerFunc {
 	writeRecords := func(ctx context.Context, e *exchange) (int, error) {
@@ -159,8 +155,10 @@ func (g *Gateway) getRecords(ctx context.Context, e *exchange) error {
 }
 
 func (g *Gateway) countRecords(ctx context.Context, e *exchange) error {
-	if level := e.getQueryParameter("read_level"); level != "" && !slices.Contains(readLevels, level) {
-		return errcode.Errorf(errcode.InvalidArgument, "read_level: expected one of %v, got %.40q", readLevels, level)
+	if level := e.getQueryParameter("read_level"); level != "" {
+		if err := payload.ValidateReadLevel(level); err != nil {
+			return err
+		}
 	}
 	recordCount, tier, err := g.config.Queries.Count(ctx, e.reference)
 	if err != nil {

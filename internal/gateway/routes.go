@@ -68,6 +68,7 @@ func (g *Gateway) createRoutes() []route {
 	addRoute("POST", collectionPath+"/update", "update", accessWrite, g.createWriteHandler(record.OperationUpdate, http.StatusOK))
 	addRoute("POST", collectionPath+"/delete", "delete", accessWrite, g.deleteRecords)
 	addRoute("POST", collectionPath+"/get", "get", accessRead, g.getRecords)
+	addRoute("POST", collectionPath+"/search", "search", accessRead, g.searchRecords)
 	addRoute("GET", collectionPath+"/count", "count", accessRead, g.countRecords)
 	addRoute("POST", collectionPath+"/count", "count_matches", accessRead, g.countMatches)
 	addRoute("GET", collectionPath+"/indexing_status", "indexing_status", accessRead, g.getIndexingStatus)
@@ -125,7 +126,7 @@ func (g *Gateway) createRoutes() []route {
 	addRoute("GET", routetable.Path, "routes", accessAdmin, g.getRouteTable)
 	addRoute("POST", apiPath+"/reset", "reset", accessAdmin, g.resetCluster)
 
-	for _, operation := range []string{"search", "conditional", "functions", "attached_functions"} {
+	for _, operation := range []string{"conditional", "functions", "attached_functions"} {
 		addRoute(anyMethod, collectionPath+"/"+operation, "not_implemented", accessRead, rejectCloudRoute)
 	}
 	addRoute(anyMethod, apiPath+"/collections/{name}", "not_implemented", accessRead, rejectCloudRoute)

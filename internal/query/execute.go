@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
@@ -126,11 +125,7 @@ func (e *executor) executeCollection(ctx context.Context, root *view.View, op *o
 		return answer{}, errHedgeRefused // The owner would have to load the partitions.
 	}
 	e.poolAgent.ObserveBarrier(root, &state, 1, op.countFullScans())
-	if state.Table != nil {
-		answered, err = e.readTables(ctx, []*view.View{root}, table.Group{state.Table}, op)
-	} else {
-		answered, err = e.coordinateOperation(ctx, op, state)
-	}
+	answered, err = e.readCollection(ctx, root, &state, op)
 	answered.tier = max(answered.tier, loadedTier, state.Tier)
 	return answered, err
 }

@@ -36,6 +36,8 @@ type operation struct {
 	isHedge bool
 	// isLimitShared makes a coordinator ask each node for its share of limit. It is not transmitted.
 	isLimitShared bool
+	// isOnSnapshot is set if the tables are valid only during the read. It is not transmitted.
+	isOnSnapshot bool
 	// expectedBytes, if not 0, estimates the size of the result. It is not transmitted.
 	expectedBytes int
 }
@@ -194,9 +196,16 @@ func decodeAnswer(body []byte) (answer, error) {
 }
 
 // countFullScans returns how often the operation scans the codes of all rows.
-func (op *operation) countFullScans() int {
+func (op *operation) countFullScans() (scanCount int) {
+	for index := range op.Searches {
+		for _, retriever := range op.Searches[index].Retrievers {
+			if retriever.Terms == nil && len(op.Searches[index].Filter) == 0 {
+				scanCount++
+			}
+		}
+	}
 	if op.IDs != nil || len(op.Filter) > 0 {
 		return 0
 	}
-	return len(op.Vectors)
+	return scanCount + len(op.Vectors)
 }

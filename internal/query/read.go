@@ -74,7 +74,7 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 	if err != nil {
 		return answer{}, convertTableError(views, err)
 	}
-	if len(op.Vectors) > 0 {
+	if len(op.Vectors) > 0 && !op.isOnSnapshot {
 		e.sampleRecall(tables[rand.IntN(len(tables))], &op.Plan, selector.Filter)
 	}
 	return answered, nil

@@ -19,6 +19,7 @@ import (
 // modelRecord has metadata of every type, as Go values.
 type modelRecord struct {
 	id, document   string
+	words          []string
 	vector         []float32
 	metadata       map[string]any
 	insertionIndex int
@@ -51,6 +52,8 @@ func encodeModelValue(value any) record.Value {
 		return record.AppendFloatValue(nil, typed)
 	case string:
 		return record.AppendStringValue(nil, []byte(typed))
+	case record.SparseVector:
+		return record.AppendSparseValue(nil, &typed)
 	case []any:
 		var elements []record.Value
 		for _, element := range typed {
@@ -109,18 +112,27 @@ func compareModelValues(left, right any) int {
 
 func (m *recordModel) createDate() string { return fmt.Sprintf("2027-01-%02d", m.random.IntN(31)) }
 
-// createText returns words of very different frequencies.
-func (m *recordModel) createText(wordCount int) string {
-	var words []string
+// createWords returns words of very different frequencies.
+func (m *recordModel) createWords(wordCount int) (words []string) {
 	for range wordCount {
 		words = append(words, fmt.Sprint("word", int(math.Pow(60, m.random.Float64()))))
 	}
-	return strings.Join(words, " ")
+	return words
+}
+
+func (m *recordModel) createSparseVector() (created record.SparseVector) {
+	for index := range uint32(30) {
+		if m.random.Uint32N(index+2) == 0 {
+			created.Indices, created.Values = append(created.Indices, index<<27), append(created.Values, float32(m.random.IntN(40)-5)/8)
+		}
+	}
+	return created
 }
 
 func (m *recordModel) createPatch() map[string]any {
 	patch := map[string]any{
 		"mixed": selectElement(m.random, mixedValues), "time": float64(m.writeCount) / 2, "level": int64(m.random.IntN(4)), "date": m.createDate(),
+		"sparse": m.createSparseVector(),
 	}
 	for _, key := range slices.Sorted(maps.Keys(patch)) {
 		if choice := m.random.IntN(10); choice == 0 {
@@ -142,8 +154,9 @@ func (m *recordModel) writeRecords(operation record.Operation, ids []string) {
 		}
 		m.writeCount++
 		written := &modelRecord{
-			id: id, document: m.createText(m.random.IntN(12)), vector: m.createVector(), metadata: m.createPatch(), insertionIndex: m.writeCount,
+			id: id, words: m.createWords(m.random.IntN(12)), vector: m.createVector(), metadata: m.createPatch(), insertionIndex: m.writeCount,
 		}
+		written.document = strings.Join(written.words, " ")
 		var fields []record.Field
 		for key, value := range written.metadata {
 			fields = append(fields, record.Field{Key: []byte(key), Value: encodeModelValue(value)})

@@ -5,7 +5,7 @@ import uuid
 
 import chromadb
 import pytest
-from chromadb import Schema, SparseVectorIndexConfig, VectorIndexConfig
+from chromadb import Schema, VectorIndexConfig
 from chromadb.api.types import Cmek
 from chromadb.config import Settings
 from chromadb.errors import InvalidArgumentError, NotFoundError
@@ -53,11 +53,8 @@ def test_schema_sets_the_space(create_collection):
     assert_space(create_collection(schema=schema), "cosine")
 
 
-@pytest.mark.differs_from_chroma
-def test_sparse_index_is_refused(create_collection):
-    schema = Schema().create_index(config=SparseVectorIndexConfig(), key="terms")
-    with pytest.raises(InvalidArgumentError, match="sparse_vector_index"):
-        create_collection(schema=schema, embedding_function=None)
+def test_default_schema_keeps_the_space_of_the_metadata(create_collection):
+    assert_space(create_collection(schema=Schema(), metadata=COSINE_METADATA), "cosine")
 
 
 @pytest.mark.differs_from_chroma

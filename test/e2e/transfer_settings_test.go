@@ -117,3 +117,29 @@ func TestImportRefusesMissingNamedFieldBeforeWriting(t *testing.T) {
 		}
 	}
 }
+
+func TestExportAndImportKeepSchemaAndSparseVectors(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "--shards=1")
+	api, dataFlag := c.getAPI(0), "--data-dir="+c.dataDirectory
+	api.RequireSuccess(t, http.MethodPost, nodetest.DefaultCollectionsPath, json.RawMessage(`{"name":"source","metadata":{"hnsw:space":"ip"},
+		"configuration":{"hnsw":{"ef_search":7}},"schema":{"keys":{"terms":{"sparse_vector":{"sparse_vector_index":{"config":{"bm25":true}}}}}}}`), nil)
+	api.RequireSuccess(t, http.MethodPost, api.GetOrCreateCollection(t, "source")+"/add", json.RawMessage(`{"ids":["a","b"],"embeddings":[[1],[2]],
+		"metadatas":[{"terms":{"indices":[1,4294967295],"values":[0.1,-2],"tokens":["tea","thé"]}},{"terms":{"indices":[],"values":[]}}]}`), nil)
+	describeCollection := func(name string) string {
+		var described struct{ Schema json.RawMessage }
+		var result json.RawMessage
+		api.RequireSuccess(t, http.MethodGet, nodetest.DefaultCollectionsPath+"/"+name, nil, &described)
+		api.RequireSuccess(t, http.MethodPost, api.GetOrCreateCollection(t, name)+"/search", json.RawMessage(`{"searches":[{"select":{"keys":["terms"]}},
+			{"rank":{"$knn":{"key":"terms","query":{"indices":[1],"values":[1]}}},"select":{"keys":["#score"]}}]}`), &result)
+		return string(described.Schema) + string(result)
+	}
+	for _, name := range []string{"copy.parquet", "copy.jsonl"} {
+		path := filepath.Join(t.TempDir(), name)
+		requireCommand(t, "export", path, dataFlag, "--collection=source")
+		requireCommand(t, "import", path, dataFlag, "--collection", name)
+		if actual, expected := describeCollection(name), describeCollection("source"); actual != expected || !strings.Contains(actual, "thé") {
+			t.Errorf("%s: schema and result are %s, expected %s", name, actual, expected)
+		}
+	}
+}

@@ -32,6 +32,12 @@ EXPECTED_LINES = {
         "after update: [['Ann drinks water']]",
         "after delete: ['bob-drink']",
     ],
+    "hybrid_search.py": [
+        "keyword: [['printer']]",
+        "hybrid: [['The printer shows error E4012', 'Ann drinks green tea']]",
+        "latest: ['commute', 'drink']",
+        "latest: ['printer']",
+    ],
     "async_tenants.py": [
         "example-ann: [['Ann drinks tea']]",
         "example-bob: [['Bob drinks coffee']]",
@@ -39,6 +45,7 @@ EXPECTED_LINES = {
     "langchain_store.py": [
         "found: Ann drinks green tea (0.75)",
         "diverse: ['ann-drink', 'ann-commute']",
+        "searched: Bob drinks black coffee",
         "after delete: ['bob-drink']",
     ],
     "llamaindex_store.py": [
@@ -104,3 +111,6 @@ def test_mem0_sends_the_key_of_the_environment(server, tmp_path, monkeypatch):
 def test_javascript_example(server, tmp_path):
     lines = run_example(["node", EXAMPLES / "javascript/client.js"], server, tmp_path)
     assert lines == ["found: Ann drinks green tea", "after delete: bob-drink"]
+    command = ["node", EXAMPLES / "javascript/hybrid_search.js"]
+    lines = run_example(command, server, tmp_path)
+    assert lines == ["hybrid: printer,drink", "sparse: commute 0.5"]

@@ -16,6 +16,7 @@ import (
 //	uint8 Comparison for KindRange; otherwise 1 if negated, else 0
 //	KindAnd, KindOr:                          uvarint child count, the child nodes
 //	KindEquals, KindRange, KindArrayContains: bytes key, uvarint value count, bytes for each record.Value
+//	KindID:                                   the same, with an empty key
 //	KindDocumentContains, KindDocumentRegex:  bytes text
 const formatVersion = 1
 
@@ -153,7 +154,7 @@ func readNode(reader *wire.Reader, depth int) *Filter {
 			children = append(children, child)
 		}
 		node = newCombination(kind, children)
-	case KindEquals, KindRange, KindArrayContains:
+	case KindEquals, KindRange, KindArrayContains, KindID:
 		node = readMetadataLeaf(reader, kind, Comparison(modifier))
 	case KindDocumentContains:
 		node = NewDocumentContains(reader.ReadBytes())
@@ -179,6 +180,8 @@ func readMetadataLeaf(reader *wire.Reader, kind Kind, comparison Comparison) *Fi
 	switch {
 	case kind == KindEquals && len(values) > 0:
 		return NewEquals(key, values...)
+	case kind == KindID && len(values) > 0:
+		return NewIDEquals(values...)
 	case kind == KindArrayContains && len(values) == 1:
 		return NewArrayContains(key, values[0])
 	case kind == KindRange && len(values) == 1 && values[0].GetType() != record.TypeBool && comparison >= Less && comparison <= GreaterOrEqual:

@@ -33,6 +33,8 @@ const (
 	KindDocumentContains
 	// KindDocumentRegex matches if the pattern Text, in the form that rewritePattern returns, occurs in the document.
 	KindDocumentRegex
+	// KindID matches if the ID is one of the strings in Values. Only a search has it, so it is never logged.
+	KindID
 )
 
 // Comparison relates a stored value, on the left, to the bound of a range. The values are stored.
@@ -63,9 +65,9 @@ type Filter struct {
 	Values []record.Value
 	Text   []byte
 
-	needsDocument, needsMetadata bool
-	valueSet                     map[string]struct{}
-	regex                        *documentRegex
+	needsDocument, needsMetadata, needsID bool
+	valueSet                              map[string]struct{}
+	regex                                 *documentRegex
 }
 
 // NewAnd returns the conjunction of the non-nil children: nil for none, and the child itself for one.
@@ -92,6 +94,7 @@ func newCombination(kind Kind, children []*Filter) *Filter {
 			combination.Children = append(combination.Children, child)
 			combination.needsDocument = combination.needsDocument || child.needsDocument
 			combination.needsMetadata = combination.needsMetadata || child.needsMetadata
+			combination.needsID = combination.needsID || child.needsID
 		}
 	}
 	return combination
@@ -106,6 +109,13 @@ func NewEquals(key []byte, values ...record.Value) *Filter {
 			leaf.valueSet[string(value)] = struct{}{}
 		}
 	}
+	return leaf
+}
+
+// NewIDEquals returns a KindID leaf for one or more string values. It copies them.
+func NewIDEquals(values ...record.Value) *Filter {
+	leaf := newMetadataLeaf(KindID, nil, values)
+	leaf.needsMetadata, leaf.needsID = false, true
 	return leaf
 }
 
@@ -229,3 +239,6 @@ func (f *Filter) NeedsDocument() bool { return f != nil && f.needsDocument }
 
 // NeedsMetadata reports whether MatchRecord reads its metadata argument.
 func (f *Filter) NeedsMetadata() bool { return f != nil && f.needsMetadata }
+
+// NeedsID reports whether MatchRow reads its id argument.
+func (f *Filter) NeedsID() bool { return f != nil && f.needsID }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
@@ -23,6 +24,11 @@ func (f *Filter) MatchRecord(metadata record.Metadata, document []byte) bool {
 
 // MatchMetered is MatchRecord that charges its work to meter. The result has no meaning once meter has an error.
 func (f *Filter) MatchMetered(meter *overload.Meter, metadata record.Metadata, document []byte) bool {
+	return f.MatchRow(meter, nil, metadata, document)
+}
+
+// MatchRow is MatchMetered for a filter that may have KindID leaves.
+func (f *Filter) MatchRow(meter *overload.Meter, id []byte, metadata record.Metadata, document []byte) bool {
 	if f == nil {
 		return true
 	}
@@ -30,11 +36,14 @@ func (f *Filter) MatchMetered(meter *overload.Meter, metadata record.Metadata, d
 	case KindAnd, KindOr:
 		decidingResult := f.Kind == KindOr
 		for _, child := range f.Children {
-			if child.MatchMetered(meter, metadata, document) == decidingResult {
+			if child.MatchRow(meter, id, metadata, document) == decidingResult {
 				return decidingResult
 			}
 		}
 		return !decidingResult
+	case KindID:
+		_, isFound := slices.BinarySearchFunc(f.Values, id, func(value record.Value, id []byte) int { return bytes.Compare(value.GetString(), id) })
+		return chargeScan(meter, id) && isFound != f.IsNegated
 	case KindDocumentContains:
 		return (document != nil && chargeScan(meter, document) && containsText(meter, document, f.Text)) != f.IsNegated
 	case KindDocumentRegex:

@@ -29,6 +29,8 @@ const (
 	TypeFloat
 	TypeString
 	TypeArray
+	// TypeSparseVector needs version.Search. sparse.go has its payload.
+	TypeSparseVector
 )
 
 // Value is an encoded metadata value: a Type and its payload. An empty Value is a missing key.

@@ -95,6 +95,9 @@ func allocatePass(builders map[string]*fieldBuilder, names []string) int {
 func (w *indexedWriter) visitFieldValues(visit func(name []byte, row uint32, value record.Value)) {
 	var name []byte
 	visitField := func(row uint32, key []byte, value record.Value) {
+		if value.GetType() == record.TypeSparseVector {
+			return
+		}
 		name = append(append(name[:0], byte(classifyScalar(value))), key...)
 		if value.GetType() != record.TypeArray {
 			visit(name, row, value)

@@ -161,6 +161,7 @@ func (v *version) rebindDeferredValues() error {
 		}
 		copied, isReadable := *p.memtable, p.getReadablePredicate()
 		p.memtable, copied.largeValues = &copied, slices.Clone(copied.largeValues)
+		copied.termIndexes = copied.termIndexes.forkCache()
 		for index := range copied.largeValues {
 			var err error
 			switch value := &copied.largeValues[index]; {

@@ -92,6 +92,7 @@ type openSegment struct {
 	// keyColumns is built once filterCount reaches keyColumnFilterCount.
 	keyColumns  atomic.Pointer[segmentKeyColumns]
 	filterCount atomic.Int32
+	termIndexes termIndexCache
 }
 
 func (s *openSegment) holdsEntry(entry *collection.Segment) bool {

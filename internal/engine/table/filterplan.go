@@ -58,6 +58,10 @@ func (p *part) planFilter(ctx context.Context, s *scratch, node *filter.Filter) 
 	case node.Kind == filter.KindOr:
 		err = p.planDisjunction(ctx, s, &term)
 		term.combineValueTerms(filter.NewOr)
+	case node.Kind == filter.KindID:
+		if !node.IsNegated {
+			term.order = len(node.Values)
+		}
 	case !node.NeedsDocument() && !node.IsStringRange():
 		err = p.planLeaf(ctx, s, &term)
 		term.readsValues = p.segment != nil && !term.hasPostings && !p.segment.canHaveKeyColumns()

@@ -186,7 +186,7 @@ func (p *part) applyKeyColumn(s *scratch, k *keyColumns, selection *rowSet, leaf
 
 // matchStoredValue evaluates a metadata leaf on row, disregarding its IsNegated.
 func (p *part) matchStoredValue(s *scratch, leaf *filter.Filter, row uint32) bool {
-	return s.meter.GetError() == nil && matchRecord(s.meter, leaf, p.getKeyedMetadata(row), nil) != leaf.IsNegated
+	return s.meter.GetError() == nil && matchRecord(s.meter, leaf, nil, p.getKeyedMetadata(row), nil) != leaf.IsNegated
 }
 
 // computeOperands returns the sorted cells of the values of leaf.

@@ -43,6 +43,8 @@ type memtable struct {
 	// rows, ids and keyColumns have the same capacity.
 	ids        idTable
 	keyColumns keyColumns
+	// termIndexes is filled by queries.
+	termIndexes *termIndexCache
 }
 
 type memtableRow struct {
@@ -71,6 +73,7 @@ func (r *memtableRow) getArenaBytes() int {
 // newMemtable returns an empty memtable with room for about expectedRowCount rows.
 func newMemtable(vectors *index.Set, expectedRowCount int) *memtable {
 	m := &memtable{vectors: vectors, creationTime: time.Now(), keyColumns: keyColumns{seed: maphash.MakeSeed()}}
+	m.termIndexes = new(termIndexCache)
 	m.reserveRows(expectedRowCount)
 	if m.expectedRowCount = expectedRowCount; vectors != nil {
 		vectors.ExpectRows(expectedRowCount)

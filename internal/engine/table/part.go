@@ -127,9 +127,9 @@ func (p *part) removeRowsBefore(offset collection.Offset) {
 func (p *part) getMemoryBytes() int64 {
 	size := int64(int(unsafe.Sizeof(*p)) + p.rowCount/8 + cap(p.history)*int(unsafe.Sizeof(rowRemoval{})))
 	if p.memtable != nil {
-		return size + p.memtable.getMemoryBytes()
+		return size + p.memtable.getMemoryBytes() + int64(p.memtable.termIndexes.getMemoryBytes())
 	}
-	size += int64(p.segment.keyColumns.Load().getMemoryBytes())
+	size += int64(p.segment.keyColumns.Load().getMemoryBytes() + p.segment.termIndexes.getMemoryBytes())
 	if p.segment.isShared {
 		return size + p.segment.GetMemoryBytes()/2 + p.segment.vectorMemoryBytes
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/overload"
 )
 
@@ -60,11 +61,28 @@ func (p *part) applyTerm(ctx context.Context, s *scratch, selection *rowSet, ter
 		return p.applyConjunction(ctx, s, selection, term.children)
 	case term.node.Kind == filter.KindOr:
 		return p.applyDisjunction(ctx, s, selection, term.children)
+	case term.node.Kind == filter.KindID:
+		return p.applyIDs(s, selection, term.node)
 	case p.hasDeferredMetadata() && term.node.NeedsMetadata():
 		return p.applyLeafWithDeferredRows(ctx, s, selection, term.node)
 	default:
 		return p.applyLeaf(ctx, s, selection, term.node)
 	}
+}
+
+// applyIDs is applyTerm for a filter.KindID leaf. It may keep dead rows of an excluded ID.
+func (p *part) applyIDs(s *scratch, selection *rowSet, leaf *filter.Filter) error {
+	matches := makeBitmap(s, selection.rowCount)
+	for _, value := range leaf.Values {
+		if row, isFound := p.findRow(collection.HashRecordID(value.GetString()), value.GetString(), selection.rowCount); isFound {
+			matches[row/64] |= 1 << (row % 64)
+		}
+		if err := s.meter.Charge(operandCost); err != nil {
+			return err
+		}
+	}
+	selection.intersectBitmap(s, matches, leaf.IsNegated)
+	return s.meter.Charge(time.Duration(len(matches)) * stepCost)
 }
 
 // applyLeaf is applyTerm for a metadata leaf without postings. No row of selection may have deferred metadata.
@@ -150,6 +168,9 @@ func getFilterColumns(node *filter.Filter) (columns segment.Columns) {
 	if node.NeedsDocument() {
 		columns |= segment.ColumnDocument.GetMask()
 	}
+	if node.NeedsID() {
+		columns |= segment.ColumnID.GetMask()
+	}
 	return columns
 }
 
@@ -172,7 +193,7 @@ func (p *part) matchRows(ctx context.Context, s *scratch, selection *rowSet, nod
 			if err != nil || s.meter.GetError() != nil {
 				return cmp.Or(err, s.meter.GetError())
 			}
-			isMatch := matchRecord(s.meter, node, stored.getMetadata(), stored.values[segment.ColumnDocument])
+			isMatch := matchRecord(s.meter, node, stored.values[segment.ColumnID], stored.getMetadata(), stored.values[segment.ColumnDocument])
 			if isMatch && selection.list != nil {
 				matchingRows = append(matchingRows, candidate.row)
 			} else if !isMatch && selection.list == nil {
@@ -196,10 +217,10 @@ func (p *part) matchRows(ctx context.Context, s *scratch, selection *rowSet, nod
 	return err
 }
 
-// matchRecord is filter.Filter.MatchMetered. Of large patched metadata it copies only the fields that node reads.
-func matchRecord(meter *overload.Meter, node *filter.Filter, metadata record.PatchedMetadata, document []byte) bool {
+// matchRecord is filter.Filter.MatchRow. Of large patched metadata it copies only the fields that node reads.
+func matchRecord(meter *overload.Meter, node *filter.Filter, id []byte, metadata record.PatchedMetadata, document []byte) bool {
 	if metadata.Patches == nil {
-		return node.MatchMetered(meter, metadata.Base, document)
+		return node.MatchRow(meter, id, metadata.Base, document)
 	}
 	var keys map[string]bool
 	if sizeBytes := len(metadata.Base) + sumPatchBytes(metadata.Patches); sizeBytes > overload.SmallAllocationBytes {
@@ -207,5 +228,5 @@ func matchRecord(meter *overload.Meter, node *filter.Filter, metadata record.Pat
 		keys = map[string]bool{}
 		node.CollectKeys(keys)
 	}
-	return node.MatchMetered(meter, metadata.EncodeFields(keys), document)
+	return node.MatchRow(meter, id, metadata.EncodeFields(keys), document)
 }

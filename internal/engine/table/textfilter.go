@@ -47,7 +47,7 @@ func countSelectedRows(selections []rowSet) (rowCount int) {
 func (v *version) matchLocations(ctx context.Context, s *scratch, node *filter.Filter, locations []rowLocation, onMatch func(int)) error {
 	meter := overload.GetMeter(ctx)
 	return s.reader.visitRows(ctx, v.parts, locations, getFilterColumns(node), func(index int, stored *storedRow) error {
-		if matchRecord(meter, node, stored.getMetadata(), stored.values[segment.ColumnDocument]) {
+		if matchRecord(meter, node, stored.values[segment.ColumnID], stored.getMetadata(), stored.values[segment.ColumnDocument]) {
 			onMatch(index)
 		}
 		return meter.GetError()

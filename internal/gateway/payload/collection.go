@@ -2,7 +2,7 @@ package payload
 
 import (
 	"bytes"
-	"fmt"
+	"cmp"
 	"strconv"
 
 	"github.com/nerola/logvec/internal/engine/record"
@@ -10,10 +10,17 @@ import (
 	"github.com/nerola/logvec/internal/state/catalog"
 )
 
+// CreateRequest is the body that creates a collection.
+type CreateRequest struct {
+	catalog.CreateRequest
+	// ConfigurationWithoutSchema is nil unless Configuration has a schema, which needs version.Search.
+	ConfigurationWithoutSchema []byte
+}
+
 // ParseCreateCollection decodes the body that creates a collection. The catalog stores the metadata and
 // the configuration as the JSON text that responses contain.
-func (p *Parser) ParseCreateCollection(body []byte) (catalog.CreateRequest, error) {
-	var request catalog.CreateRequest
+func (p *Parser) ParseCreateCollection(body []byte) (CreateRequest, error) {
+	var request CreateRequest
 	var metadata record.Metadata
 	var fromConfiguration indexSettings
 	var fromSchema *indexSettings
@@ -49,7 +56,10 @@ func (p *Parser) ParseCreateCollection(body []byte) (catalog.CreateRequest, erro
 	if err != nil {
 		return request, err
 	}
-	request.Space, request.Configuration = settings.getSpace(), settings.encodeConfiguration()
+	request.Space, request.Configuration = settings.getSpace(), settings.encodeStoredConfiguration()
+	if settings.schema != nil {
+		request.ConfigurationWithoutSchema, request.RestrictsFilters = settings.encodeConfiguration(), settings.schema.restrictsFilters()
+	}
 	if metadata != nil {
 		request.Metadata = appendMetadata(nil, metadata)
 	}
@@ -115,25 +125,19 @@ func convertLegacySettings(metadata record.Metadata) (indexSettings, error) {
 	return settings, nil
 }
 
-// A schema has only the vector index, without which the Python client raises after it modifies a configuration. Its
-// arguments are the space and the embedding function.
-const (
-	vectorIndexFormat = `"config":{"space":%[1]s,"embedding_function":%[2]s,"hnsw":{}}}}}`
-	schemaFormat      = `{"defaults":{"float_list":{"vector_index":{"enabled":false,` + vectorIndexFormat +
-		`,"keys":{"#embedding":{"float_list":{"vector_index":{"enabled":true,` + vectorIndexFormat + `}}`
-)
-
 // appendSettings appends the fields configuration_json and schema.
 func appendSettings(destination []byte, entry *catalog.Collection) []byte {
 	// "legacy" keeps clients from substituting their default function.
-	configuration, function := entry.Configuration, `{"type":"legacy"}`
+	configuration, function, schema := entry.Configuration, `{"type":"legacy"}`, &builtInSchema
 	if settings, err := decodeStoredConfiguration(configuration); err == nil && len(configuration) > 0 {
 		if configuration = settings.encodeConfiguration(); inspectEmbeddingFunction([]byte(settings.embeddingFunction)).isChosen() {
 			function = settings.embeddingFunction
 		}
+		schema = cmp.Or(settings.schema, schema)
 	}
 	destination = appendStoredJSON(append(destination, `,"configuration_json":`...), configuration, "{}")
-	return fmt.Appendf(append(destination, `,"schema":`...), schemaFormat, spaceTexts[entry.Space], function)
+	// Without hnsw, the Python client raises after it modifies a configuration.
+	return schema.appendSchema(append(destination, `,"schema":`...), `"space":`+spaceTexts[entry.Space]+`,"embedding_function":`+function+`,"hnsw":{}`)
 }
 
 // AppendCollection appends the JSON form of a collection.
@@ -163,10 +167,10 @@ func AppendCollections(destination []byte, tenantName, databaseName string, entr
 
 // EstimateCollectionsBytes returns the approximate length that AppendCollections appends.
 func EstimateCollectionsBytes(tenantName, databaseName string, entries []catalog.Collection) (sizeBytes int) {
-	const fixedBytes = 192
+	const fixedBytes = 1024
 	for index := range entries {
 		entry := &entries[index]
-		sizeBytes += fixedBytes + len(tenantName) + len(databaseName) + len(entry.Name) + len(entry.Metadata) + 3*len(entry.Configuration) + len(schemaFormat)
+		sizeBytes += fixedBytes + len(tenantName) + len(databaseName) + len(entry.Name) + len(entry.Metadata) + 3*len(entry.Configuration)
 	}
 	return sizeBytes
 }

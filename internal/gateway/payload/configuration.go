@@ -31,6 +31,8 @@ var spaceTexts = []string{collection.SpaceL2: `"l2"`, collection.SpaceCosine: `"
 type indexSettings struct {
 	values            [len(knownSettings)]string
 	embeddingFunction string
+	// schema is nil for the built-in indexes.
+	schema *Schema
 }
 
 var defaultSettings = indexSettings{values: [len(knownSettings)]string{`"l2"`, "100", "100", "16", "1.2", "1000"}}
@@ -119,6 +121,7 @@ func (s *indexSettings) applyOverrides(overrides *indexSettings) {
 		s.values[index] = cmp.Or(value, s.values[index])
 	}
 	s.embeddingFunction = cmp.Or(overrides.embeddingFunction, s.embeddingFunction)
+	s.schema = cmp.Or(overrides.schema, s.schema)
 }
 
 // hasOnlyDefaults reports whether every index setting is absent or has its default value.
@@ -154,12 +157,12 @@ func combineSettings(fromMetadata, fromConfiguration, fromSchema *indexSettings)
 	tuning.values[spaceSettingIndex] = ""
 	schemaSpace := cmp.Or(fromSchema.values[spaceSettingIndex], space)
 	isSchemaDefault := fromSchema.hasOnlyDefaults() && decodeChosenFunction(fromSchema.embeddingFunction) == nil
-	if hasIndexConfiguration && schemaSpace != space && !isSchemaDefault || !tuning.hasOnlyDefaults() || *fromMetadata != (indexSettings{}) {
-		return settings, newInvalidError("schema: cannot be combined with configuration.hnsw, configuration.spann or hnsw:* metadata; " +
+	if !isSchemaDefault && (hasIndexConfiguration && schemaSpace != space || !tuning.hasOnlyDefaults() || *fromMetadata != (indexSettings{})) {
+		return settings, newInvalidError("schema: cannot be combined with configuration.hnsw, configuration.spann or hnsw:* metadata if its vector index has settings; " +
 			"set the space and the embedding function in the schema's vector index")
 	}
-	if settings.applyOverrides(fromSchema); hasIndexConfiguration {
-		settings.values[spaceSettingIndex] = space
+	if settings.schema = fromSchema.schema; !isSchemaDefault {
+		settings.applyOverrides(fromSchema)
 	}
 	settings.embeddingFunction, err = selectEmbeddingFunction(fromConfiguration.embeddingFunction, fromSchema.embeddingFunction)
 	return settings, err
@@ -178,6 +181,15 @@ func (s *indexSettings) encodeConfiguration() []byte {
 	}
 	text = append(append(text, `},"spann":null,"embedding_function":`...), cmp.Or(s.embeddingFunction, "null")...)
 	return append(text, '}')
+}
+
+// encodeStoredConfiguration returns the text for the catalog: configuration_json, with the field schema if there is one.
+func (s *indexSettings) encodeStoredConfiguration() []byte {
+	text := s.encodeConfiguration()
+	if s.schema == nil {
+		return text
+	}
+	return append(s.schema.appendSchema(append(text[:len(text)-1], `,"schema":`...), ""), '}')
 }
 
 // EncodeDefaultConfiguration returns the configuration_json of a collection that was created without settings.
@@ -210,7 +222,7 @@ func (s *indexSettings) updateConfiguration(current []byte, metadataSpace string
 		}
 	}
 	settings.applyOverrides(s)
-	return settings.encodeConfiguration(), nil
+	return settings.encodeStoredConfiguration(), nil
 }
 
 // readConfiguration reads a configuration object, or the config of a schema's vector index, which has
@@ -228,6 +240,8 @@ func (p *Parser) readConfiguration(settings *indexSettings) {
 			for settingName := range p.decoder.IterateObject() {
 				p.readSetting(settingName, settings)
 			}
+		case string(name) == "schema" && p.omitsInvalidSettings:
+			settings.schema = p.readSchema().schema
 		case string(name) == "space":
 			p.readSetting(name, settings)
 		case string(name) == "embedding_function":

@@ -26,7 +26,18 @@ const (
 	// maxResultCount bounds n_results times the number of query vectors.
 	maxResultCount = 1_000_000
 
+	// maxOrderKeyCount bounds order_by, and each list of keys in the group_by of a search.
 	maxOrderKeyCount = 8
+
+	maxSearchCount      = 256
+	maxSelectedKeyCount = 256
+	maxRankDepth        = 64
+	maxRankNodeCount    = 1024
+	// These bound the $knn and $bm25 nodes of one search, and of a request. maxResultCount bounds the sum of their limits.
+	maxRetrieverCount, maxTotalRetrieverCount = 32, 1024
+	maxQueryTextBytes                         = 64 << 10
+	// maxTermCount bounds the elements of a sparse vector.
+	maxTermCount = 65_536
 
 	// A filter is evaluated on every row, so its size bounds the cost of a scan. A $in list is a hash set.
 	maxFilterDepth      = 64

@@ -11,6 +11,7 @@ import (
 
 // metadataRules says which values a metadata object may have besides scalars.
 type metadataRules struct {
+	// allowsArray also allows sparse vectors.
 	allowsNull, allowsArray bool
 	// hasDataFrameNulls reads [] and NaN as null.
 	hasDataFrameNulls bool
@@ -33,6 +34,8 @@ func (p *Parser) readMetadata(rules metadataRules) record.Metadata {
 			p.valueArena = record.AppendNullValue(p.valueArena)
 		case rules.allowsArray && p.decoder.PeekKind() == jsoncodec.KindArray:
 			p.readArrayValue()
+		case rules.allowsArray && p.decoder.PeekKind() == jsoncodec.KindObject:
+			p.readSparseValue()
 		default:
 			p.readScalar()
 		}
@@ -156,6 +159,9 @@ func appendMetadata(destination []byte, metadata record.Metadata) []byte {
 }
 
 func appendValue(destination []byte, value record.Value) []byte {
+	if value.GetType() == record.TypeSparseVector {
+		return appendSparseVector(destination, value)
+	}
 	if value.GetType() != record.TypeArray {
 		return appendScalar(destination, value)
 	}

@@ -28,27 +28,21 @@ func (p *Parser) readOrderKeys() (keys []table.OrderKey) {
 }
 
 func (p *Parser) readOrderKey() (key table.OrderKey) {
-	hasKey := false
-	for name := range p.iterateNonNullFields() {
-		switch string(name) {
-		case "key":
+	p.readFields(fieldReaders{
+		"key": func() {
 			text := p.decoder.ReadString()
-			if key.Source, hasKey = orderSourcesByKey[string(text)], true; key.Source == table.OrderByMetadata {
+			if key.Source = orderSourcesByKey[string(text)]; key.Source == table.OrderByMetadata {
 				p.checkMetadataKey(text)
 				key.MetadataKey = text
 			}
-		case "direction":
+		},
+		"direction": func() {
 			direction := p.decoder.ReadString()
 			if key.IsDescending = string(direction) == "desc"; !key.IsDescending && string(direction) != "asc" {
 				p.decoder.Failf(`expected "asc" or "desc", got %.40q`, direction)
 			}
-		default:
-			p.decoder.Failf("unknown field; expected key or direction")
-		}
-	}
-	if !hasKey {
-		p.decoder.Failf("the field key is required")
-	}
+		},
+	}, "key")
 	return key
 }
 

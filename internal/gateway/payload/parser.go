@@ -45,6 +45,9 @@ type Parser struct {
 	values     []record.Value
 	valueArena []byte
 
+	// isSearch allows the filters {} and #id.
+	isSearch      bool
+	indexUses     []indexUse
 	filterSize    filterSize
 	encodedFilter []byte
 	batch         []byte
@@ -59,7 +62,8 @@ func (p *Parser) parseBody(body []byte, validNames []string, readField func(name
 	p.decoder.Reset(body)
 	p.fieldNames, p.records, p.ids, p.vectors = p.fieldNames[:0], p.records[:0], p.ids[:0], p.vectors[:0]
 	p.values, p.encodedFilter, p.batch, p.filterSize = p.values[:0], p.encodedFilter[:0], p.batch[:0], filterSize{}
-	p.requiredVersion = version.Base
+	clear(p.indexUses)
+	p.requiredVersion, p.indexUses = version.Base, p.indexUses[:0]
 	p.resetArenas()
 	p.chargeWork(time.Duration(len(body)) * textByteCost)
 	for name := range p.decoder.IterateObject() {

@@ -2,6 +2,7 @@ package payload
 
 import (
 	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
 	"github.com/nerola/logvec/internal/platform/version"
 )
@@ -9,8 +10,8 @@ import (
 // filterSize counts the parts of where and where_document together.
 type filterSize struct{ nodeCount, valueCount, regexCount, patternBytes, instructionCount int }
 
-// readSingleField reads an object with exactly one key. It returns nil after a failure.
-func (p *Parser) readSingleField(readValue func(key []byte) *filter.Filter) *filter.Filter {
+// readSingleField reads an object with exactly one key, or with none if allowsEmpty is set. It returns nil after a failure.
+func (p *Parser) readSingleField(allowsEmpty bool, readValue func(key []byte) *filter.Filter) *filter.Filter {
 	var node *filter.Filter
 	for key := range p.decoder.IterateObject() {
 		if node != nil {
@@ -19,7 +20,7 @@ func (p *Parser) readSingleField(readValue func(key []byte) *filter.Filter) *fil
 			node = readValue(key)
 		}
 	}
-	if node == nil {
+	if node == nil && !allowsEmpty {
 		p.decoder.Failf("a filter object must have exactly one key, got {}")
 	}
 	if p.decoder.HasFailed() {
@@ -33,7 +34,7 @@ func (p *Parser) readFilter(isDocumentFilter bool, depth int) *filter.Filter {
 	if depth > maxFilterDepth {
 		p.decoder.Failf("the filter exceeds the limit of %d nesting levels", maxFilterDepth)
 	}
-	return p.readSingleField(func(key []byte) *filter.Filter {
+	return p.readSingleField(p.isSearch && depth == 1, func(key []byte) *filter.Filter {
 		if string(key) != "$and" && string(key) != "$or" {
 			if p.filterSize.nodeCount++; p.filterSize.nodeCount > maxFilterNodeCount {
 				p.decoder.Failf("the filter exceeds the limit of %d conditions", maxFilterNodeCount)
@@ -46,16 +47,44 @@ func (p *Parser) readFilter(isDocumentFilter bool, depth int) *filter.Filter {
 			return filter.NewOr(p.readChildren(isDocumentFilter, depth+1)...)
 		case isDocumentFilter:
 			return p.readDocumentOperand(key)
-		case string(key) == "#document":
-			return p.readSingleField(p.readDocumentOperand)
+		case string(key) == documentKey:
+			return p.readSingleField(false, p.readDocumentOperand)
+		case string(key) == idKey && p.isSearch:
+			return p.readIDCondition()
 		}
 		p.checkMetadataKey(key)
-		p.valueArena = p.valueArena[:0]
-		if p.decoder.PeekKind() != jsoncodec.KindObject {
-			return filter.NewEquals(key, p.readScalar())
-		}
-		return p.readSingleField(func(operator []byte) *filter.Filter { return p.readMetadataOperand(key, operator) })
+		return p.readCondition(key)
 	})
+}
+
+// readCondition reads a scalar, or an object with one operator.
+func (p *Parser) readCondition(key []byte) *filter.Filter {
+	p.valueArena = p.valueArena[:0]
+	if p.decoder.PeekKind() != jsoncodec.KindObject {
+		return filter.NewEquals(key, p.readOperand(key))
+	}
+	return p.readSingleField(false, func(operator []byte) *filter.Filter { return p.readMetadataOperand(key, operator) })
+}
+
+// readIDCondition reads a condition on #id, which needs no index.
+func (p *Parser) readIDCondition() *filter.Filter {
+	useCount := len(p.indexUses)
+	condition := p.readCondition(nil)
+	if p.indexUses = p.indexUses[:useCount]; p.decoder.HasFailed() || condition.Kind != filter.KindEquals || condition.Values[0].GetType() != record.TypeString {
+		p.decoder.Failf("expected $eq, $ne, $in or $nin of strings")
+		return nil
+	}
+	if condition.IsNegated {
+		return filter.Negate(filter.NewIDEquals(condition.Values...))
+	}
+	return filter.NewIDEquals(condition.Values...)
+}
+
+// readOperand reads the scalar of a condition on key.
+func (p *Parser) readOperand(key []byte) record.Value {
+	value := p.readScalar()
+	p.indexUses = append(p.indexUses, indexUse{key, indexKindsByType[value.GetType()]})
+	return value
 }
 
 func (p *Parser) readChildren(isDocumentFilter bool, depth int) []*filter.Filter {
@@ -76,9 +105,9 @@ var comparisonsByOperator = map[string]filter.Comparison{
 func (p *Parser) readMetadataOperand(key, operator []byte) *filter.Filter {
 	switch string(operator) {
 	case "$eq":
-		return filter.NewEquals(key, p.readScalar())
+		return filter.NewEquals(key, p.readOperand(key))
 	case "$ne":
-		return filter.Negate(filter.NewEquals(key, p.readScalar()))
+		return filter.Negate(filter.NewEquals(key, p.readOperand(key)))
 	case "$in":
 		return p.readValueSet(key)
 	case "$nin":
@@ -87,9 +116,9 @@ func (p *Parser) readMetadataOperand(key, operator []byte) *filter.Filter {
 		}
 		return nil
 	case "$contains":
-		return filter.NewArrayContains(key, p.readScalar())
+		return filter.NewArrayContains(key, p.readOperand(key))
 	case "$not_contains":
-		return filter.Negate(filter.NewArrayContains(key, p.readScalar()))
+		return filter.Negate(filter.NewArrayContains(key, p.readOperand(key)))
 	}
 	comparison, isRange := comparisonsByOperator[string(operator)]
 	if !isRange {
@@ -101,7 +130,7 @@ func (p *Parser) readMetadataOperand(key, operator []byte) *filter.Filter {
 	} else if kind != jsoncodec.KindNumber {
 		p.decoder.FailExpected("a number or a string")
 	}
-	return filter.NewRange(key, comparison, p.readScalar())
+	return filter.NewRange(key, comparison, p.readOperand(key))
 }
 
 func (p *Parser) readValueSet(key []byte) *filter.Filter {
@@ -112,10 +141,16 @@ func (p *Parser) readValueSet(key []byte) *filter.Filter {
 	if p.decoder.HasFailed() {
 		return nil
 	}
+	valueType := record.TypeNull
+	for _, value := range p.values {
+		valueType = max(valueType, value.GetType()) // Integers among floats count as floats.
+	}
+	p.indexUses = append(p.indexUses, indexUse{key, indexKindsByType[valueType]})
 	return filter.NewEquals(key, p.values...)
 }
 
 func (p *Parser) readDocumentOperand(operator []byte) *filter.Filter {
+	p.indexUses = append(p.indexUses, indexUse{[]byte(documentKey), indexFullText})
 	switch string(operator) {
 	case "$contains":
 		return filter.NewDocumentContains(p.decoder.ReadString())

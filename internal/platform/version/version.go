@@ -27,6 +27,8 @@ const (
 	GroupedCounts
 	// QueryPlans adds ranges on strings, also in logged filters, and reads between query nodes with an order or a group key.
 	QueryPlans
+	// Search adds sparse vectors in metadata, schemas in the configurations of the catalog, and searches between query nodes.
+	Search
 
 	endOfList
 )

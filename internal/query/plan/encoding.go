@@ -2,6 +2,7 @@ package plan
 
 import (
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/engine/text"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -21,10 +22,17 @@ const (
 type extension struct {
 	GroupKey []byte       `cbor:"1,keyasint,omitempty"`
 	Order    *table.Order `cbor:"2,keyasint,omitempty"`
+	// These need version.Search.
+	Terms        *text.Query `cbor:"3,keyasint,omitzero"`
+	CountedTerms *text.Query `cbor:"4,keyasint,omitzero"`
+	Searches     []Search    `cbor:"5,keyasint,omitempty"`
 }
 
 // SelectEncoding returns the oldest Encoding that can state the plan.
 func (p *Plan) SelectEncoding() Encoding {
+	if len(p.Searches) > 0 {
+		return encodingExtended
+	}
 	switch p.selectStage() {
 	case &distanceStage:
 		return encodingDistance
@@ -42,7 +50,7 @@ func (p *Plan) AppendExtension(destination []byte) []byte {
 	if p.SelectEncoding() != encodingExtended {
 		return destination
 	}
-	return wire.AppendBytes(destination, wire.Marshal(extension{GroupKey: p.GroupKey, Order: p.Order}))
+	return wire.AppendBytes(destination, wire.Marshal(extension{p.GroupKey, p.Order, p.Terms, p.CountedTerms, p.Searches}))
 }
 
 // ReadExtension completes a plan whose fixed fields are set. It fails reader if they contradict encoding.
@@ -56,6 +64,7 @@ func (p *Plan) ReadExtension(reader *wire.Reader, encoding Encoding) {
 			reader.Fail()
 		}
 		p.GroupKey, p.Order = decoded.GroupKey, decoded.Order
+		p.Terms, p.CountedTerms, p.Searches = decoded.Terms, decoded.CountedTerms, decoded.Searches
 	}
 	if p.SelectEncoding() != encoding {
 		reader.Fail()

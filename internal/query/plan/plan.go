@@ -14,6 +14,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/engine/text"
 	"github.com/nerola/logvec/internal/model/collection"
 )
 
@@ -31,6 +32,8 @@ type Rank struct {
 	Vectors    [][]float32
 	MergeHints index.MergeHints
 	Order      *table.Order
+	// Terms gives the rows that have one of its terms, in ascending score.
+	Terms *text.Query
 }
 
 // Aggregate replaces the selected rows with a summary. At most one field is set.
@@ -38,6 +41,8 @@ type Aggregate struct {
 	CountsRows bool
 	// GroupKey, if not empty, counts the rows by their value under this metadata key.
 	GroupKey []byte
+	// CountedTerms gives the text.Statistics of its terms.
+	CountedTerms *text.Query
 }
 
 // Plan is one read. Its fields are in the order of the stages.
@@ -46,9 +51,11 @@ type Plan struct {
 	InsertionOffsets collection.OffsetRange
 	Rank
 	Aggregate
-	// Limit applies to each list, and may be table.NoLimit unless the rank has vectors.
+	// Limit applies to each list, and may be table.NoLimit unless the rank has vectors or terms.
 	SkipCount, Limit int
 	Include          table.Include
+	// Searches, if not empty, replaces all other fields, and gives one list each. Such a plan has no steps of its own.
+	Searches []Search
 }
 
 // CountRows returns the plan that counts the rows of selector.
@@ -102,6 +109,10 @@ func (p *Plan) selectStage() *stage {
 		return &valueCountStage
 	case p.Order != nil:
 		return &orderStage
+	case p.Terms != nil:
+		return &termStage
+	case p.CountedTerms != nil:
+		return &termStatisticsStage
 	default:
 		return &insertionStage
 	}

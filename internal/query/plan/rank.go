@@ -38,12 +38,16 @@ func mergeByInsertion(p *Plan, outputs []Output, skipCount int) (Output, error) 
 	return Output{Lists: []table.Rows{table.MergeByInsertion(collectLists(outputs, 0), skipCount, p.Limit)}}, nil
 }
 
-func readByDistance(ctx context.Context, p *Plan, input *Input) (Output, error) {
-	lists, err := input.Tables.Search(ctx, &table.SearchRequest{
+func (p *Plan) makeSearchRequest(input *Input) *table.SearchRequest {
+	return &table.SearchRequest{
 		Selector: input.Selector, Vectors: p.Vectors, ResultCount: p.Limit, Include: p.Include,
 		MaxResultBytes: input.MaxResultBytes, AdmitResult: input.AdmitResult,
 		MergeHints: p.MergeHints, WorkerSlots: input.WorkerSlots,
-	})
+	}
+}
+
+func readByDistance(ctx context.Context, p *Plan, input *Input) (Output, error) {
+	lists, err := input.Tables.Search(ctx, p.makeSearchRequest(input))
 	return Output{Lists: lists}, err
 }
 

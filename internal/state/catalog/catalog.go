@@ -53,6 +53,8 @@ type CreateRequest struct {
 	Name                    string
 	Space                   collection.Space
 	Metadata, Configuration []byte
+	// RestrictsFilters says that the schema in Configuration disables an index. See MayRestrictFilters.
+	RestrictsFilters bool
 	// GetOrCreate returns an existing collection of that name unchanged, instead of errcode.AlreadyExists.
 	GetOrCreate bool
 }

@@ -64,7 +64,9 @@ func (c *Client) CreateCollection(ctx context.Context, owner *tenant.Tenant, dat
 			return existing, err
 		}
 	}
-	created.ID = generateCollectionID(owner)
+	if created.ID = generateCollectionID(owner); create.RestrictsFilters {
+		created.ID = markRestrictedFilters(created.ID)
+	}
 	arguments := newRequest(owner, database)
 	arguments.Collection, arguments.GetOrCreate, arguments.MaxCollections = created, create.GetOrCreate, owner.Quota.MaxCollections
 	arguments.RereadsLargeAttributes = create.GetOrCreate

@@ -41,6 +41,8 @@ type Settings struct {
 	EmbeddingFunction jsonObject `json:"embedding_function,omitempty"`
 	// HNSW has the tuning fields that differ from their defaults.
 	HNSW jsonObject `json:"hnsw,omitempty"`
+	// Schema is absent for the built-in indexes.
+	Schema json.RawMessage `json:"schema,omitempty"`
 }
 
 // EncodeSettings returns the value of Snapshot.SettingsText for a collection.
@@ -51,17 +53,18 @@ func EncodeSettings(entry *catalog.Collection) (string, error) {
 	}
 	var defaults Settings
 	// The API's form omits the invalid values that earlier releases stored.
-	err := errors.Join(json.Unmarshal(payload.AppendCollection(nil, "", "", entry), &described),
+	schema, err := payload.DecodeSchema(entry.Configuration)
+	err = errors.Join(err, json.Unmarshal(payload.AppendCollection(nil, "", "", entry), &described),
 		json.Unmarshal(payload.EncodeDefaultConfiguration(), &defaults))
 	if err != nil {
 		return "", fmt.Errorf("decode the settings of collection %q: %w", entry.Name, err)
 	}
 	settings := described.Configuration
-	settings.Metadata = described.Metadata
+	settings.Metadata, settings.Schema = described.Metadata, schema.EncodeJSON()
 	maps.DeleteFunc(settings.HNSW, func(name string, value json.RawMessage) bool {
 		return name == "space" || bytes.Equal(value, defaults.HNSW[name])
 	})
-	if len(settings.Metadata)+len(settings.EmbeddingFunction)+len(settings.HNSW) == 0 {
+	if len(settings.Metadata)+len(settings.EmbeddingFunction)+len(settings.HNSW)+len(settings.Schema) == 0 {
 		return "", nil
 	}
 	text, err := json.Marshal(settings)
@@ -102,7 +105,7 @@ func (s *Settings) encodeCreateRequest(name string) ([]byte, error) {
 		index["space"] = jsoncodec.AppendString(nil, []byte(s.Space))
 	}
 	return json.Marshal(map[string]any{
-		"name": name, "get_or_create": true, "metadata": s.Metadata,
+		"name": name, "get_or_create": true, "metadata": s.Metadata, "schema": s.Schema,
 		"configuration": map[string]jsonObject{"hnsw": index, "embedding_function": s.EmbeddingFunction},
 	})
 }

@@ -1,0 +1,65 @@
+"""Combine vector and keyword search, and page through a user's latest memories."""
+
+from dataclasses import dataclass
+from typing import Any
+
+import httpx
+import numpy as np
+from chromadb import K, Knn, Rrf, Search
+from chromadb.execution.expression.operator import Rank
+from common import connect_client, embed_text, get_url_and_key
+
+
+@dataclass
+class Bm25(Rank):
+    """The rank of a record in logvec's keyword search, which Chroma's client lacks."""
+
+    query: str
+
+    def to_dict(self) -> dict[str, Any]:
+        return {"$bm25": {"query": self.query, "return_rank": True, "default": 1000}}
+
+
+client = connect_client()
+memories = client.get_or_create_collection("hybrid-example", embedding_function=None)
+documents = {
+    "printer": "The printer shows error E4012",
+    "drink": "Ann drinks green tea",
+    "commute": "Ann cycles to work",
+}
+memories.upsert(
+    ids=list(documents),
+    documents=list(documents.values()),
+    embeddings=np.array([embed_text(text) for text in documents.values()]),
+    metadatas=[
+        {"user": "ann", "created_at": 1_800_000_000 + index} for index in range(3)
+    ],
+)
+
+keywords = Bm25("e4012")
+print("keyword:", memories.search(Search().rank(keywords))["ids"])
+
+similar = Knn(query=embed_text("green tea"), limit=1, return_rank=True, default=1000)
+hybrid = Search().where(K("user") == "ann").rank(Rrf([similar, keywords])).limit(5)
+print("hybrid:", memories.search(hybrid.select(K.DOCUMENT))["documents"])
+
+# The client has no parameters for an order or a cursor.
+url, key = get_url_and_key()
+database_path = f"tenants/{memories.tenant}/databases/{memories.database}"
+body: dict[str, Any] = {
+    "where": {"user": "ann"},
+    "order_by": [{"key": "created_at", "direction": "desc"}],
+    "limit": 2,
+    "cursor": "",
+}
+while body["cursor"] is not None:
+    response = httpx.post(
+        f"{url}/api/v2/{database_path}/collections/{memories.id}/get",
+        headers={"x-chroma-token": key},
+        json=body,
+    )
+    page = response.raise_for_status().json()
+    print("latest:", page["ids"])
+    body["cursor"] = page["next_cursor"]
+
+client.delete_collection(memories.name)

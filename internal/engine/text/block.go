@@ -1,0 +1,164 @@
+package text
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// A block is, in little-endian numbers:
+//
+//	postings    per term: its rows, and then one value per row, which is the frequency of a token or the float32 of a
+//	            sparse vector. The rows are ascending uint16s, or a bitmap if that is smaller, and are aligned.
+//	lengths     for documents: the token count of each row, of Header.LengthWidth bytes
+//	buckets     uint32 per bucket, and one more: the number of entries before it
+//	entries     per term, by bucket: uint64 Term, uint32 position of its postings, uint16 row count. The position has
+//	            wideValuesFlag if a value has 4 bytes instead of 1.
+const (
+	entryBytes       = 14
+	entriesPerBucket = 4
+	wideValuesFlag   = 1 << 31
+	// MaxBlockRowCount keeps the scores of a block in the CPU's second cache.
+	MaxBlockRowCount = 1 << 15
+)
+
+// Header describes the bytes of a block.
+type Header struct {
+	RowCount, TermCount, PostingBytes int
+	// LengthWidth is 0 for sparse vectors, and otherwise 1, 2 or 4.
+	LengthWidth int
+	// TokenCount is the sum of the lengths.
+	TokenCount int
+}
+
+func (h *Header) countBuckets() int  { return h.TermCount/entriesPerBucket + 1 }
+func (h *Header) locateBuckets() int { return h.PostingBytes + h.LengthWidth*h.RowCount }
+func (h *Header) locateEntries() int { return h.locateBuckets() + 4*(h.countBuckets()+1) }
+
+// GetSizeBytes returns the size of the block.
+func (h *Header) GetSizeBytes() int { return h.locateEntries() + entryBytes*h.TermCount }
+
+func (h *Header) findBucket(term Term) int {
+	bucket, _ := bits.Mul64(uint64(term)*0x9e3779b97f4a7c15, uint64(h.countBuckets()))
+	return int(bucket)
+}
+
+// measureRows returns the size of the rows of a term that rowCount rows have.
+func (h *Header) measureRows(rowCount int) (sizeBytes int, isBitmap bool) {
+	bitmapBytes := 8 * ((h.RowCount + 63) / 64)
+	return min(2*rowCount, bitmapBytes), bitmapBytes < 2*rowCount
+}
+
+// Source holds the bytes of a block.
+type Source interface {
+	// ReadBytes returns read-only bytes, which alias the Source or *buffer. It may replace *buffer with a larger one.
+	ReadBytes(buffer *[]byte, position, length int) []byte
+}
+
+// Bytes is a Source on the heap.
+type Bytes []byte
+
+// ReadBytes implements Source.
+func (b Bytes) ReadBytes(_ *[]byte, position, length int) []byte {
+	return b[position : position+length]
+}
+
+// Block indexes at most MaxBlockRowCount rows, which it numbers from 0.
+type Block struct {
+	Header
+	Source Source
+}
+
+// postingList locates the postings of a term in a block.
+type postingList struct {
+	position, rowCount, valueWidth int
+}
+
+// findPostings returns a list without rows for an absent term, and the number of entries that it has read.
+func (b *Block) findPostings(buffer *[]byte, term Term) (_ postingList, entryCount int) {
+	bounds := b.Source.ReadBytes(buffer, b.locateBuckets()+4*b.findBucket(term), 8)
+	start, end := int(binary.LittleEndian.Uint32(bounds)), int(binary.LittleEndian.Uint32(bounds[4:]))
+	for entries := b.Source.ReadBytes(buffer, b.locateEntries()+entryBytes*start, entryBytes*(end-start)); len(entries) > 0; entries = entries[entryBytes:] {
+		if Term(binary.LittleEndian.Uint64(entries)) == term {
+			position := int(binary.LittleEndian.Uint32(entries[8:]))
+			return postingList{position % wideValuesFlag, int(binary.LittleEndian.Uint16(entries[12:])), 1 + 3*(position/wideValuesFlag)}, end - start
+		}
+	}
+	return postingList{}, end - start
+}
+
+// readRows returns either the rows or the bitmap of list.
+func (b *Block) readRows(buffer *[]byte, list postingList) (rows []uint16, bitmap []uint64) {
+	sizeBytes, isBitmap := b.measureRows(list.rowCount)
+	data := b.Source.ReadBytes(buffer, list.position, sizeBytes)
+	if isBitmap {
+		return nil, wire.CastFromBytes[uint64](data)
+	}
+	return wire.CastFromBytes[uint16](data), nil
+}
+
+// match is a row of a postingList, and the index of its value.
+type match struct{ row, valueIndex uint16 }
+
+// appendMatches appends the rows of list that are in mask, in ascending order.
+func (b *Block) appendMatches(matches []match, buffer *[]byte, list postingList, mask []uint64) []match {
+	rows, bitmap := b.readRows(buffer, list)
+	for valueIndex, row := range rows {
+		if mask[row/64]&(1<<(row%64)) != 0 {
+			matches = append(matches, match{row, uint16(valueIndex)})
+		}
+	}
+	earlierCount := 0
+	for wordIndex, word := range bitmap {
+		for remaining := word & mask[wordIndex]; remaining != 0; remaining &= remaining - 1 {
+			bit := bits.TrailingZeros64(remaining)
+			matches = append(matches, match{uint16(64*wordIndex + bit), uint16(earlierCount + bits.OnesCount64(word&(remaining&-remaining-1)))})
+		}
+		earlierCount += bits.OnesCount64(word)
+	}
+	return matches
+}
+
+// arrayReader reads an array of unsigned numbers, one window at a time.
+type arrayReader struct {
+	source                    Source
+	position, length, width   int
+	windowStart, windowLength int
+	window, buffer            []byte
+}
+
+// openArray prepares about readCount reads in ascending order.
+func (r *arrayReader) openArray(source Source, position, length, width, readCount int) {
+	// A read of a mapped file costs as much as this many further bytes of it.
+	const readOverheadBytes = 512
+	r.source, r.position, r.length, r.width, r.window, r.windowLength = source, position, length, width, nil, 1
+	if readCount*readOverheadBytes > length*width {
+		r.windowLength = length
+	}
+}
+
+func (r *arrayReader) readNumber(index int) uint32 {
+	offset := (index - r.windowStart) * r.width
+	if uint(offset) >= uint(len(r.window)) {
+		r.window = r.source.ReadBytes(&r.buffer, r.position+index*r.width, min(r.windowLength, r.length-index)*r.width)
+		r.windowStart, offset = index, 0
+	}
+	switch r.width {
+	case 1:
+		return uint32(r.window[offset])
+	case 2:
+		return uint32(binary.LittleEndian.Uint16(r.window[offset:]))
+	default:
+		return binary.LittleEndian.Uint32(r.window[offset:])
+	}
+}
+
+func (r *arrayReader) openLengths(block *Block, readCount int) {
+	r.openArray(block.Source, block.PostingBytes, block.RowCount, block.LengthWidth, readCount)
+}
+
+func (r *arrayReader) openValues(block *Block, list postingList, readCount int) {
+	rowBytes, _ := block.measureRows(list.rowCount)
+	r.openArray(block.Source, list.position+rowBytes, list.rowCount, list.valueWidth, readCount)
+}

@@ -1,0 +1,176 @@
+package text
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/overload"
+)
+
+// A block ends at these counts, so that a Builder needs about 60 MiB, plus the terms of one row.
+const maxBlockPostingCount, maxBlockTermCount = 2 << 20, 1 << 18
+
+// Builder makes one block at a time, of either documents or sparse vectors. The zero value is ready.
+type Builder struct {
+	termIndexes map[Term]uint32
+	terms       []termState
+	// postings is in row order.
+	postings []posting
+	rows     []rowState
+	// isText is set by AddDocument.
+	isText bool
+}
+
+type termState struct {
+	term Term
+	// postingEnd is one more than the index of the term's last posting.
+	postingEnd    uint32
+	rowCount      uint16
+	hasWideValues bool
+}
+
+type posting struct{ termIndex, value uint32 }
+
+type rowState struct{ postingEnd, tokenCount uint32 }
+
+// IsFull reports whether the caller must call FinishBlock before it adds a row.
+func (b *Builder) IsFull() bool {
+	return len(b.rows) == MaxBlockRowCount || len(b.postings) >= maxBlockPostingCount || len(b.terms) >= maxBlockTermCount
+}
+
+// EstimateMemoryBytes returns the memory of the Builder during FinishBlock, after a further row of valueBytes.
+func (b *Builder) EstimateMemoryBytes(valueBytes int) int {
+	const postingBytes, termBytes, rowBytes, valueExpansionFactor = 14, 80, 12, 8
+	return postingBytes*cap(b.postings) + termBytes*cap(b.terms) + rowBytes*cap(b.rows) + valueExpansionFactor*valueBytes
+}
+
+// addValue adds value to that of term in the current row, whose first posting is at rowStart.
+func (b *Builder) addValue(term Term, value, rowStart uint32) {
+	termIndex, isKnown := b.termIndexes[term]
+	if !isKnown {
+		if b.termIndexes == nil {
+			b.termIndexes = map[Term]uint32{}
+		}
+		termIndex, b.terms = uint32(len(b.terms)), append(b.terms, termState{term: term})
+		b.termIndexes[term] = termIndex
+	}
+	state := &b.terms[termIndex]
+	if state.postingEnd > rowStart {
+		value += b.postings[state.postingEnd-1].value
+		b.postings[state.postingEnd-1].value = value
+	} else {
+		b.postings = append(b.postings, posting{termIndex, value})
+		state.postingEnd, state.rowCount = uint32(len(b.postings)), state.rowCount+1
+	}
+	if value > math.MaxUint8 {
+		state.hasWideValues = true
+	}
+}
+
+// AddDocument adds a row. document and meter may be nil. meter can interrupt a long document, which invalidates the Builder.
+func (b *Builder) AddDocument(meter *overload.Meter, document []byte) error {
+	const stepTokenCount, stepCost = 4096, 200 * time.Microsecond
+	rowStart, tokenCount := uint32(len(b.postings)), uint32(0)
+	for term := range IterateTerms(document) {
+		b.addValue(term, 1, rowStart)
+		if tokenCount++; tokenCount%stepTokenCount == 0 && meter.Charge(stepCost) != nil {
+			return meter.GetError()
+		}
+	}
+	b.rows, b.isText = append(b.rows, rowState{uint32(len(b.postings)), tokenCount}), true
+	return nil
+}
+
+// AddSparseVector adds a row, which has no term unless value is a sparse vector.
+func (b *Builder) AddSparseVector(value record.Value) {
+	rowStart := uint32(len(b.postings))
+	for index, element := range value.IterateSparseElements() {
+		b.addValue(Term(index), math.Float32bits(element), rowStart)
+	}
+	b.rows = append(b.rows, rowState{postingEnd: uint32(len(b.postings))})
+}
+
+// listWriter holds the next positions of the postings of one term.
+type listWriter struct {
+	rowPosition, valuePosition uint32
+	valueWidth                 uint8
+	isBitmap                   bool
+}
+
+// FinishBlock returns the block of the added rows, and starts a new one.
+func (b *Builder) FinishBlock() (Header, Bytes) {
+	header, writers := b.planBlock()
+	data := make(Bytes, header.GetSizeBytes())
+	b.writeDictionary(&header, data, writers)
+	postingStart := uint32(0)
+	for row, state := range b.rows {
+		for _, current := range b.postings[postingStart:state.postingEnd] {
+			writer := &writers[current.termIndex]
+			if writer.isBitmap {
+				data[int(writer.rowPosition)+row/8] |= 1 << (row % 8)
+			} else {
+				binary.LittleEndian.PutUint16(data[writer.rowPosition:], uint16(row))
+				writer.rowPosition += 2
+			}
+			putNumber(data[writer.valuePosition:], current.value, int(writer.valueWidth))
+			writer.valuePosition += uint32(writer.valueWidth)
+		}
+		putNumber(data[header.PostingBytes+row*header.LengthWidth:], state.tokenCount, header.LengthWidth)
+		postingStart = state.postingEnd
+	}
+	clear(b.termIndexes)
+	b.terms, b.postings, b.rows, b.isText = b.terms[:0], b.postings[:0], b.rows[:0], false
+	return header, data
+}
+
+func putNumber(destination []byte, number uint32, width int) {
+	for index := range width {
+		destination[index] = byte(number >> (8 * index))
+	}
+}
+
+func (b *Builder) planBlock() (Header, []listWriter) {
+	header, writers := Header{RowCount: len(b.rows), TermCount: len(b.terms)}, make([]listWriter, len(b.terms))
+	for index, state := range b.terms {
+		rowBytes, isBitmap := header.measureRows(int(state.rowCount))
+		position, valueWidth := (header.PostingBytes+1)&^1, 1
+		if isBitmap {
+			position = (position + 7) &^ 7
+		}
+		if state.hasWideValues {
+			valueWidth = 4
+		}
+		writers[index] = listWriter{uint32(position), uint32(position + rowBytes), uint8(valueWidth), isBitmap}
+		header.PostingBytes = position + rowBytes + valueWidth*int(state.rowCount)
+	}
+	if b.isText {
+		header.LengthWidth = 1
+	}
+	for _, state := range b.rows {
+		for header.TokenCount += int(state.tokenCount); uint64(state.tokenCount)>>(8*header.LengthWidth) != 0; {
+			header.LengthWidth *= 2
+		}
+	}
+	return header, writers
+}
+
+func (b *Builder) writeDictionary(header *Header, data []byte, writers []listWriter) {
+	bucketStarts := make([]uint32, header.countBuckets()+1)
+	for _, state := range b.terms {
+		bucketStarts[header.findBucket(state.term)+1]++
+	}
+	for bucket := 1; bucket < len(bucketStarts); bucket++ {
+		bucketStarts[bucket] += bucketStarts[bucket-1]
+		binary.LittleEndian.PutUint32(data[header.locateBuckets()+4*bucket:], bucketStarts[bucket])
+	}
+	for index, state := range b.terms {
+		bucket := header.findBucket(state.term)
+		entry := data[header.locateEntries()+entryBytes*int(bucketStarts[bucket]):]
+		bucketStarts[bucket]++
+		binary.LittleEndian.PutUint64(entry, uint64(state.term))
+		binary.LittleEndian.PutUint32(entry[8:], writers[index].rowPosition+uint32(writers[index].valueWidth/4)*wideValuesFlag)
+		binary.LittleEndian.PutUint16(entry[12:], state.rowCount)
+	}
+}

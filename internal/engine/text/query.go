@@ -1,0 +1,73 @@
+package text
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// The parameters of BM25.
+const bm25K1, bm25B = 1.2, 0.75
+
+// WeightedTerm is one element of a Query.
+type WeightedTerm struct {
+	_      struct{} `cbor:",toarray"`
+	Term   Term
+	Weight float64
+}
+
+// Query scores the rows that have one of its terms. A lower score is better: it is the negated BM25 score of a
+// document, or 1 minus the dot product with a sparse vector.
+type Query struct {
+	// SparseKey is the metadata key of the sparse vectors, or empty for the documents.
+	SparseKey string `cbor:"1,keyasint,omitempty"`
+	// Terms are distinct, and are summed in this order.
+	Terms []WeightedTerm `cbor:"2,keyasint,omitempty"`
+	// MeanLength is the mean token count of all documents. ApplyStatistics sets it.
+	MeanLength float64 `cbor:"3,keyasint,omitempty"`
+}
+
+// Statistics describes a set of rows. Those of disjoint sets add up.
+type Statistics struct {
+	RowCount   int `cbor:"1,keyasint"`
+	TokenCount int `cbor:"2,keyasint"`
+	// TermRowCounts is parallel to Query.Terms.
+	TermRowCounts []int `cbor:"3,keyasint"`
+}
+
+// AddStatistics adds other, which is of the same Query.
+func (s *Statistics) AddStatistics(other *Statistics) {
+	s.RowCount, s.TokenCount = s.RowCount+other.RowCount, s.TokenCount+other.TokenCount
+	for index, rowCount := range other.TermRowCounts {
+		s.TermRowCounts[index] += rowCount
+	}
+}
+
+// ApplyStatistics returns the query with each weight multiplied by the inverse document frequency of its term, and
+// without the terms that no row has.
+func (q *Query) ApplyStatistics(statistics *Statistics) *Query {
+	weighted := &Query{SparseKey: q.SparseKey, MeanLength: float64(statistics.TokenCount) / float64(max(1, statistics.RowCount))}
+	for index, rowCount := range statistics.TermRowCounts {
+		if term := q.Terms[index]; rowCount > 0 {
+			term.Weight *= math.Log1p((float64(statistics.RowCount-rowCount) + 0.5) / (float64(rowCount) + 0.5))
+			weighted.Terms = append(weighted.Terms, term)
+		}
+	}
+	weighted.SortTerms()
+	return weighted
+}
+
+// SortTerms puts the largest weights first, so that a Scorer can exclude most rows before it reads the frequent terms.
+func (q *Query) SortTerms() {
+	slices.SortFunc(q.Terms, func(left, right WeightedTerm) int {
+		return cmp.Or(cmp.Compare(math.Abs(right.Weight), math.Abs(left.Weight)), cmp.Compare(left.Term, right.Term))
+	})
+}
+
+// getBaseScore returns the score from which the sum over the terms is subtracted.
+func (q *Query) getBaseScore() float64 {
+	if q.SparseKey == "" {
+		return 0
+	}
+	return 1
+}

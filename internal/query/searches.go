@@ -1,0 +1,61 @@
+package query
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/query/fusion"
+	"github.com/nerola/logvec/internal/query/plan"
+	"github.com/nerola/logvec/internal/query/view"
+)
+
+// RunSearches returns one list for each of searches, which is not empty, from one snapshot. The distances are the scores.
+func (s *Service) RunSearches(ctx context.Context, reference collection.Reference, searches []plan.Search, result *Result) error {
+	_, err := s.readRows(ctx, &operation{Plan: plan.Plan{Searches: searches}, key: view.Key{Collection: reference}}, result)
+	return err
+}
+
+// readCollection answers op from the table of state, or else from all partitions at its barrier.
+func (e *executor) readCollection(ctx context.Context, root *view.View, state *view.State, op *operation) (answer, error) {
+	switch {
+	case len(op.Searches) > 0:
+		return e.runSearches(ctx, root, *state, op)
+	case state.Table != nil:
+		return e.readTables(ctx, []*view.View{root}, table.Group{state.Table}, op)
+	default:
+		return e.coordinateOperation(ctx, op, *state)
+	}
+}
+
+func (e *executor) runSearches(ctx context.Context, root *view.View, state view.State, op *operation) (answered answer, err error) {
+	if state.Table != nil {
+		var release func()
+		if state.Table, release, err = state.Table.AcquireSnapshot(); err != nil {
+			return answer{}, root.ConvertTableError(err)
+		}
+		defer release()
+	}
+	metered := e.startMeteredRead(ctx, op)
+	defer metered.finishRead()
+	runner := fusion.Runner{Meter: &metered.Meter, MaxResultBytes: MaxResultBytes}
+	runner.RunPlan = func(ctx context.Context, read plan.Plan) (plan.Output, error) {
+		// A short plan stays below the quantum of its own Meter, so a long sequence of them is charged here.
+		if err := cmp.Or(metered.Charge(planCost), ctx.Err()); err != nil {
+			return plan.Output{}, err
+		}
+		metered.Stop() // The plan needs the processor slot.
+		step := operation{Plan: read, key: op.key, isHedge: op.isHedge, isOnSnapshot: state.Table != nil}
+		if state.Table == nil {
+			step.maxUnreservedBytes = op.maxUnreservedBytes
+		}
+		stepAnswer, err := e.readCollection(ctx, root, &state, &step)
+		answered.tier = max(answered.tier, stepAnswer.tier)
+		return stepAnswer.Output, err
+	}
+	if answered.Output, err = runner.RunSearches(ctx, op.Searches); err == nil {
+		err = metered.admitResult(answered.GetSizeBytes())
+	}
+	return answered, err
+}
