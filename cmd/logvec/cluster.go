@@ -68,7 +68,7 @@ func newClusterCommand() *cobra.Command {
 	cluster := &cobra.Command{Use: "cluster", Short: "Show and change the membership of a running cluster"}
 	connection.addFlags(cluster.PersistentFlags())
 	cluster.AddCommand(newAcceptLossCommand(&connection), newResumeCommand(&connection))
-	cluster.PersistentFlags().DurationVar(&timeout, "timeout", time.Hour, "limit on waiting for replicas to move")
+	cluster.PersistentFlags().DurationVar(&timeout, "timeout", time.Hour, "limit on waiting for replicas or slots to move")
 	addSubcommand := func(use, summary string, run func(ctx context.Context, log *logclient.Client, name string, output io.Writer) error) *cobra.Command {
 		command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(strings.Count(use, "NAME"))}
 		command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -92,6 +92,8 @@ func newClusterCommand() *cobra.Command {
 	addSubcommand("drain NAME", "Move every replica off a log node, and wait until it can be stopped", drainLogNode)
 	addSubcommand("remove NAME", "Forget a drained or replaced log node whose process has stopped", removeLogNode)
 	addSubcommand("finalize", "Activate the features of an upgrade, after which no node can be downgraded", finalizeUpgrade)
+	var reshard reshardFlags
+	reshard.addFlags(addSubcommand("reshard", "Change the number of shards, and wait until the collections have moved", reshard.changeShardCount))
 	return cluster
 }
 

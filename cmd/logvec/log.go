@@ -80,7 +80,7 @@ func (l *logFlags) createConfig(p *roleProcess, member *memberFlags) (config nod
 }
 
 func addShardFlags(flags *pflag.FlagSet, shardCount, replicationFactor *int) {
-	flags.IntVar(shardCount, "shards", 0, "number of data shards, fixed at creation (default: 10 per founding log node, at most 1024)")
+	flags.IntVar(shardCount, "shards", 0, "number of data shards at creation; see 'logvec cluster reshard' (default: 10 per founding log node, at most 1024)")
 	flags.IntVar(replicationFactor, "replication-factor", 0, "replicas per shard, fixed at creation: 1, 3 or 5 (default 3, or 1 with fewer than 3 log nodes)")
 }
 

@@ -91,13 +91,19 @@ func writeStatusTables(output io.Writer, status *membership.Status) error {
 			node.Name, node.Role, node.Address, node.Zone, node.State, node.IsLive, node.ReplicaCount, node.LeaderCount,
 			node.Cell, node.Delay.Round(time.Millisecond), node.IsSlow, cmp.Or(node.Release, "-"), node.BinaryVersion)
 	}
-	rows.WriteString("\nSHARD\tLEADER\tVOTERS\tLEARNERS\tTARGET\tCELL\tVERSION\n")
+	rows.WriteString("\nSHARD\tLEADER\tVOTERS\tLEARNERS\tTARGET\tCELL\tVERSION\tSLOTS\n")
 	for _, shard := range status.Shards {
-		fmt.Fprintf(&rows, "%s\t%s\t%s\t%s\t%s\t%d\t%d\n",
+		fmt.Fprintf(&rows, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\n",
 			formatShard(shard.Shard), shard.Leader, strings.Join(shard.Replicas, ","), strings.Join(shard.Learners, ","),
-			strings.Join(shard.Target, ","), shard.Cell, shard.Version)
+			strings.Join(shard.Target, ","), shard.Cell, shard.Version, shard.SlotCount)
 	}
-	fmt.Fprintf(&rows, "\n%s\n", status.DescribeVersion())
+	if len(status.Resharding.PendingMoves) > 0 {
+		rows.WriteString("\nSLOTS TO MOVE\tFROM SHARD\tTO SHARD\n")
+	}
+	for _, move := range status.Resharding.PendingMoves {
+		fmt.Fprintf(&rows, "%d-%d\t%d\t%d\n", move.Slots.Start, move.Slots.End-1, move.Source, move.Target)
+	}
+	fmt.Fprintf(&rows, "\n%s\n", strings.TrimSpace(status.DescribeResharding()+"\n"+status.DescribeVersion()))
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	_, err := io.WriteString(table, rows.String())
 	return errors.Join(err, table.Flush())

@@ -27,6 +27,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -292,7 +293,7 @@ func TestRestoreReconcilesCheckpointsOfDifferentTimes(t *testing.T) {
 				actual, exists := contents[name]
 				var id collection.ID
 				requireNoError(t, (*uuid.UUID)(&id).UnmarshalText([]byte(records["collection_id"].(string))))
-				if strings.HasPrefix(name, "deleted-") && exists && int(shardclient.SelectShard(id, 3)) != earlyShard {
+				if strings.HasPrefix(name, "deleted-") && exists && int(slottable.NewFoundingTable(3).FindOwner(id)) != earlyShard {
 					t.Errorf("early shard=%d: collection=%s reappeared although a checkpoint has deleted it", earlyShard, name)
 				} else if (exists || strings.HasPrefix(name, "kept-")) && !reflect.DeepEqual(actual, records) {
 					t.Errorf("early shard=%d: collection=%s is %v, expected %v", earlyShard, name, actual, records)

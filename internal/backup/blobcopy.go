@@ -5,10 +5,56 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/nerola/logvec/internal/backup/verify"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/state/shard/shardimage"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
+
+// blobCopier fills the destination of a restore.
+type blobCopier struct {
+	source, destination objectstore.Store
+	// sourceBlobs has the sizes of the blobs in source. The others hold flushed tails, and are in destination.
+	sourceBlobs map[collection.ObjectID]uint64
+}
+
+// copyBlobs copies the blobs of the manifests of a shard. A blob of another shard gets a key of this one.
+func (c blobCopier) copyBlobs(ctx context.Context, collections *shardimage.Image) error {
+	originalIDs, segmentsByBlob := collections.AdoptBlobs(), map[collection.ObjectID][]collection.Segment{}
+	for _, info := range collections.ListCollections() {
+		for _, entry := range info.Manifest.Segments {
+			id := entry.Object
+			entry.Object = cmp.Or(originalIDs[id], id)
+			segmentsByBlob[id] = append(segmentsByBlob[id], entry)
+		}
+	}
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(copyConcurrency)
+	for id, size := range collections.ListBlobs() {
+		store, originalID := c.source, cmp.Or(originalIDs[id], id)
+		if _, isInSource := c.sourceBlobs[originalID]; !isInSource {
+			if store = c.destination; originalID == id {
+				continue
+			}
+		}
+		copies.Go(func() error {
+			blob := objectstore.NewBlobWriter(ctx, c.destination, id.FormatKey())
+			return cmp.Or(copyLiveSegments(ctx, store, segmentsByBlob[id], size, blob), blob.Close())
+		})
+	}
+	return copies.Wait()
+}
+
+// deleteShardBlobs deletes the flushed tails of a shard that the restored cluster lacks, after they were copied.
+func deleteShardBlobs(ctx context.Context, destination objectstore.Store, shard uint32) error {
+	keys, err := listKeys(ctx, destination, collection.FormatShardPrefix(shard))
+	for index := 0; index < len(keys) && err == nil; index++ {
+		err = destination.DeleteObject(ctx, keys[index])
+	}
+	return err
+}
 
 // copyLiveSegments writes a blob of size bytes that has segments, and zeros elsewhere. So it needs no other byte of
 // the source, and copies no deleted data.

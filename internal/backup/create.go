@@ -80,7 +80,7 @@ func (c Cluster) commitBackup(
 ) (Manifest, error) {
 	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
 	defer cancel()
-	manifest := Manifest{StartTime: time.Now().UTC(), Checkpoints: make([]Checkpoint, c.Log.GetShardCount()+1)}
+	manifest := Manifest{StartTime: time.Now().UTC()}
 	pending, err := c.beginEntry(ctx, creationTimeout, isScheduled)
 	if err != nil {
 		return Manifest{}, err
@@ -89,9 +89,8 @@ func (c Cluster) commitBackup(
 	var baseID ID
 	if base != nil {
 		baseID = base.ID
-		copy(manifest.Checkpoints, base.Checkpoints)
 	}
-	if err = c.writeCheckpointsBetweenReplacements(ctx, &manifest, pause); err == nil {
+	if err = c.writeCheckpointsBetweenMoves(ctx, &manifest, base, pause); err == nil {
 		manifest.EndTime = time.Now().UTC()
 		manifest.ExpireTime = manifest.EndTime.Add(retention)
 		committed := registryEntry{ID: manifest.ID, ExpireTime: manifest.ExpireTime, IsScheduled: isScheduled, Manifest: &manifest}

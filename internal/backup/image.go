@@ -18,11 +18,11 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/catalog"
-	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardimage"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -107,6 +107,7 @@ func (s *shardImage) visitKeys(visit visitFunc) error {
 type clusterImage struct {
 	// shards is indexed by statemachine.ShardID.
 	shards       []*shardImage
+	slots        slottable.Table
 	incarnations map[uint64]bool
 	// omitted collections count as deleted.
 	omitted map[collection.ID]bool
@@ -115,10 +116,11 @@ type clusterImage struct {
 // loadClusterImage loads a backup, and makes its checkpoints agree although they differ in time. What any
 // of them has deleted is deleted everywhere; of the rest, the catalog decides which collections exist.
 func loadClusterImage(ctx context.Context, store objectstore.Store, manifest *Manifest) (*clusterImage, error) {
-	if manifest.GetShardCount() < 1 {
-		return nil, errcode.Errorf(errcode.Corruption, "backup %d has no data shard", manifest.ID)
+	slots, err := manifest.getSlotTable()
+	if err != nil {
+		return nil, err
 	}
-	image := &clusterImage{shards: make([]*shardImage, len(manifest.Checkpoints)), incarnations: map[uint64]bool{}, omitted: map[collection.ID]bool{}}
+	image := &clusterImage{slots: slots, shards: make([]*shardImage, len(manifest.Checkpoints)), incarnations: map[uint64]bool{}, omitted: map[collection.ID]bool{}}
 	loads, ctx := errgroup.WithContext(ctx)
 	loads.SetLimit(loadConcurrency)
 	for index, checkpoint := range manifest.Checkpoints {
@@ -200,7 +202,7 @@ func (c *clusterImage) applyDeletions() (err error) {
 	var releasedDatabases []collection.DatabaseID
 	for index, dataShard := range c.shards[1:] {
 		for _, spec := range dataShard.catalog.ApplyDeletions(statemachine.ShardID(index+1), c) {
-			specs[shardclient.SelectShard(spec.Reference.ID, len(c.shards)-1)][spec.Reference.ID] = spec
+			specs[c.slots.FindOwner(spec.Reference.ID)][spec.Reference.ID] = spec
 		}
 		releasedDatabases = append(releasedDatabases, dataShard.catalog.ListDatabasesOfDeletedTenants(c)...)
 	}
@@ -259,5 +261,5 @@ func (c *clusterImage) HasCollection(id collection.ID) bool {
 }
 
 func (c *clusterImage) selectShard(id collection.ID) *shardimage.Image {
-	return c.shards[shardclient.SelectShard(id, len(c.shards)-1)].collections
+	return c.shards[c.slots.FindOwner(id)].collections
 }

@@ -11,6 +11,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -47,6 +49,9 @@ type Manifest struct {
 	// TenantVersion is tenant.ReadVersion before the first checkpoint, or 0 if unknown. A replica of an earlier release
 	// drops it from the registry, so no command may depend on it.
 	TenantVersion uint64 `json:"tenant_version,omitempty"`
+	// Slots and FoundingShardCount are set if a slot has moved, which needs version.SlotMoves.
+	Slots              slottable.Table `json:"slots,omitempty"`
+	FoundingShardCount int             `json:"founding_shard_count,omitempty"`
 }
 
 // Checkpoint is the state of one shard.
@@ -70,8 +75,20 @@ func (m *Manifest) GetWrittenBytes() (size int64) {
 	return size
 }
 
-// GetShardCount returns the number of data shards.
-func (m *Manifest) GetShardCount() int { return len(m.Checkpoints) - 1 }
+// GetShardCount returns the number of founding data shards, which a restored cluster starts with.
+func (m *Manifest) GetShardCount() int { return cmp.Or(m.FoundingShardCount, len(m.Checkpoints)-1) }
+
+// getSlotTable returns errcode.Corruption unless every slot is in a checkpoint.
+func (m *Manifest) getSlotTable() (slottable.Table, error) {
+	if m.GetShardCount() < 1 || m.GetShardCount() >= len(m.Checkpoints) {
+		return nil, errcode.Errorf(errcode.Corruption, "backup %d has no data shard, or lacks a founding one", m.ID)
+	}
+	table := slottable.NewFoundingTable(m.GetShardCount()).MergeRuns(m.Slots)
+	if table.ValidateRuns() != nil || int(slices.Max(table.ListOwners())) >= len(m.Checkpoints) {
+		return nil, errcode.Errorf(errcode.Corruption, "backup %d has a slot without a checkpoint", m.ID)
+	}
+	return table, nil
+}
 
 func formatManifestKey(id ID) string { return fmt.Sprintf("%s%016x", manifestPrefix, uint64(id)) }
 

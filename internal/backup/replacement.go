@@ -21,6 +21,7 @@ var errConcurrentReplacement = errcode.Errorf(errcode.Unavailable,
 	"a fork or a restore from the recycle bin replaced a collection during the checkpoints")
 
 // commitBackupBetweenReplacements repeats commitBackup after errConcurrentReplacement, with forks and restores paused.
+// It also repeats it after errConcurrentMove.
 func (c Cluster) commitBackupBetweenReplacements(
 	ctx context.Context, base *Manifest, retention time.Duration, isScheduled bool,
 ) (manifest Manifest, err error) {
@@ -28,6 +29,9 @@ func (c Cluster) commitBackupBetweenReplacements(
 	for range 1 + maxForkPauseCount {
 		startTime := time.Now()
 		manifest, err = c.commitBackup(ctx, base, retention, isScheduled, pause)
+		if errors.Is(err, errConcurrentMove) {
+			continue
+		}
 		if !errors.Is(err, errConcurrentReplacement) {
 			break
 		}

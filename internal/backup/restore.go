@@ -6,11 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/backup/verify"
 	"github.com/nerola/logvec/internal/log/lognode"
@@ -69,11 +68,19 @@ func Restore(ctx context.Context, source, destination objectstore.Store, manifes
 	// The source issues far fewer than one epoch per microsecond, so no key of it or of another restore is reused.
 	minEpoch := collection.FencingEpoch(time.Now().UnixMicro())
 	restoreID := wire.AppendUint64(nil, state.RestoreID)
-	for index, restored := range image.shards {
+	blobs := blobCopier{source: source, destination: destination, sourceBlobs: map[collection.ObjectID]uint64{}}
+	for index, restored := range image.shards[1:] {
+		maps.Copy(blobs.sourceBlobs, restored.collections.ListBlobs())
+		restored.collections.Detach(minEpoch)
+		if err := restored.flushTails(ctx, source, destination, manifest.Checkpoints[index+1].Entries); err != nil {
+			return result, fmt.Errorf("copy the records of shard=%d: %w", index+1, err)
+		}
+	}
+	image.returnSlots(manifest.GetShardCount())
+	for index, restored := range image.shards[:manifest.GetShardCount()+1] {
 		restored.keys[lognode.RestoreIDKey] = restoreID
 		if collections := restored.collections; collections != nil {
-			collections.Detach(minEpoch)
-			if err := restored.copyRecords(ctx, source, destination, manifest.Checkpoints[index].Entries); err != nil {
+			if err := blobs.copyBlobs(ctx, collections); err != nil {
 				return result, fmt.Errorf("copy the records of shard=%d: %w", index, err)
 			}
 			report, err := verify.CheckCollections(ctx, destination, collections.ListCollections())
@@ -87,6 +94,11 @@ func Restore(ctx context.Context, source, destination objectstore.Store, manifes
 			return result, err
 		}
 		state.Shards, image.shards[index] = append(state.Shards, file), nil
+	}
+	for shard := manifest.GetShardCount() + 1; shard < len(image.shards); shard++ {
+		if err := deleteShardBlobs(ctx, destination, uint32(shard)); err != nil {
+			return result, err
+		}
 	}
 	return result, putDocument(ctx, destination, initialStateKey, state)
 }
@@ -120,25 +132,8 @@ func (c *clusterImage) omitDamagedCollections(ctx context.Context, source object
 	return omitted, c.applyDeletions()
 }
 
-// copyRecords copies the blobs of the manifests, and writes the uncompacted records as new blobs.
-func (s *shardImage) copyRecords(ctx context.Context, source, destination objectstore.Store, entries File) error {
-	copies, copyContext := errgroup.WithContext(ctx)
-	copies.SetLimit(copyConcurrency)
-	segmentsByBlob := map[collection.ObjectID][]collection.Segment{}
-	for _, info := range s.collections.ListCollections() {
-		for _, entry := range info.Manifest.Segments {
-			segmentsByBlob[entry.Object] = append(segmentsByBlob[entry.Object], entry)
-		}
-	}
-	for id, size := range s.collections.ListBlobs() {
-		copies.Go(func() error {
-			blob := objectstore.NewBlobWriter(copyContext, destination, id.FormatKey())
-			return cmp.Or(copyLiveSegments(copyContext, source, segmentsByBlob[id], size, blob), blob.Close())
-		})
-	}
-	if err := copies.Wait(); err != nil {
-		return err
-	}
+// flushTails writes the uncompacted records as new blobs.
+func (s *shardImage) flushTails(ctx context.Context, source, destination objectstore.Store, entries File) error {
 	return entries.readPayloads(ctx, source, func(payloads statemachine.PayloadReader) error {
 		return s.collections.FlushTails(ctx, payloads, destination)
 	})

@@ -23,6 +23,7 @@ import (
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -48,7 +49,7 @@ func TestRestoreExecutesNoCreateIntentOfDeletedCollection(t *testing.T) {
 		early := source.createBackup(time.Hour)
 		// At most one of two data shards also has the catalog.
 		for testedShards := map[statemachine.ShardID]bool{}; len(testedShards) < 2; {
-			shardID := shardclient.SelectShard(collection.ID(uuid.MustParse(path.Base(source.api.GetOrCreateCollection(t, "notes")))), 3)
+			shardID := slottable.NewFoundingTable(3).FindOwner(collection.ID(uuid.MustParse(path.Base(source.api.GetOrCreateCollection(t, "notes")))))
 			// Another client's deletion leaves the create intent unfinished.
 			requireNoError(t, catalog.NewClient(source.backups.Log).DeleteCollection(t.Context(), owner, catalog.DefaultDatabaseName, "notes"))
 			if testedShards[shardID] {

@@ -58,6 +58,8 @@ type ServiceConfig struct {
 	Registerer prometheus.Registerer
 	// MaxSweepInterval shortens the time between two sweeps, if it is positive.
 	MaxSweepInterval time.Duration
+	// GetShardCount, if not nil, returns the number of data shards including the added ones, or 0 if that is unknown.
+	GetShardCount func() int
 	// LeaseDuration is a result of ComputeLeaseDuration.
 	LeaseDuration time.Duration
 	// Flow, if not nil, paces the transfers.
@@ -211,7 +213,11 @@ func (s *service) sweepHolds(
 	isReleased func(ID) bool,
 ) (err error) {
 	var heldBytes uint64
-	for shardID := statemachine.ShardID(1); int(shardID) <= shards.GetShardCount() && ctx.Err() == nil; shardID++ {
+	shardCount := shards.GetShardCount()
+	if s.GetShardCount != nil {
+		shardCount = max(shardCount, s.GetShardCount())
+	}
+	for shardID := statemachine.ShardID(1); int(shardID) <= shardCount && ctx.Err() == nil; shardID++ {
 		holds, shardErr := shards.ListHolds(ctx, shardID)
 		if shardErr == nil && holds.History < history {
 			shardErr = shards.StartHistory(ctx, shardID, history)

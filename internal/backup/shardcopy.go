@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -49,6 +50,9 @@ type checkpointLog struct {
 
 func (l checkpointLog) ReadBulk(_ context.Context, address statemachine.Address, body []byte) ([]byte, error) {
 	result, err := l.machine.Read(&statemachine.Query{Kind: address.Kind, Body: body})
+	if errcode.GetCode(err) == errcode.Moved {
+		return nil, errConcurrentMove
+	}
 	if err != nil || result.Complete == nil {
 		return result.Body, err
 	}

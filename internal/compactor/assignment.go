@@ -9,7 +9,6 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement"
-	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -36,6 +35,9 @@ func FollowMap(name string, shardCount int, getMap func() *placement.Map) func()
 		defer mutex.Unlock()
 		if current := getMap(); current != lastMap {
 			lastMap, scopes = current, assignScopes(name, current)
+			if current.GetShardCount() > len(fullScopes) {
+				fullScopes = newFullScopes(current.GetShardCount())
+			}
 		}
 		if scopes != nil {
 			listedTime = time.Now()
@@ -74,7 +76,7 @@ func assignScopes(name string, m *placement.Map) Scopes {
 	}
 	largeByShard := map[statemachine.ShardID][]collection.ID{}
 	for id := range m.Collections {
-		shardID := shardclient.SelectShard(id, m.GetShardCount())
+		shardID := m.SelectShard(id)
 		largeByShard[shardID] = append(largeByShard[shardID], id)
 	}
 	scopes := Scopes{}

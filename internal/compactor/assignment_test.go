@@ -11,9 +11,9 @@ import (
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/placementtest"
 	"github.com/nerola/logvec/internal/placement/pool"
-	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
 )
 
 const assignedShardCount = 60
@@ -60,7 +60,7 @@ func TestEveryJobHasACompactorInEveryDeployment(t *testing.T) {
 			isMisplaced := func(member *placement.Member) bool {
 				return member.IsPool != (counts[2] > 0) || counts[0] > 1 && member == ordinary[0]
 			}
-			if (len(large) > 0) != (shardID == shardclient.SelectShard(largeID, assignedShardCount)) || slices.ContainsFunc(large, isMisplaced) {
+			if (len(large) > 0) != (shardID == slottable.NewFoundingTable(assignedShardCount).FindOwner(largeID)) || slices.ContainsFunc(large, isMisplaced) {
 				t.Fatalf("counts=%v shard=%d: compactors of the large collection=%v", counts, shardID, large)
 			}
 		}
@@ -85,7 +85,7 @@ func TestLargeJobsAvoidTheMachinesThatServeTheCollection(t *testing.T) {
 		"de":  {{Owner: "a-query", Standby: "d-query"}, {Owner: "b-query"}, {Owner: "c-query"}, {Owner: "c-query"}},
 	} {
 		m.Collections = pool.Table{id: {Slices: assigned}}
-		_, large := listPrimaries(m, shardclient.SelectShard(id, assignedShardCount))
+		_, large := listPrimaries(m, slottable.NewFoundingTable(assignedShardCount).FindOwner(id))
 		if !slices.EqualFunc(large, []byte(expected), func(member *placement.Member, name byte) bool { return member.Name == string(name) }) {
 			t.Errorf("slices=%v: compactors=%v, expected %s", assigned, large, expected)
 		}

@@ -125,7 +125,7 @@ type Compactor struct {
 	// packReadSlots has one semaphore per shard. A busy log node paces reads, and jobs that shared its rate
 	// would all finish reading, and start building, at the same time.
 	// A flush is acquired only with the slot, so its duration includes no wait for other flushes.
-	packReadSlots []*semaphore.Weighted
+	packReadSlots sync.Map // of *semaphore.Weighted, by ShardID
 	// mergeSpace has mergeSpaceBytes units: the part of the disk cache that the inputs of large merges may fill.
 	mergeSpace      *semaphore.Weighted
 	mergeSpaceBytes int64
@@ -195,9 +195,6 @@ func Start(config Config) *Compactor {
 	c.mergeSpaceBytes = capacityBytes / 4 * 3
 	c.mergeSpace, c.uncachedBuilds = semaphore.NewWeighted(c.mergeSpaceBytes), semaphore.NewWeighted(maxUncachedBuildCount)
 	c.flushMemory, c.mergeLimit.BytesPerSecond = semaphore.NewWeighted(config.FlushMemoryBytes), config.MergeRate
-	for range config.Log.GetShardCount() {
-		c.packReadSlots = append(c.packReadSlots, semaphore.NewWeighted(1))
-	}
 	c.goroutines.Go(func() { c.followScopes(ctx) })
 	c.goroutines.Go(func() { c.sweepOrphans(ctx) })
 	c.goroutines.Go(func() {
@@ -208,6 +205,11 @@ func Start(config Config) *Compactor {
 		}
 	})
 	return c
+}
+
+func (c *Compactor) getPackReadSlot(shardID statemachine.ShardID) *semaphore.Weighted {
+	slot, _ := c.packReadSlots.LoadOrStore(shardID, semaphore.NewWeighted(1))
+	return slot.(*semaphore.Weighted)
 }
 
 // Close abandons the running jobs, revokes them so that other compactors need not wait for their leases,

@@ -140,10 +140,10 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shardproto.JobCla
 	}
 	releaseReadSlot := func() {}
 	if class == shardproto.ClassFlush {
-		if p.packReadSlots[p.shardID-1].Acquire(ctx, 1) != nil {
+		if p.getPackReadSlot(p.shardID).Acquire(ctx, 1) != nil {
 			return
 		}
-		releaseReadSlot = sync.OnceFunc(func() { p.packReadSlots[p.shardID-1].Release(1) })
+		releaseReadSlot = sync.OnceFunc(func() { p.getPackReadSlot(p.shardID).Release(1) })
 		defer releaseReadSlot()
 	}
 	if p.isSuspended(class) {

@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -24,7 +25,7 @@ func TestSmallFlushesDoNotWaitForAQueueOfLargerOnes(t *testing.T) {
 		references := map[statemachine.ShardID]collection.Reference{}
 		for number := 0; len(references) < shardCount; number++ {
 			reference := f.createCollection(number)
-			references[shardclient.SelectShard(reference.ID, shardCount)] = reference
+			references[slottable.NewFoundingTable(shardCount).FindOwner(reference.ID)] = reference
 		}
 		// Four slots take 100 s for the large flushes.
 		f.startCompactor(Config{Store: rateLimitedStore{f.store, 2000}, Concurrency: 1, PollInterval: time.Second})

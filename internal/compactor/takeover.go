@@ -129,7 +129,7 @@ func (p *shardPoller) probeUploadRate(ctx context.Context, epoch collection.Fenc
 	if probe.failureSuspension.isActive() {
 		return 0
 	}
-	logBytes := min(len(p.packReadSlots), maxLogProbeRatio) * sizeBytes
+	logBytes := min(p.shards.GetShardCount(), maxLogProbeRatio) * sizeBytes
 	if p.readProbeLog(ctx, epoch, logBytes) != nil || p.transferProbeBlob(ctx, epoch, sizeBytes, shardproto.TransferUpload) != nil {
 		probe.failureSuspension.recordFailure(uploadProbeTimeout, maxSuspension)
 		return 0
@@ -141,10 +141,10 @@ func (p *shardPoller) probeUploadRate(ctx context.Context, epoch collection.Fenc
 
 // readProbeLog holds the shard's read slot, so it measures the rate that a flush would have.
 func (p *shardPoller) readProbeLog(ctx context.Context, epoch collection.FencingEpoch, sizeBytes int) error {
-	if err := p.packReadSlots[p.shardID-1].Acquire(ctx, 1); err != nil {
+	if err := p.getPackReadSlot(p.shardID).Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer p.packReadSlots[p.shardID-1].Release(1)
+	defer p.getPackReadSlot(p.shardID).Release(1)
 	ctx, cancel := context.WithTimeout(ctx, uploadProbeTimeout)
 	defer cancel()
 	return errors.Join(p.shards.ProbeJobLog(ctx, shardclient.Job{Shard: p.shardID, Epoch: epoch, Class: shardproto.ClassFlush}, sizeBytes), ctx.Err())

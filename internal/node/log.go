@@ -14,6 +14,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/state/catalog"
+	"github.com/nerola/logvec/internal/state/reshard"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/identity"
@@ -71,9 +72,16 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 	}
 	leaseDuration := backup.ComputeLeaseDuration(config.Policy.PurgeAge)
 	backupFlow := config.controller.GetFlow(overload.ClassMaintenance)
+	config.Policy.MoveFlow = backupFlow
 	backups := backup.NewService(backup.ServiceConfig{
 		Policy: config.Backup, Network: config.Network, Store: config.Store, Logger: config.Logger, Registerer: config.Registerer,
 		MaxSweepInterval: purgeInterval, LeaseDuration: leaseDuration, Flow: backupFlow,
+		GetShardCount: func() int {
+			if logNode := startedLog.Load(); logNode != nil {
+				return logNode.GetShardCount()
+			}
+			return 0
+		},
 	})
 	restored := &backup.InitialLoader{Store: config.Store, ShardCount: initialCluster.ShardCount, Logger: config.Logger}
 	recycleAge := config.Policy.GetRecycleAge()
@@ -88,6 +96,9 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		Controller: config.controller, Logger: config.Logger, Registerer: config.Registerer,
 		Services: []statemachine.Service{
 			shard.NewService(config.Policy), catalog.NewService(recycleAge), catalog.NewTenantService(recycleAge), backups,
+		},
+		RunResharding: func(ctx context.Context, log statemachine.Client) {
+			reshard.RunController(ctx, log, reshard.Config{IsPaused: backup.IsReadingShards, Logger: config.Logger})
 		},
 		LoadInitialKeys: restored.LoadKeys,
 		ClaimFounding:   node.store.ClaimFounding,

@@ -113,7 +113,8 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	node.serveGateway(httpServer, config.HTTPListener)
 	node.statusPage = statuspage.NewHandler(statuspage.Config{
 		NodeName: config.Name, GetClusterStatus: membership.NewClient(client).GetStatus,
-		ShardCount: client.GetShardCount(), GetShardStatistics: shards.GetStatistics,
+		GetShardCount:      func() int { return max(client.GetShardCount(), member.GetMap().GetShardCount()) },
+		GetShardStatistics: shards.GetStatistics,
 	})
 	// Leaving comes first in a shutdown, so that peers stop routing here while the gateway drains.
 	node.addLeave(member, config.Logger)

@@ -232,7 +232,7 @@ func (f *receiptFile) writeSlots(shards map[statemachine.ShardID]struct{}) (err 
 		if err := f.reopenFile(); err != nil {
 			return err
 		}
-		for shard := range statemachine.ShardID(f.client.GetShardCount() + 1) {
+		for shard := range statemachine.MaxShardID + 1 {
 			if f.client.GetReceipt(shard) != (logproto.Receipt{}) {
 				shards[shard] = struct{}{}
 			}
@@ -252,7 +252,7 @@ func (f *receiptFile) writeSlots(shards map[statemachine.ShardID]struct{}) (err 
 
 func (f *receiptFile) reopenFile() (err error) {
 	f.closeFile()
-	f.slots = make([]byte, (f.client.GetShardCount()+1)*receiptSlotBytes)
+	f.slots = make([]byte, (statemachine.MaxShardID+1)*receiptSlotBytes)
 	f.file, err = os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err == nil {
 		f.fileInfo, err = f.file.Stat()

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -15,8 +16,10 @@ type Map struct {
 	memberIndex
 	// Shards is indexed by ShardID.
 	Shards []Shard
-	// Ranges divides the hashes of collection IDs into ranges of equal width, equally many per data shard.
+	// Ranges divides the hashes of collection IDs into ranges of equal width. Each is a founding shard or a hash slot.
 	Ranges []Range
+	// CatalogRanges has the query nodes beside each founding shard. It is nil while Ranges implies those.
+	CatalogRanges []Range
 }
 
 // memberIndex holds what depends only on State.Members, so that a change of shards does not compute it again.
@@ -110,6 +113,30 @@ func (m *Map) GetMember(name string) *Member { return m.membersByName[name] }
 // GetShardCount returns the number of data shards.
 func (m *Map) GetShardCount() int { return max(0, len(m.Shards)-1) }
 
+// GetFoundingShardCount returns the number of data shards that hold catalogs.
+func (m *Map) GetFoundingShardCount() int { return m.GetShardCount() - m.AddedShardCount }
+
+// SelectShard returns the data shard of a collection. The map must not be zero.
+func (m *Map) SelectShard(id collection.ID) statemachine.ShardID {
+	slotCount := collection.CountHashSlots(m.GetFoundingShardCount())
+	return m.getSlotOwner(id.GetHashSlot(slotCount), slotCount)
+}
+
+// GetRangeShard returns the data shard of Ranges[index].
+func (m *Map) GetRangeShard(index int) statemachine.ShardID {
+	return m.getSlotOwner(collection.HashSlot(index), len(m.Ranges))
+}
+
+// getSlotOwner ignores an owner that the map lacks, as it can after an accepted loss.
+func (m *Map) getSlotOwner(slot collection.HashSlot, slotCount int) statemachine.ShardID {
+	if m.Slots != nil {
+		if owner := m.Slots.FindRun(slot).Owner; int(owner) < len(m.Shards) {
+			return owner
+		}
+	}
+	return statemachine.ShardID(int(slot)*m.GetFoundingShardCount()/slotCount + 1)
+}
+
 // GetRange returns the range that contains the XXH64 hash of a collection ID.
 func (m *Map) GetRange(hash uint64) *Range {
 	if len(m.Ranges) == 0 {
@@ -117,13 +144,4 @@ func (m *Map) GetRange(hash uint64) *Range {
 	}
 	index, _ := bits.Mul64(hash, uint64(len(m.Ranges)))
 	return &m.Ranges[index]
-}
-
-// GetShardRanges returns the ranges of a data shard, or nil for an unknown shard.
-func (m *Map) GetShardRanges(shard statemachine.ShardID) []Range {
-	if shard == statemachine.SystemShard || int(shard) >= len(m.Shards) {
-		return nil
-	}
-	rangeCount := len(m.Ranges) / m.GetShardCount()
-	return m.Ranges[int(shard-1)*rangeCount:][:rangeCount]
 }

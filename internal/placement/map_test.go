@@ -55,10 +55,10 @@ func TestOwnersFollowTheLeaderAndTheReplicas(t *testing.T) {
 		checkOwners(current.GetRange(hash).Owners, current.Shards[statemachine.SelectShard(hash, 60)].Replicas...)
 	}
 	state, replicas := electLastReplica(current), current.Shards[1].Replicas
-	checkOwners(placement.NewMap(state, current).GetShardRanges(1)[0].Owners, replicas[2], replicas[0], replicas[1])
+	checkOwners(placement.NewMap(state, current).Ranges[0].Owners, replicas[2], replicas[0], replicas[1])
 	state.Members = maps.Clone(state.Members)
 	delete(state.Members, current.Ranges[0].Owners[2].Name)
-	checkOwners(placement.NewMap(state, current).GetShardRanges(1)[0].Owners, replicas[0], replicas[1])
+	checkOwners(placement.NewMap(state, current).Ranges[0].Owners, replicas[0], replicas[1])
 }
 
 func TestJoiningStandaloneNodeTakesAnEvenShareAndNothingElseMoves(t *testing.T) {

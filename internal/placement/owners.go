@@ -14,9 +14,9 @@ const maxSpreadOwnerCount = 3
 // assignRanges gives each shard to the query nodes on the machines of its replicas, and spreads the other shards
 // over the standalone query nodes.
 func (m *Map) assignRanges() {
-	m.Ranges = make([]Range, m.GetShardCount())
-	for index := range m.Ranges {
-		m.Ranges[index].Owners = m.listColocatedOwners(&m.Shards[index+1])
+	colocated := make([]Range, m.GetShardCount())
+	for index := range colocated {
+		colocated[index].Owners = m.listColocatedOwners(&m.Shards[index+1])
 	}
 	nodes := m.standaloneNodes
 	for _, fallback := range [][]*Member{m.QueryNodes, m.PoolNodes} {
@@ -24,19 +24,26 @@ func (m *Map) assignRanges() {
 			nodes = fallback
 		}
 	}
-	if len(nodes) == 0 || !slices.ContainsFunc(m.Ranges, func(colocated Range) bool { return len(colocated.Owners) == 0 }) {
+	switch isSpread := func(shard Range) bool { return len(shard.Owners) == 0 }; {
+	case len(nodes) > 0 && slices.ContainsFunc(colocated, isSpread):
+		if m.spreadRanges == nil {
+			m.spreadRanges = spreadOverNodes(m.GetFoundingShardCount(), nodes)
+		}
+		m.Ranges = slices.Clone(m.spreadRanges)
+	case m.Slots != nil:
+		m.Ranges = make([]Range, m.Slots.GetAllSlots().GetLength())
+	default:
+		m.Ranges = colocated
 		return
 	}
-	if m.spreadRanges == nil {
-		m.spreadRanges = spreadOverNodes(m.GetShardCount(), nodes)
-	}
-	ranges := slices.Clone(m.spreadRanges)
-	for index := range ranges {
-		if colocated := m.Ranges[index*len(m.Ranges)/len(ranges)]; len(colocated.Owners) > 0 {
-			ranges[index] = colocated
+	for index := range m.Ranges {
+		if shard := colocated[m.GetRangeShard(index)-1]; len(shard.Owners) > 0 {
+			m.Ranges[index] = shard
 		}
 	}
-	m.Ranges = ranges
+	if m.Slots != nil {
+		m.CatalogRanges = colocated[:m.GetFoundingShardCount()]
+	}
 }
 
 // listColocatedOwners returns nil if standalone nodes should own the shard, because its leader's machine has no query node.

@@ -7,6 +7,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
 )
 
 // State is the transmitted form of a Map. It is immutable.
@@ -17,6 +18,9 @@ type State struct {
 	Assignments map[statemachine.ShardID]Assignment
 	// Collections locates the large collections.
 	Collections pool.Table `cbor:",omitempty"`
+	// Slots is nil while all slots are in their founding shards. AddedShardCount counts the other shards.
+	Slots           slottable.Table `cbor:",omitempty"`
+	AddedShardCount int             `cbor:",omitempty"`
 }
 
 // Assignment locates a shard, by the names of log nodes.
@@ -26,18 +30,23 @@ type Assignment struct {
 	Replicas []string
 	// Leader is the last reported leader, or empty.
 	Leader string
+	// Founders is set while an added shard is being created.
+	Founders []Founder `cbor:",omitempty"`
 }
 
 func (a Assignment) isEqual(other Assignment) bool {
-	return a.Cell == other.Cell && a.Leader == other.Leader && slices.Equal(a.Replicas, other.Replicas)
+	return a.Cell == other.Cell && a.Leader == other.Leader && slices.Equal(a.Replicas, other.Replicas) &&
+		slices.Equal(a.Founders, other.Founders)
 }
 
 // Delta is the difference between two States. Its size does not depend on the size of the cluster.
 type Delta struct {
-	Version     uint64
-	Members     Changes[string, Member]                   `cbor:",omitzero"`
-	Assignments Changes[statemachine.ShardID, Assignment] `cbor:",omitzero"`
-	Collections Changes[collection.ID, *pool.Assignment]  `cbor:",omitzero"`
+	Version         uint64
+	Members         Changes[string, Member]                   `cbor:",omitzero"`
+	Assignments     Changes[statemachine.ShardID, Assignment] `cbor:",omitzero"`
+	Collections     Changes[collection.ID, *pool.Assignment]  `cbor:",omitzero"`
+	Slots           []slottable.Run                           `cbor:",omitempty"`
+	AddedShardCount int                                       `cbor:",omitempty"`
 }
 
 // ComputeDelta returns the Delta that turns s into next.
@@ -47,6 +56,7 @@ func (s *State) ComputeDelta(next *State) Delta {
 		Members:     computeChanges(s.Members, next.Members, func(left, right Member) bool { return left == right }),
 		Assignments: computeChanges(s.Assignments, next.Assignments, Assignment.isEqual),
 		Collections: computeChanges(s.Collections, next.Collections, (*pool.Assignment).IsEqual),
+		Slots:       s.Slots.ListChangedRuns(next.Slots), AddedShardCount: next.AddedShardCount,
 	}
 }
 
@@ -57,6 +67,7 @@ func (s *State) ApplyDelta(delta *Delta) State {
 		Members:     delta.Members.applyTo(s.Members),
 		Assignments: delta.Assignments.applyTo(s.Assignments),
 		Collections: delta.Collections.applyTo(s.Collections),
+		Slots:       s.Slots.ReplaceRuns(delta.Slots), AddedShardCount: delta.AddedShardCount,
 	}
 }
 

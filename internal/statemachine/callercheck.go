@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"context"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -12,8 +13,13 @@ import (
 // started to fail, or after its Propose had returned or its process had ended. Equal keys of unrelated data cost only time.
 type OrderKey uint64
 
+// AllOrderKeys marks a command that counts as a write with every key, and waits for none.
+const AllOrderKeys OrderKey = math.MaxUint64
+
 // HashOrderKey returns the OrderKey of the data with that name or ID.
-func HashOrderKey(name []byte) OrderKey { return OrderKey(max(xxhash.Sum64(name), 1)) }
+func HashOrderKey(name []byte) OrderKey {
+	return min(max(OrderKey(xxhash.Sum64(name)), 1), AllOrderKeys-1)
+}
 
 // BindOrderKey returns the Propose method of client for commands with the OrderKey of name.
 func BindOrderKey(client Client, name []byte) func(context.Context, Address, []byte) ([]byte, error) {

@@ -19,7 +19,10 @@ type ShardID uint32
 // SystemShard holds membership, placement, tenants and keys.
 const SystemShard ShardID = 0
 
-// SelectShard returns the data shard whose hash range contains hash.
+// MaxShardID bounds the Raft groups of a cluster, each of which costs heartbeats. It leaves every shard two hash slots.
+const MaxShardID ShardID = 4096
+
+// SelectShard returns the founding data shard whose hash range contains hash.
 func SelectShard(hash uint64, shardCount int) ShardID {
 	index, _ := bits.Mul64(hash, uint64(shardCount))
 	return ShardID(index) + 1
@@ -244,7 +247,8 @@ type Client interface {
 	ReadHint(ctx context.Context, address Address, body []byte) ([]byte, error)
 	// ReadBulkHint is ReadHint on the connection of ReadBulk. It suits logged records, which never change.
 	ReadBulkHint(ctx context.Context, address Address, body []byte) ([]byte, error)
-	// GetShardCount returns the number of data shards, which is fixed when the cluster is created.
+	// GetShardCount returns the number of data shards with which the cluster was founded. They hold the catalogs.
+	// Shards that were added later have higher IDs.
 	GetShardCount() int
 }
 

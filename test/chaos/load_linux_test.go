@@ -102,18 +102,16 @@ func (c *cluster) emptyQueryCaches() {
 }
 
 func (c *cluster) scanCollections() (infos []shardproto.CollectionInfo, err error) {
-	for index := range shardCount {
+	shards := shardclient.NewClient(c.log)
+	err = shards.VisitShards(c.t.Context(), func(shardID statemachine.ShardID, _ func(collection.ID) bool) error {
 		for after := (collection.ID{}); ; after = infos[len(infos)-1].Reference.ID {
-			page, err := shardclient.NewClient(c.log).ScanCollections(c.t.Context(), statemachine.ShardID(index+1), after, 1000)
-			if err != nil {
-				return nil, err
-			}
+			page, err := shards.ScanCollections(c.t.Context(), shardID, after, 1000)
 			if infos = append(infos, page...); len(page) == 0 {
-				break
+				return err
 			}
 		}
-	}
-	return infos, nil
+	})
+	return infos, err
 }
 
 // listBlobSizes adds up the parts of each blob in the bucket.

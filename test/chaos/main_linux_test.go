@@ -23,6 +23,7 @@ var (
 	replicasFlag      = flag.Int("chaos.replicas", 3, "replication factor: 3 or 5")
 	cellsFlag         = flag.Int("chaos.cells", 1, "cells of the tests with random faults")
 	serversFlag       = flag.Bool("chaos.servers", false, "run each log node as a server of a cell, and each query node as a server of the pool")
+	growthFlag        = flag.Int("chaos.growth", 0, "servers to which TestGrowthAndShrinkingFailNoRequest grows; at least 12")
 	holdFlag          = flag.Duration("chaos.hold", 1500*time.Millisecond, "mean duration of a fault")
 	thinkTimeFlag     = flag.Duration("chaos.think-time", 20*time.Millisecond, "mean pause of a history client between requests")
 	dimensionFlag     = flag.Int("chaos.dimension", 32, "dimension of the history clients' vectors")

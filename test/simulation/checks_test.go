@@ -65,17 +65,17 @@ func (c *cluster) scanCollections() ([]shardproto.CollectionInfo, error) {
 	defer cancel()
 	startTime := time.Now()
 	var infos []shardproto.CollectionInfo
-	for index := range c.ShardCount {
+	err := c.shards.VisitShards(ctx, func(shardID statemachine.ShardID, _ func(collection.ID) bool) error {
 		for after := (collection.ID{}); ; after = infos[len(infos)-1].Reference.ID {
-			page, err := c.shards.ScanCollections(ctx, statemachine.ShardID(index+1), after, 100)
-			if err != nil {
-				return nil, err
-			}
-			if len(page) == 0 {
-				break
+			page, err := c.shards.ScanCollections(ctx, shardID, after, 100)
+			if err != nil || len(page) == 0 {
+				return err
 			}
 			infos = append(infos, page...)
 		}
+	})
+	if err != nil {
+		return nil, err
 	}
 	for _, info := range infos {
 		for _, entry := range info.Manifest.Segments {
@@ -99,7 +99,7 @@ func (c *cluster) startManifestMonitor() (stop func()) {
 
 // monitorManifests checks, until ctx ends, that offsets, versions and partition counts only grow.
 func (c *cluster) monitorManifests(ctx context.Context) {
-	latest := map[collection.ID]shardproto.CollectionInfo{}
+	latest, owners := map[collection.ID]shardproto.CollectionInfo{}, map[collection.ID]statemachine.ShardID{}
 	for clock.SleepFor(ctx, pollInterval) {
 		infos, _ := c.scanCollections() // A shard may have no quorum.
 		for _, info := range infos {
@@ -112,7 +112,11 @@ func (c *cluster) monitorManifests(ctx context.Context) {
 				c.counters.addCount("manifest with a large segment", 1)
 			}
 			c.counters.addCount("split", int(manifest.PartitionBits)-int(previous.Manifest.PartitionBits))
-			latest[info.Reference.ID] = info
+			id := info.Reference.ID
+			if owners[id] != 0 && owners[id] != c.shards.SelectShard(id) {
+				c.counters.addCount("moved collection", 1)
+			}
+			latest[id], owners[id] = info, c.shards.SelectShard(id)
 		}
 	}
 }
@@ -206,6 +210,7 @@ func (c *cluster) waitForConvergence() {
 	if len(oldFiles) == 0 {
 		c.t.Fatalf("directory=%s has no file with suffix=%s on any node", walDirectory, walSuffix)
 	}
+	c.waitUntil(c.checkSlots)
 	c.waitUntil(c.checkReplication)
 	c.waitUntil(c.checkCompaction)
 	c.waitUntil(c.removeHiddenCollections)

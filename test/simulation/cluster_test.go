@@ -20,6 +20,7 @@ import (
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/rpc/rpctest"
+	"github.com/nerola/logvec/internal/state/shard/policy"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 )
 
@@ -64,6 +65,8 @@ type cluster struct {
 	auditOverflow func() error
 	// jobPause, if not nil, pauses the next job that reaches its step.
 	jobPause atomic.Pointer[jobPause]
+	// moveCrash, if not nil, crashes the next leader that has taken that step of a slot move.
+	moveCrash atomic.Pointer[policy.MoveStep]
 	// backgroundCount counts delayed requests and paused jobs.
 	backgroundCount atomic.Int64
 

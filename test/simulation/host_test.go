@@ -281,6 +281,7 @@ func (p *process) createLogConfig(common node.Config) node.LogConfig {
 		RetentionPeriod: c.RetentionPeriod, ReplacementDelay: c.ReplacementDelay, BatchInterval: c.BatchInterval, Policy: c.Policy,
 		FinalizationDelay: c.FinalizationDelay,
 	}
+	config.Policy.OnMoveStep = p.reachMoveStep
 	if p.host.isFounder {
 		config.InitialCluster = c.initial
 	}

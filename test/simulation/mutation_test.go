@@ -95,13 +95,15 @@ var (
 
 // TestMutationsMatchTheSource keeps the list current between runs of TestMutationsAreDetected.
 func TestMutationsMatchTheSource(t *testing.T) {
-	for _, m := range slices.Concat(mutations, restartMutations) {
+	for _, m := range slices.Concat(mutations, moveMutations, scriptedMoveMutations, restartMutations) {
 		t.Run(m.name, func(t *testing.T) { m.writeOverlay(t) })
 	}
 }
 
 // TestMutationsAreDetected requires that TestSimulation fails without each safety mechanism.
-func TestMutationsAreDetected(t *testing.T) {
+func TestMutationsAreDetected(t *testing.T) { requireDetection(t, "TestSimulation", mutations) }
+
+func requireDetection(t *testing.T, testName string, mutations []mutation) {
 	if !*mutationsFlag {
 		t.Skip("run make test-mutations")
 	}
@@ -113,7 +115,7 @@ func TestMutationsAreDetected(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", m.writeOverlay(t), "-vet=off", "-count=1", "-v", "-timeout=0",
-				"-run=^TestSimulation$", ".", fmt.Sprint("-seed=", *firstSeedFlag), fmt.Sprint("-seed-count=", seedCount),
+				"-run=^"+testName+"$", ".", fmt.Sprint("-seed=", *firstSeedFlag), fmt.Sprint("-seed-count=", seedCount),
 				fmt.Sprint("-max-failures=", *maxFailuresFlag)).CombinedOutput()
 			failures, runCount := failurePattern.FindAllSubmatch(output, -1), runCountPattern.FindSubmatch(output)
 			if len(failures) == 0 || runCount == nil {

@@ -58,18 +58,22 @@ func listRestartTests(t *testing.T) (names []string) {
 // TestRestartMutationsAreDetected requires that a test of the mutated package fails. Most parts of the rule matter
 // only in a race that random faults do not reach, so those tests script the messages.
 func TestRestartMutationsAreDetected(t *testing.T) {
+	requireScriptedDetection(t, raftDirectory, "^("+strings.Join(listRestartTests(t), "|")+")$", restartMutations)
+}
+
+// requireScriptedDetection runs the tests that match pattern, in a directory below internal.
+func requireScriptedDetection(t *testing.T, directory, pattern string, mutations []mutation) {
 	if !*mutationsFlag {
 		t.Skip("run make test-mutations")
 	}
-	pattern := "^(" + strings.Join(listRestartTests(t), "|") + ")$"
 	runTests := func(t *testing.T, m mutation) ([]byte, error) {
 		return exec.CommandContext(t.Context(), "go", "test", "-overlay", m.writeOverlay(t), "-vet=off", "-count=1", "-timeout=2m", "-run="+pattern,
-			path.Join("../../internal", raftDirectory)).CombinedOutput()
+			path.Join("../../internal", directory)).CombinedOutput()
 	}
-	if output, err := runTests(t, mutation{path: restartMutations[0].path}); err != nil {
+	if output, err := runTests(t, mutation{path: mutations[0].path}); err != nil {
 		t.Fatalf("the tests fail without a mutation: %v\n%s", err, output)
 	}
-	for _, m := range restartMutations {
+	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			output, _ := runTests(t, m)

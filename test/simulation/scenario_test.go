@@ -18,6 +18,8 @@ type scenario struct {
 	// With HasUpgrade, the first hosts start with a binary of version.Base.
 	HasUpgrade        bool
 	FinalizationDelay time.Duration
+	// With HasSlotMoves, the shard count changes during the faults.
+	HasSlotMoves bool
 
 	WALBytes, EntryCacheBytes                                            int64
 	CheckpointInterval, RetentionPeriod, ReplacementDelay, BatchInterval time.Duration

@@ -95,6 +95,10 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 		upgradeRandom := deriveRandom(random)
 		clients.Go(func() { c.runUpgrade(faultContext, upgradeRandom) })
 	}
+	if c.HasSlotMoves {
+		moveRandom := deriveRandom(random)
+		clients.Go(func() { c.runSlotMoves(faultContext, moveRandom) })
+	}
 	c.injectFaults(faultContext, deriveRandom(random))
 	time.Sleep(c.FaultPeriod / 7)
 	stopClients()

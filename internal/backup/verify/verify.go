@@ -70,28 +70,29 @@ func (r *Report) GetError() error {
 
 // CheckCluster checks the collections of a running cluster for which isSelected is true.
 func CheckCluster(ctx context.Context, shards *shardclient.Client, store objectstore.Store, isSelected func(collection.Reference) bool) (total Report, _ error) {
-	for shardID := statemachine.ShardID(1); int(shardID) <= shards.GetShardCount(); shardID++ {
+	err := shards.VisitShards(ctx, func(shardID statemachine.ShardID, isNew func(collection.ID) bool) error {
 		var group []shardproto.CollectionInfo
 		for after, isLast := (collection.ID{}), false; !isLast; {
 			page, err := shards.ScanCollections(ctx, shardID, after, maxGroupLength)
 			if err != nil {
-				return total, err
+				return err
 			}
 			for _, info := range page {
-				if after = info.Reference.ID; isSelected(info.Reference) {
+				if after = info.Reference.ID; isNew(after) && isSelected(info.Reference) {
 					group = append(group, info)
 				}
 			}
 			if isLast = len(page) == 0; isLast || len(group) >= maxGroupLength {
 				report, err := checkLiveCollections(ctx, shards, store, group)
 				if total.AddReport(report); err != nil {
-					return total, err
+					return err
 				}
 				group = nil
 			}
 		}
-	}
-	return total, nil
+		return nil
+	})
+	return total, err
 }
 
 // checkLiveCollections checks again, with its current manifest, each collection whose failed segment was replaced.
@@ -130,7 +131,7 @@ func checkLiveCollections(ctx context.Context, shards *shardclient.Client, store
 
 // compareSegments orders by location. The partitions of a split refer to equal segments.
 func compareSegments(left, right collection.Segment) int {
-	return cmp.Or(cmp.Compare(left.Object.Epoch, right.Object.Epoch), cmp.Compare(left.Object.Sequence, right.Object.Sequence), cmp.Compare(left.Position, right.Position))
+	return cmp.Or(collection.CompareObjectIDs(left.Object, right.Object), cmp.Compare(left.Position, right.Position))
 }
 
 // CheckCollections reads every segment of manifests of one shard. An unavailable store is an error, not damage.

@@ -24,6 +24,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/lazy"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
 )
 
 // Config configures a Client.
@@ -43,8 +44,10 @@ type Client struct {
 	followerTransports         [followerConnectionCount]*rpc.Client
 	seeds                      []string
 	logger                     *slog.Logger
-	// shards is indexed by ShardID.
+	// shards is indexed by ShardID, and has room for the shards that the cluster may add.
 	shards              []shardRouting
+	foundingShardCount  int
+	slotCache           *slottable.Cache
 	retryCount          prometheus.Counter
 	unknownOutcomeCount prometheus.Counter
 	ctx                 context.Context
@@ -98,10 +101,12 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		client.Close()
 		return nil, errcode.Errorf(errcode.Unavailable, "no log node answered at seeds=%v: %v", config.Seeds, ctx.Err())
 	}
-	client.shards = make([]shardRouting, probe.route.ShardCount+1)
+	client.shards = make([]shardRouting, statemachine.MaxShardID+1)
+	client.foundingShardCount, client.slotCache = probe.route.ShardCount, slottable.NewCache(probe.route.ShardCount)
 	// The first discovery of each shard starts at the node that is known to answer.
+	firstReplicas := []string{probe.address}
 	for shard := range client.shards {
-		client.shards[shard].replicas = []string{probe.address}
+		client.shards[shard].replicas = firstReplicas
 	}
 	factory := promauto.With(config.Registerer)
 	client.retryCount = factory.NewCounter(prometheus.CounterOpts{
@@ -132,7 +137,13 @@ func (c *Client) listSecondaryTransports() []*rpc.Client {
 }
 
 // GetShardCount implements statemachine.Client.
-func (c *Client) GetShardCount() int { return len(c.shards) - 1 }
+func (c *Client) GetShardCount() int { return c.foundingShardCount }
+
+// GetRestoreID returns logproto.Stamp.RestoreID. It must follow a successful request.
+func (c *Client) GetRestoreID() uint64 { return *c.restoreID.Load() }
+
+// GetSlotCache implements slottable.CacheProvider.
+func (c *Client) GetSlotCache() *slottable.Cache { return c.slotCache }
 
 // GetLogNodeAddresses returns the seeds and the log nodes of the latest route, which needs no quorum.
 func (c *Client) GetLogNodeAddresses() []string {
@@ -143,7 +154,7 @@ func (c *Client) GetLogNodeAddresses() []string {
 
 func (c *Client) checkShard(shard statemachine.ShardID) error {
 	if int(shard) >= len(c.shards) {
-		return errcode.Errorf(errcode.InvalidArgument, "shard=%d exceeds shard_count=%d", shard, c.GetShardCount())
+		return errcode.Errorf(errcode.InvalidArgument, "shard=%d exceeds the limit of %d", shard, statemachine.MaxShardID)
 	}
 	return nil
 }

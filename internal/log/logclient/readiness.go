@@ -6,9 +6,9 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// WaitForLeaders returns once every shard has had a leader, or an error if ctx ends first.
+// WaitForLeaders returns once every founding shard has had a leader, or an error if ctx ends first.
 func (c *Client) WaitForLeaders(ctx context.Context) error {
-	for shard := range statemachine.ShardID(len(c.shards)) {
+	for shard := range statemachine.ShardID(c.foundingShardCount + 1) {
 		if c.waitForLeader(ctx, shard) == nil {
 			return createUnavailableError(ctx, shard)
 		}

@@ -22,7 +22,7 @@ func (n *Node) newMembershipService() statemachine.Service {
 	c := &n.config
 	return membership.NewService(membership.ServiceConfig{
 		InitialCluster: c.InitialCluster, ReplacementDelay: c.ReplacementDelay, FinalizationDelay: c.FinalizationDelay,
-		Build: c.Build, Logger: c.Logger,
+		Build: c.Build, Logger: c.Logger, RunResharding: c.RunResharding,
 		RetireNode: func(ctx context.Context, name string) error { return multiraft.RetireNode(ctx, c.ObjectStore, name) },
 		IsRestored: func() bool {
 			system := n.getReplicas()[statemachine.SystemShard]
@@ -50,6 +50,7 @@ func (n *Node) runMembership() {
 	})
 	n.member.Store(member)
 	n.goroutines.Go(n.runQuarantineDeletion)
+	n.goroutines.Go(n.runShardCreation)
 	// HasRecovered must not depend on the time of the first probe.
 	for awaitedShards := map[statemachine.ShardID]bool{}; clock.SleepFor(n.ctx, membership.HeartbeatInterval); {
 		if !n.HasRecovered() {
@@ -88,7 +89,7 @@ func listDesiredNodes(current *placement.Map) map[statemachine.ShardID][]multira
 }
 
 func (n *Node) applyMap(current *placement.Map) {
-	if n.recordShardCount(current.GetShardCount()) != nil {
+	if n.recordShardCount(current.GetFoundingShardCount()) != nil {
 		return
 	}
 	for shard, nodes := range listDesiredNodes(current) {

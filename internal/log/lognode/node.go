@@ -66,6 +66,8 @@ type Config struct {
 	Seeds []string
 	// Services excludes the membership and uplink services, which the node adds.
 	Services []statemachine.Service
+	// RunResharding is that of membership.ServiceConfig.
+	RunResharding func(context.Context, statemachine.Client)
 	// LoadInitialKeys is passed to multiraft.Config. A restored cluster starts from these keys.
 	LoadInitialKeys func(ctx context.Context, shard statemachine.ShardID, writer statemachine.ChangeWriter) error
 	// ClaimFounding is passed to multiraft.Config.

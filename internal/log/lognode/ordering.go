@@ -51,7 +51,12 @@ func (p *proposal) getConfirmationTimeout() time.Duration {
 // orderProposalLocked gives an admitted command its position among those with its key.
 func (l *leadership) orderProposalLocked(pending *proposal) {
 	order := &pending.envelope.Order
-	if order.Key == 0 {
+	if order.Key == statemachine.AllOrderKeys {
+		for index, arrivalTime := range &l.order.arrivalTimes {
+			l.order.arrivalTimes[index] = max(arrivalTime, pending.arrivalTime)
+		}
+	}
+	if order.Key == 0 || order.Key == statemachine.AllOrderKeys {
 		l.enqueueProposalLocked(pending)
 		return
 	}

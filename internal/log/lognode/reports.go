@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/overload"
 )
@@ -44,7 +45,9 @@ func (n *Node) requestReport() {
 func (n *Node) collectLogReport() membership.LogReport {
 	health := n.host.GetHealth()
 	logReport := membership.LogReport{Delay: health.Delay, CPUUsage: health.CPUUsage, SlowCause: string(health.SlowCause)}
+	logReport.Process = placement.Process(n.host.GetProcess())
 	for shard, replica := range n.getReplicas() {
+		logReport.LastShard = max(logReport.LastShard, shard)
 		status := replica.handle.GetStatus()
 		if !status.IsLeader {
 			continue

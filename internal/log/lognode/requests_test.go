@@ -89,7 +89,7 @@ func TestErrorsKeepTheirCodes(t *testing.T) {
 		client, ctx := cluster.Client, t.Context()
 		_, err := client.Propose(ctx, getAddress(dataShard, kindFail), []byte("a"))
 		checkCode(t, err, errcode.AlreadyExists)
-		_, err = client.Propose(ctx, getAddress(99, kindAppend), nil)
+		_, err = client.Propose(ctx, getAddress(statemachine.MaxShardID+1, kindAppend), nil)
 		checkCode(t, err, errcode.InvalidArgument)
 		_, err = client.Read(ctx, getAddress(statemachine.SystemShard, kindList), nil)
 		checkCode(t, err, errcode.InvalidArgument)

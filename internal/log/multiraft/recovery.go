@@ -174,27 +174,23 @@ func (r *Replica) loadApplication() error {
 	return nil
 }
 
-// createInitialReplicas adds this node's replicas of a new cluster to state. Their logs start after a
-// virtual entry 1, so that every later replica needs a snapshot, which carries the configuration.
+// createInitialReplicas adds this node's replicas of a new cluster to state.
 func (s *session) createInitialReplicas() (map[statemachine.ShardID]*Replica, error) {
 	replicas := map[statemachine.ShardID]*Replica{}
 	for group, nodes := range s.config.InitialGroups {
-		state := replicaState{Instance: raftstore.InstanceID(generateRandomID()), Term: 1, AppliedIndex: 1, AppliedTerm: 1, RetainedIndex: 2}
-		state.Config.NextReplicaID = 1
+		var members []member
 		for _, node := range nodes {
-			state.Config = state.Config.AddMember(member{Node: node, Incarnation: initialIncarnation})
-			if node.Name == s.config.Node.Name {
-				state.ReplicaID = state.Config.NextReplicaID - 1
-			}
+			members = append(members, member{Node: node, Incarnation: initialIncarnation})
 		}
+		state := s.newInitialState(members)
 		if state.ReplicaID == 0 {
 			continue
 		}
 		if err := s.storeInitialKeys(group, state.Instance); err != nil {
 			return nil, err
 		}
-		r := s.newReplica(group, state)
-		if err := cmp.Or(r.loadApplication(), r.log.FinishRecovery(state.getNeededEntries())); err != nil {
+		r, err := s.loadInitialReplica(group, state)
+		if err != nil {
 			return nil, err
 		}
 		replicas[group], s.checkpointer.state.Replicas[group] = r, state

@@ -27,8 +27,7 @@ func (r SegmentRun) GetSegmentBytes(data []byte, index int) []byte {
 // at most maxGapBytes.
 func CoalesceSegments(segments []Segment, maxGapBytes uint64) iter.Seq[SegmentRun] {
 	slices.SortFunc(segments, func(left, right Segment) int {
-		return cmp.Or(cmp.Compare(left.Object.Shard, right.Object.Shard), cmp.Compare(left.Object.Epoch, right.Object.Epoch),
-			cmp.Compare(left.Object.Sequence, right.Object.Sequence), cmp.Compare(left.Position, right.Position))
+		return cmp.Or(CompareObjectIDs(left.Object, right.Object), cmp.Compare(left.Position, right.Position))
 	})
 	segments = slices.CompactFunc(segments, func(left, right Segment) bool { return left.Object == right.Object && left.Position == right.Position })
 	return func(yield func(SegmentRun) bool) {

@@ -1,6 +1,7 @@
 package collection
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -17,6 +18,14 @@ type ObjectID struct {
 	Epoch    FencingEpoch
 	Shard    uint32
 	Sequence uint32
+}
+
+// CompareObjectIDs orders blobs by their keys.
+func CompareObjectIDs(left, right ObjectID) int {
+	return cmp.Or(
+		cmp.Compare(left.Shard, right.Shard), cmp.Compare(left.Epoch, right.Epoch),
+		cmp.Compare(left.Sequence, right.Sequence),
+	)
 }
 
 // SegmentKeyPrefix starts the key of every segment blob.

@@ -32,18 +32,18 @@ type Config struct {
 	// NodeName is the node that serves the page.
 	NodeName           string
 	GetClusterStatus   func(context.Context) (*membership.Status, error)
-	ShardCount         int
+	GetShardCount      func() int
 	GetShardStatistics func(context.Context, statemachine.ShardID) (map[string]float64, error)
 }
 
 type page struct {
 	NodeName string
 	Time     time.Time
-	// Version is empty if the system shard did not answer.
-	Version     string
-	Problems    []string
-	NodesByRole map[string][]membership.NodeStatus
-	Shards      []shardRow
+	// Version and Resharding are empty if the system shard did not answer.
+	Version, Resharding string
+	Problems            []string
+	NodesByRole         map[string][]membership.NodeStatus
+	Shards              []shardRow
 }
 
 type shardRow struct {
@@ -72,19 +72,19 @@ func (c *Config) collectPage(ctx context.Context) page {
 	defer cancel()
 	collected := page{
 		NodeName: c.NodeName, Time: time.Now().UTC(),
-		NodesByRole: map[string][]membership.NodeStatus{}, Shards: make([]shardRow, c.ShardCount+1),
+		NodesByRole: map[string][]membership.NodeStatus{}, Shards: make([]shardRow, c.GetShardCount()+1),
 	}
 	shardErrors := make([]error, len(collected.Shards))
 	var status *membership.Status
 	var readers sync.WaitGroup
 	readers.Go(func() { status, shardErrors[statemachine.SystemShard] = c.GetClusterStatus(ctx) })
-	for shard := statemachine.ShardID(1); int(shard) <= c.ShardCount; shard++ {
+	for shard := statemachine.ShardID(1); int(shard) < len(collected.Shards); shard++ {
 		collected.Shards[shard].Shard = shard
 		readers.Go(func() { collected.Shards[shard].Statistics, shardErrors[shard] = c.GetShardStatistics(ctx, shard) })
 	}
 	readers.Wait()
 	if status != nil {
-		collected.Version = status.DescribeVersion()
+		collected.Version, collected.Resharding = status.DescribeVersion(), status.DescribeResharding()
 	}
 	status = cmp.Or(status, &membership.Status{})
 	for _, node := range status.Nodes {

@@ -19,7 +19,7 @@ func requirePage(t *testing.T, status *membership.Status, statusErr error, expec
 	t.Helper()
 	recorder := httptest.NewRecorder()
 	NewHandler(Config{
-		NodeName: "<i>", ShardCount: 2,
+		NodeName: "<i>", GetShardCount: func() int { return 2 },
 		GetClusterStatus: func(context.Context) (*membership.Status, error) { return status, statusErr },
 		GetShardStatistics: func(_ context.Context, shard statemachine.ShardID) (map[string]float64, error) {
 			if shard == 2 {

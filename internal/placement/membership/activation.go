@@ -157,12 +157,12 @@ func (c *controller) activateFoundingVersion(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, foundingTimeout)
 	defer cancel()
-	_ = raiseShardVersions(ctx, c.client, listDataShards(c.client), target) // runActivations raises the rest.
+	_ = raiseShardVersions(ctx, c.client, listDataShards(c.client.GetShardCount()), target) // runActivations raises the rest.
 	return nil
 }
 
-func listDataShards(client statemachine.Client) []statemachine.ShardID {
-	shards := make([]statemachine.ShardID, client.GetShardCount())
+func listDataShards(shardCount int) []statemachine.ShardID {
+	shards := make([]statemachine.ShardID, shardCount)
 	for index := range shards {
 		shards[index] = statemachine.ShardID(index + 1)
 	}

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/clock"
@@ -40,6 +38,8 @@ type ServiceConfig struct {
 	FinalizationDelay time.Duration
 	// RetireNode, if not nil, records a removed log node's name where a node with an empty disk finds it without a quorum.
 	RetireNode func(ctx context.Context, name string) error
+	// RunResharding, if not nil, runs while the node leads the system shard, and executes the result of GetGrowth.
+	RunResharding func(context.Context, statemachine.Client)
 	// Build defaults to version.GetBuild. A new cluster starts at its version.
 	Build version.Build
 	// IsRestored, if not nil, reports whether the shards come from a backup, whose version the cluster then keeps.
@@ -62,9 +62,12 @@ func NewService(config ServiceConfig) statemachine.Service {
 		},
 		RunLeader: func(ctx context.Context, _ statemachine.ShardID, client statemachine.Client) {
 			controller := controller{config: config, client: client, id: rand.Uint64()}
-			var activations sync.WaitGroup
-			defer activations.Wait()
-			activations.Go(func() { controller.runActivations(ctx) })
+			var tasks sync.WaitGroup
+			defer tasks.Wait()
+			tasks.Go(func() { controller.runActivations(ctx) })
+			if config.RunResharding != nil {
+				tasks.Go(func() { config.RunResharding(ctx, client) })
+			}
 			for ctx.Err() == nil {
 				if err := controller.executePlan(ctx); err != nil && ctx.Err() == nil {
 					config.Logger.Warn("membership update failed", "error", err)
@@ -243,9 +246,10 @@ func (m *machine) buildObservationLocked(reports []leaderReport, now statemachin
 			Leader: report.leader, Voters: report.Voters, Learners: report.Learners, RequestRate: report.RequestRate,
 		})
 	}
+	slots := m.state.getSlotTable()
 	for id, assignment := range m.state.Collections {
-		if assignment.Demand.IsLoading() {
-			observed.Shards[statemachine.SelectShard(xxhash.Sum64(id[:]), len(reports)-1)].HasBulkLoad = true
+		if shard := slots.FindOwner(id); assignment.Demand.IsLoading() && int(shard) < len(reports) {
+			observed.Shards[shard].HasBulkLoad = true
 		}
 	}
 	return observed

@@ -27,7 +27,11 @@ func (c *Client) Finalize(ctx context.Context) (version.Version, error) {
 	if err != nil {
 		return version.Base, err
 	}
-	if err := raiseShardVersions(ctx, c.client, listDataShards(c.client), target); err != nil {
+	status, err := c.GetStatus(ctx)
+	if err == nil {
+		err = raiseShardVersions(ctx, c.client, listDataShards(status.ShardCount), target)
+	}
+	if err != nil {
 		return target, fmt.Errorf("cluster_version=%d is active, and each shard follows once it has a leader: %w", target, err)
 	}
 	return target, nil

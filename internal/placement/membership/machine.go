@@ -30,6 +30,8 @@ type replicatedState struct {
 	placement.Layout
 	Leaders     map[statemachine.ShardID]leaderRecord `cbor:",omitempty"`
 	Collections pool.Table                            `cbor:",omitempty"`
+	// Growth needs version.SlotMoves.
+	Growth growthState `cbor:",omitzero"`
 	// MapVersion is that of the placement map.
 	MapVersion uint64 `cbor:",omitempty"`
 	// PlacementVersion counts changes of log nodes and Layout.
@@ -85,6 +87,7 @@ func newMachine(replacementDelay time.Duration) *machine {
 	m.AddCommand(commandSetDraining, version.Base, handleCommand(s.setDraining))
 	m.AddCommand(commandRemove, version.Base, handleCommand(s.removeLogNode))
 	m.AddCommand(commandApplyPlan, version.Base, handleCommand(m.applyPlanLocked))
+	m.registerGrowthCommands()
 	m.AddKeyType(stateKey[0], version.Base, m.writeState, m.loadState)
 	return m
 }

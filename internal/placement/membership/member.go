@@ -18,6 +18,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
 )
 
 const (
@@ -203,6 +204,9 @@ func (m *Member) watchMap(ctx context.Context) {
 func (m *Member) storeMap(state placement.State) {
 	previous := m.GetMap()
 	current := placement.NewMap(state, previous)
+	if state.Slots != nil {
+		slottable.GetCache(m.config.Client).MergeRuns(state.Slots)
+	}
 	m.currentMap.Store(current)
 	if m.config.OnMap != nil {
 		m.config.OnMap(current)

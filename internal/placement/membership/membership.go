@@ -19,7 +19,7 @@ const (
 	HeartbeatInterval = time.Second
 	// LivenessTimeout is the silence after which a node is not live, and a query node or compactor is removed.
 	LivenessTimeout = 5 * time.Second
-	// MaxShardCount bounds the Raft groups of a cluster, each of which costs heartbeats.
+	// MaxShardCount bounds the shards of a new cluster.
 	MaxShardCount = 1024
 
 	// maxNodeCount and maxStatisticCount bound the soft state.
@@ -80,6 +80,9 @@ type ShardReport struct {
 type LogReport struct {
 	// Shards holds the shards that the node leads.
 	Shards []ShardReport `cbor:",omitempty"`
+	// Process lets the node found a shard. LastShard is the highest of which it has a replica.
+	Process   placement.Process    `cbor:",omitzero"`
+	LastShard statemachine.ShardID `cbor:",omitempty"`
 	// Delay and CPUUsage are those of placement.NodeObservation.
 	Delay    time.Duration `cbor:",omitempty"`
 	CPUUsage float64       `cbor:",omitempty"`

@@ -35,6 +35,9 @@ type observations struct {
 	// copyToken identifies the scheduled copy of this replica's state, or is 0.
 	copyToken uint64
 	upgrade   pendingUpgrade
+	// logNodeCount has been the result of countLogNodes since logNodeCountTime.
+	logNodeCount     int
+	logNodeCountTime statemachine.Time
 }
 
 type receivedHeartbeat struct {
@@ -76,6 +79,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		reply.Body = wire.Marshal(m.listSilentLogNodesLocked(query.Time))
 	case query.Kind == readActivation:
 		reply.Body = m.encodeActivationLocked(query)
+	case query.Kind == readGrowth:
+		reply.Body = wire.Marshal(m.buildGrowthLocked(query))
 	case query.Kind == readStatus:
 		reply.Body = wire.Marshal(m.buildStatusLocked(query))
 	default:

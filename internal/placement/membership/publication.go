@@ -49,6 +49,7 @@ func (s *replicatedState) buildMapState() placement.State {
 	state := placement.State{
 		Version: s.MapVersion, Members: make(map[string]placement.Member, len(s.Nodes)),
 		Assignments: make(map[statemachine.ShardID]placement.Assignment, len(s.Targets)), Collections: s.Collections,
+		Slots: s.Growth.Slots, AddedShardCount: s.Growth.AddedShardCount,
 	}
 	isSlowMachine := map[string]bool{}
 	for name, backoff := range s.Backoffs {
@@ -62,7 +63,7 @@ func (s *replicatedState) buildMapState() placement.State {
 		}
 	}
 	for shard := range statemachine.ShardID(len(s.Targets)) {
-		assignment := placement.Assignment{Replicas: s.Targets[shard], Leader: s.Leaders[shard].Name}
+		assignment := placement.Assignment{Replicas: s.Targets[shard], Leader: s.Leaders[shard].Name, Founders: s.Growth.Founders[shard]}
 		if int(shard) < len(s.ShardCells) {
 			assignment.Cell = s.ShardCells[shard]
 		}

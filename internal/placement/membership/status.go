@@ -23,7 +23,8 @@ type Status struct {
 	// RetiredNames holds the names of removed log nodes, which no log node may use again.
 	RetiredNames []string `json:"retired_names,omitempty"`
 	// NeedsMoves is set if the planner is about to start further moves. It starts only a few at a time.
-	NeedsMoves bool `json:"needs_moves,omitempty"`
+	NeedsMoves bool       `json:"needs_moves,omitempty"`
+	Resharding Resharding `json:"resharding"`
 }
 
 // NodeStatus describes one node. The counts include the system shard.
@@ -43,12 +44,13 @@ type NodeStatus struct {
 
 // ShardStatus describes one shard by node names. Only Target is set if no live node reports that it leads the shard.
 type ShardStatus struct {
-	Shard    statemachine.ShardID `json:"shard"`
-	Cell     placement.CellID     `json:"cell"`
-	Leader   string               `json:"leader"`
-	Replicas []string             `json:"replicas"`
-	Learners []string             `json:"learners"`
-	Version  version.Version      `json:"version"`
+	Shard     statemachine.ShardID `json:"shard"`
+	Cell      placement.CellID     `json:"cell"`
+	Leader    string               `json:"leader"`
+	Replicas  []string             `json:"replicas"`
+	Learners  []string             `json:"learners"`
+	Version   version.Version      `json:"version"`
+	SlotCount int                  `json:"slot_count"`
 	// Target holds the desired voters, the preferred leader first. It differs from Replicas during a move.
 	Target []string `json:"target"`
 }
@@ -68,6 +70,7 @@ func (m *machine) buildStatusLocked(query *statemachine.Query) *Status {
 			Replicas: report.Voters, Learners: report.Learners, Target: m.state.Targets[shard],
 		})
 	}
+	m.state.addReshardingStatus(status)
 	for _, role := range []Role{RoleLog, RoleQuery, RoleCompactor} {
 		for _, node := range m.state.listNodes(role) {
 			registered := m.state.Nodes[node.Name]

@@ -17,6 +17,9 @@ func NewTable(placementMap *placement.Map) *Table {
 	for _, hashRange := range placementMap.Ranges {
 		table.Ranges = append(table.Ranges, listNodeNames(hashRange.Owners))
 	}
+	for _, hashRange := range placementMap.CatalogRanges {
+		table.CatalogRanges = append(table.CatalogRanges, listNodeNames(hashRange.Owners))
+	}
 	for id, assignment := range placementMap.Collections {
 		// The owner of the first slice coordinates the collection's reads.
 		slice := assignment.Slices[0]

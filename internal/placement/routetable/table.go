@@ -9,7 +9,7 @@
 //	5c1d0f0e-8a4e-4c43-9a55-1f0f6f6a2b11 pool-a pool-b
 //
 // The hash space of XXH64 is divided into equal ranges. A line that starts with a range's index or a collection's
-// ID lists nodes, best first.
+// ID lists nodes, best first. Once slots have moved, catalogs have their own ranges, whose keys start with "catalog-".
 package routetable
 
 import (
@@ -29,13 +29,16 @@ const (
 	NodeHeader = "X-Logvec-Node"
 	// MaxRoutedBodyBytes is the body size above which a request goes to any node: the JSON of a bulk load exceeds one link.
 	MaxRoutedBodyBytes = 2 << 20
+	catalogPrefix      = "catalog-"
 )
 
 // Table is immutable.
 type Table struct {
-	Version     uint64
-	Ranges      [][]string
-	Collections map[uuid.UUID][]string
+	Version uint64
+	Ranges  [][]string
+	// CatalogRanges is nil if Ranges also applies to tenant names.
+	CatalogRanges [][]string
+	Collections   map[uuid.UUID][]string
 }
 
 // AppendText appends the published form.
@@ -43,6 +46,12 @@ func (t *Table) AppendText(text []byte) ([]byte, error) {
 	text = fmt.Appendf(text, "version %d\nranges %d\n", t.Version, len(t.Ranges))
 	for index, nodes := range t.Ranges {
 		text = fmt.Appendln(text, index, strings.Join(nodes, " "))
+	}
+	if t.CatalogRanges != nil {
+		text = fmt.Appendln(text, catalogPrefix+"ranges", len(t.CatalogRanges))
+	}
+	for index, nodes := range t.CatalogRanges {
+		text = fmt.Appendln(text, catalogPrefix+strconv.Itoa(index), strings.Join(nodes, " "))
 	}
 	for id, nodes := range t.Collections {
 		text = fmt.Appendln(text, id, strings.Join(nodes, " "))
@@ -63,6 +72,8 @@ func Parse(text string) (*Table, error) {
 			table.Collections[id] = strings.Fields(nodes)
 		} else if key == strconv.Itoa(len(table.Ranges)) {
 			table.Ranges = append(table.Ranges, strings.Fields(nodes))
+		} else if key == catalogPrefix+strconv.Itoa(len(table.CatalogRanges)) {
+			table.CatalogRanges = append(table.CatalogRanges, strings.Fields(nodes))
 		}
 	}
 	if len(table.Ranges) != rangeCount {
@@ -83,13 +94,15 @@ func (t *Table) FindNodes(path string) []string {
 	for index := range segments {
 		segments[index], path, _ = strings.Cut(path, "/")
 	}
-	hash := xxhash.Sum64String(segments[0])
+	hash, ranges := xxhash.Sum64String(segments[0]), t.Ranges
 	if id, err := uuid.Parse(segments[4]); err == nil && path != "" {
-		if nodes := t.Collections[id]; nodes != nil && (path == "query" || path == "get" || path == "count") {
+		if nodes := t.Collections[id]; nodes != nil && (path == "query" || path == "get" || path == "count" || path == "search") {
 			return nodes
 		}
 		hash = xxhash.Sum64(id[:])
+	} else if t.CatalogRanges != nil {
+		ranges = t.CatalogRanges
 	}
-	index, _ := bits.Mul64(hash, uint64(len(t.Ranges)))
-	return t.Ranges[index]
+	index, _ := bits.Mul64(hash, uint64(len(ranges)))
+	return ranges[index]
 }

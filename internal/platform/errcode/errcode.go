@@ -54,6 +54,8 @@ const (
 	VersionNotActive
 	// Expired is a write whose issue time is no longer valid. No attempt with that issue time will be applied (412).
 	Expired
+	// Moved means that the shard does not own the slot, or has frozen it. No attempt was or will be applied there.
+	Moved
 )
 
 // Error is an error with a Code. Message is safe to show to the client that caused it.

@@ -30,6 +30,9 @@ const (
 	// Search adds sparse vectors in metadata, schemas in the configurations of the catalog, and searches between query nodes.
 	Search
 
+	// SlotMoves adds shards to a running cluster, and moves hash slots between shards.
+	SlotMoves
+
 	endOfList
 )
 

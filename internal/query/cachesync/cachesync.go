@@ -101,16 +101,20 @@ func RunSynchronization(ctx context.Context, config Config) {
 	if config.Ownership != nil {
 		s.filler = newFiller(&config, metrics)
 	}
-	followers := make([]follower, config.Shards.GetShardCount())
-	for index := range followers {
-		followers[index] = follower{synchronizer: s, shardID: statemachine.ShardID(index + 1), position: unknownPosition}
-	}
+	var followers []*follower
 	var polls sync.WaitGroup
 	defer polls.Wait()
 	clock.RunPeriodically(ctx, pollInterval, func(context.Context) {
 		cachedShards := config.Blobs.ListShards()
-		for index := range followers {
-			f := &followers[index]
+		// A shard without slots may still have blobs.
+		lastShard := uint32(slices.Max(config.Shards.GetSlotTable().ListOwners()))
+		for shard := range cachedShards {
+			lastShard = max(lastShard, min(shard, uint32(statemachine.MaxShardID)))
+		}
+		for shardID := statemachine.ShardID(len(followers) + 1); uint32(shardID) <= lastShard; shardID++ {
+			followers = append(followers, &follower{synchronizer: s, shardID: shardID, position: unknownPosition})
+		}
+		for _, f := range followers {
 			isOwned := config.Ownership != nil && config.Ownership.GetShardOwnership(f.shardID) != 0
 			if (isOwned || cachedShards[uint32(f.shardID)]) && f.isPolling.CompareAndSwap(false, true) {
 				polls.Go(func() {
@@ -263,7 +267,7 @@ func (f *follower) scanShard(ctx context.Context) error {
 	f.scanCount.Inc()
 	f.updateSeenVersion()
 	f.pending = pendingSegments{}
-	err := f.config.Shards.ScanSegments(ctx, f.shardID, f.pageRate.Wait, func(change *shardclient.SegmentChange) {
+	lentBlobs, err := f.config.Shards.ScanSegments(ctx, f.shardID, f.pageRate.Wait, func(change *shardclient.SegmentChange) {
 		f.queueOwnedSegments(change)
 		for index := range change.Added {
 			if entry := &change.Added[index]; sweep.KeepSegment(entry) && f.config.Ownership != nil {
@@ -273,6 +277,7 @@ func (f *follower) scanShard(ctx context.Context) error {
 		}
 	})
 	if err == nil {
+		sweep.KeepObjects(lentBlobs)
 		sweep.FinishSweep()
 		f.scannedVersion = f.seenVersion
 	}

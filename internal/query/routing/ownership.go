@@ -26,14 +26,12 @@ func (t *routingTable) computeShardOwnership() map[statemachine.ShardID]uint64 {
 	}
 	for id, assignment := range t.Collections {
 		if slices.ContainsFunc(assignment.Slices, func(slice pool.Slice) bool { return slice.HasCopyOn(t.localName) }) {
-			ownership[statemachine.SelectShard(xxhash.Sum64(id[:]), t.GetShardCount())] = 1
+			ownership[t.SelectShard(id)] = 1
 		}
 	}
-	for shardID := range statemachine.ShardID(len(t.Shards)) {
-		for index, assigned := range t.GetShardRanges(shardID) {
-			if assigned.Owners[0].Name == t.localName {
-				ownership[shardID] += xxhash.Sum64(wire.AppendUint32(nil, uint32(index)))
-			}
+	for index, assigned := range t.Ranges {
+		if assigned.Owners[0].Name == t.localName {
+			ownership[t.GetRangeShard(index)] += xxhash.Sum64(wire.AppendUint32(nil, uint32(index)))
 		}
 	}
 	return ownership

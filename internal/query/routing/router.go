@@ -236,7 +236,7 @@ func (r *Router) HasLocalFollower(id collection.ID) bool {
 	if machine == "" {
 		return false
 	}
-	shard := &table.Shards[statemachine.SelectShard(xxhash.Sum64(id[:]), table.GetShardCount())]
+	shard := &table.Shards[table.SelectShard(id)]
 	return shard.HasReplicaOn(machine) && shard.Leader.Machine != machine
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/pool"
-	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // fallbackNodeCount is the number of nodes that follow a slice's owner and standby in its route.
@@ -77,7 +76,7 @@ func (r *Router) ListReceivers(reference collection.Reference) (receivers []Rece
 		!assignment.Demand.IsLoading() || !assignment.Demand.IsQueried || assignment.Demand.PartitionBits == 0 {
 		return nil
 	}
-	shard := &table.Shards[statemachine.SelectShard(xxhash.Sum64(id[:]), table.GetShardCount())]
+	shard := &table.Shards[table.SelectShard(id)]
 	for index, slice := range assignment.Slices {
 		for _, name := range slices.Compact([]string{slice.Owner, slice.GetFutureOwner()}) {
 			if member := table.GetMember(name); member != nil && !shard.HasReplicaOn(member.Machine) {

@@ -20,10 +20,10 @@ import (
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/shard"
-	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
 
@@ -480,7 +480,7 @@ func TestForkIDIsStableAndInTheSlotOfItsSource(t *testing.T) {
 		id := deriveForkID(source, uuid.New(), owner.Incarnation, shardCount)
 		slotCount := collection.CountHashSlots(shardCount)
 		if id.GetHashSlot(slotCount) != source.GetHashSlot(slotCount) || NamesOtherIncarnation(id, owner) ||
-			shardclient.SelectShard(id, shardCount) != shardclient.SelectShard(source, shardCount) {
+			slottable.NewFoundingTable(shardCount).FindOwner(id) != slottable.NewFoundingTable(shardCount).FindOwner(source) {
 			t.Errorf("shard_count=%d: fork_id=%s has another slot, shard or incarnation", shardCount, id)
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -40,8 +42,7 @@ func (c *Client) deleteCollection(
 		if err == nil {
 			id := found.Collections[0].ID
 			arguments.LockedID, arguments.Epoch = id, found.Epoch
-			participant := deletelock.Participant{Shard: c.data.SelectShard(id), Service: statemachine.ServiceCollections}
-			err = deletelock.AcquireLocks(ctx, c.log, []deletelock.Participant{participant}, arguments.createLock(lockTimeout))
+			err = c.data.AcquireLock(ctx, id, arguments.createLock(lockTimeout))
 		}
 		return c.commitDeletion(ctx, commandDeleteCollection, arguments, err)
 	})
@@ -64,7 +65,7 @@ func (c *Client) deleteDatabase(ctx context.Context, owner *tenant.Tenant, name 
 		found, err := c.sendRead(ctx, readDatabase, arguments)
 		if err == nil {
 			arguments.LockedID, arguments.Epoch = found.DatabaseID, found.Epoch
-			err = deletelock.AcquireLocks(ctx, c.log, c.listDataParticipants(), arguments.createLock(lockTimeout))
+			err = c.data.AcquireLockInAllSlots(ctx, arguments.createLock(lockTimeout))
 		}
 		return c.commitDeletion(ctx, commandDeleteDatabase, arguments, err)
 	})
@@ -98,7 +99,12 @@ func (c *Client) RecycleTenant(ctx context.Context, tenants *tenant.Client, targ
 
 // lockTenant is the tenant.LockFunc.
 func (c *Client) lockTenant(ctx context.Context, lock deletelock.Lock) error {
-	return deletelock.AcquireLocks(ctx, c.log, c.listTenantParticipants(lock.Target.Tenant), lock)
+	var locks errgroup.Group
+	locks.Go(func() error { return c.data.AcquireLockInAllSlots(ctx, lock) })
+	locks.Go(func() error {
+		return deletelock.AcquireLock(ctx, c.log, c.getCatalogParticipant(lock.Target.Tenant), lock)
+	})
+	return locks.Wait()
 }
 
 // NewTenantService returns the system shard's tenant service, which keeps a deleted tenant for recycleAge.
@@ -125,22 +131,22 @@ func deleteTenantData(ctx context.Context, log statemachine.Client, owner *tenan
 	if err := deleteTenantDatabases(ctx, log, owner); err != nil {
 		return err
 	}
-	client := newIntentClient(log)
 	lock := owner.CreateLock(0)
 	lock.IsFinished = true
-	return deletelock.ReleaseLocks(ctx, log, client.listTenantParticipants(owner.Name), lock)
+	return newIntentClient(log).unlockTenant(ctx, lock)
 }
 
-func (c *Client) listDataParticipants() []deletelock.Participant {
-	participants := make([]deletelock.Participant, c.log.GetShardCount())
-	for index := range participants {
-		participants[index] = deletelock.Participant{Shard: statemachine.ShardID(index + 1), Service: statemachine.ServiceCollections}
-	}
-	return participants
+func (c *Client) unlockTenant(ctx context.Context, lock deletelock.Lock) error {
+	var unlocks errgroup.Group
+	unlocks.Go(func() error { return c.data.ReleaseLockInAllSlots(ctx, lock) })
+	unlocks.Go(func() error {
+		return deletelock.ReleaseLock(ctx, c.log, c.getCatalogParticipant(lock.Target.Tenant), lock)
+	})
+	return unlocks.Wait()
 }
 
-func (c *Client) listTenantParticipants(tenantName string) []deletelock.Participant {
-	return append(c.listDataParticipants(), deletelock.Participant{Shard: c.selectShard(tenantName), Service: statemachine.ServiceCatalog})
+func (c *Client) getCatalogParticipant(tenantName string) deletelock.Participant {
+	return deletelock.Participant{Shard: c.selectShard(tenantName), Service: statemachine.ServiceCatalog}
 }
 
 // abortDeletion is the deletelock.AbortFunc. Like every command, the abort executes the committed deletions of its target.

@@ -214,17 +214,17 @@ func TestDeletionRemovesOnlyTheCollectionThatItLocked(t *testing.T) {
 func TestDelayedUnlockKeepsTheLockOfALaterAttempt(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		owner, references := f.createTargets(deletionScope{collectionCount: 1})
-		firstLock, participants := owner.CreateLock(time.Hour), f.listTenantParticipants(owner.Name)
+		firstLock := owner.CreateLock(time.Hour)
 		secondLock := firstLock
 		secondLock.Epoch++
 		for _, lock := range []deletelock.Lock{firstLock, secondLock, firstLock} {
 			requireCode(t, f.lockTenant(t.Context(), lock), errcode.OK)
 		}
-		requireCode(t, deletelock.ReleaseLocks(t.Context(), f.log, participants, firstLock), errcode.OK)
+		requireCode(t, f.unlockTenant(t.Context(), firstLock), errcode.OK)
 		requireCode(t, f.appendRecord(references[0]), errcode.Overloaded)
 		f.createCollection(owner, "blocked", errcode.Overloaded)
 		f.createCollection(defaultTenant, "unaffected", errcode.OK)
-		requireCode(t, deletelock.ReleaseLocks(t.Context(), f.log, participants, secondLock), errcode.OK)
+		requireCode(t, f.unlockTenant(t.Context(), secondLock), errcode.OK)
 		requireCode(t, f.appendRecord(references[0]), errcode.OK)
 	})
 }

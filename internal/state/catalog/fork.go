@@ -194,15 +194,14 @@ func (c *Client) attemptFork(
 	arguments.LockedID, arguments.Epoch = arguments.Collection.ID, found.Epoch
 	lock := arguments.createLock(lockTimeout)
 	lock.ForkSource = source
-	participants := []deletelock.Participant{{Shard: c.data.SelectShard(source), Service: statemachine.ServiceCollections}}
-	if err := deletelock.AcquireLocks(ctx, c.log, participants, lock); err != nil {
+	if err := c.data.AcquireLock(ctx, source, lock); err != nil {
 		return Collection{}, err
 	}
 	fork, err := c.proposeFork(ctx, commandForkCollection, arguments)
 	switch errcode.GetCode(err) {
 	case errcode.AlreadyExists, errcode.NotFound, errcode.QuotaExceeded, errcode.Overloaded, errcode.Fenced:
 		// The catalog has refused the only command with this ID.
-		_ = deletelock.ReleaseLocks(ctx, c.log, participants, lock) // Otherwise the lock expires.
+		_ = c.data.ReleaseLock(ctx, source, lock) // Otherwise the lock expires.
 	}
 	return fork, err
 }

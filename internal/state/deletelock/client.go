@@ -45,30 +45,24 @@ func RunDeletion(ctx context.Context, attempt func(ctx context.Context, lockTime
 	}
 }
 
-// AcquireLocks is step 2. It never returns errcode.UnknownOutcome, because a lock alone deletes nothing.
-func AcquireLocks(ctx context.Context, log statemachine.Client, participants []Participant, lock Lock) error {
-	err := proposeToAll(ctx, log, participants, CommandLock, lock)
+// AcquireLock is step 2 for one participant.
+func AcquireLock(ctx context.Context, log statemachine.Client, participant Participant, lock Lock) error {
+	_, err := log.Propose(ctx, participant.getAddress(CommandLock), wire.Marshal(lock))
+	return ConvertLockError(err)
+}
+
+// ConvertLockError replaces the errcode.UnknownOutcome of a CommandLock, because a lock alone deletes nothing.
+func ConvertLockError(err error) error {
 	if errcode.GetCode(err) == errcode.UnknownOutcome {
 		return errcode.Errorf(errcode.Unavailable, "nothing was changed, because a data shard did not confirm its lock before the request's deadline")
 	}
 	return err
 }
 
-// ReleaseLocks removes the target's locks up to lock.Epoch. Their deletions must be aborted or finished.
-func ReleaseLocks(ctx context.Context, log statemachine.Client, participants []Participant, lock Lock) error {
-	return proposeToAll(ctx, log, participants, CommandUnlock, lock)
-}
-
-func proposeToAll(ctx context.Context, log statemachine.Client, participants []Participant, kind statemachine.Kind, lock Lock) error {
-	body := wire.Marshal(lock)
-	var group errgroup.Group
-	for _, participant := range participants {
-		group.Go(func() error {
-			_, err := log.Propose(ctx, participant.getAddress(kind), body)
-			return err
-		})
-	}
-	return group.Wait()
+// ReleaseLock removes the target's lock up to lock.Epoch. Its deletion must be aborted or finished.
+func ReleaseLock(ctx context.Context, log statemachine.Client, participant Participant, lock Lock) error {
+	_, err := log.Propose(ctx, participant.getAddress(CommandUnlock), wire.Marshal(lock))
+	return err
 }
 
 // AbortFunc makes the coordinator refuse the epoch of lock. It returns nil only if no committed deletion of the
@@ -92,7 +86,7 @@ func RunResolver(ctx context.Context, log statemachine.Client, participant Parti
 			resolutions.Go(func() error {
 				defer runningTargets.Delete(lock.Target)
 				if abort(ctx, lock) == nil {
-					_ = ReleaseLocks(ctx, log, []Participant{participant}, lock)
+					_ = ReleaseLock(ctx, log, participant, lock)
 				}
 				return nil
 			})

@@ -94,18 +94,25 @@ func (t *Table) ApplyCommand(command *statemachine.Command) error {
 	if err := wire.Unmarshal(command.Body, &lock); err != nil {
 		return err
 	}
-	current, exists := t.locks[lock.Target]
+	_, exists := t.locks[lock.Target]
 	switch {
 	case command.Kind == CommandUnlock:
 		t.ReleaseLock(lock)
 	case !exists && len(t.locks) >= maxLockCount:
 		return errcode.Errorf(errcode.Overloaded, "shard has deletion_locks=%d, which is its limit", len(t.locks))
-	case !exists || current.Epoch < lock.Epoch:
+	default:
 		lock.ExpiryTime = command.Time + statemachine.Time(lock.Timeout)
+		t.MergeLock(lock)
+	}
+	return nil
+}
+
+// MergeLock stores lock with its ExpiryTime, unless its target has a lock of that epoch or a later one.
+func (t *Table) MergeLock(lock Lock) {
+	if current, exists := t.locks[lock.Target]; !exists || current.Epoch < lock.Epoch {
 		t.insertLock(lock)
 		t.isDirty = true
 	}
-	return nil
 }
 
 func (t *Table) insertLock(lock Lock) {
@@ -171,11 +178,12 @@ func (t *Table) AdmitWrite(now statemachine.Time, targets ...Target) (statemachi
 
 // ReadExpiredLocks answers ReadExpired.
 func (t *Table) ReadExpiredLocks(now statemachine.Time) statemachine.Reply {
-	expired := slices.DeleteFunc(t.listLocks(), func(lock Lock) bool { return lock.ExpiryTime > now })
+	expired := slices.DeleteFunc(t.ListLocks(), func(lock Lock) bool { return lock.ExpiryTime > now })
 	return statemachine.Reply{Body: wire.Marshal(expired)}
 }
 
-func (t *Table) listLocks() []Lock {
+// ListLocks returns all locks, sorted by target.
+func (t *Table) ListLocks() []Lock {
 	return slices.SortedFunc(maps.Values(t.locks), func(left, right Lock) int {
 		return cmp.Or(cmp.Compare(left.Target.Tenant, right.Target.Tenant), bytes.Compare(left.Target.ID[:], right.Target.ID[:]))
 	})
@@ -191,7 +199,7 @@ func (t *Table) WriteChanges(writer statemachine.ChangeWriter, key []byte, value
 	case t.IsEmpty():
 		writer.DeleteKey(key)
 	default:
-		writer.SetKey(key, append(valuePrefix, wire.Marshal(t.listLocks())...))
+		writer.SetKey(key, append(valuePrefix, wire.Marshal(t.ListLocks())...))
 	}
 	t.isDirty = false
 }

@@ -13,6 +13,7 @@ import (
 // WriteChanges implements statemachine.Machine.
 func (m *Machine) WriteChanges(writer statemachine.ChangeWriter) {
 	m.registry.WriteChanges(writer)
+	m.slots.WriteChanges(writer)
 	m.uploads.WriteChanges(writer)
 	m.writeKeys.WriteChanges(writer)
 	var header checkpoint.Header
@@ -44,6 +45,7 @@ func (m *Machine) LoadKey(key, value []byte) error {
 // MarkAllKeysChanged implements statemachine.Machine.
 func (m *Machine) MarkAllKeysChanged() {
 	m.registry.MarkAllKeysChanged()
+	m.slots.MarkAllKeysChanged()
 	m.jobs.MarkAllKeysChanged()
 	m.writeKeys.MarkAllKeysChanged()
 	m.blobs.MarkAllKeysChanged()

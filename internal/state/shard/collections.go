@@ -19,13 +19,24 @@ func (m *Machine) readSegmentPage(after collection.ID, _ *statemachine.Query) (s
 		page.LastID, page.IsLast = id, visitedCount < shardproto.MaxPageLength
 		return page.IsLast
 	})
+	if page.IsLast {
+		page.LentBlobs = m.blobs.ListLentBlobs()
+	}
 	return page, nil
 }
 
 // replaceEntries installs entries, and moves the object references and the derived sizes from oldEntries.
 // An entry in both lists does not touch its blob.
 func (m *Machine) replaceEntries(c *registry.Collection, oldEntries, entries []manifest.Entry, now statemachine.Time) {
-	oldEntries, changed := manifest.TrimEqualPartitions(oldEntries, entries)
+	oldChanged, changed := m.replaceReferences(c, oldEntries, entries, now)
+	m.feed.PublishChange(c, oldChanged, changed, entries, m.blobs.HasSharedReference)
+}
+
+// replaceReferences is replaceEntries without the feed. It returns the result of manifest.TrimEqualPartitions.
+func (m *Machine) replaceReferences(
+	c *registry.Collection, oldEntries, entries []manifest.Entry, now statemachine.Time,
+) (_, changed []manifest.Entry) {
+	oldEntries, changed = manifest.TrimEqualPartitions(oldEntries, entries)
 	for index := range changed {
 		if !manifest.ContainsEntry(oldEntries, &changed[index]) {
 			m.blobs.AddReference(c, &changed[index])
@@ -42,9 +53,9 @@ func (m *Machine) replaceEntries(c *registry.Collection, oldEntries, entries []m
 			}
 		}
 	}
-	m.feed.PublishChange(c, oldEntries, changed, entries, m.blobs.HasSharedReference)
 	c.SetEntries(entries)
 	c.UpdateSizes(entries)
+	return oldEntries, changed
 }
 
 // RemoveCollection releases the tail and the segments. Running jobs find the collection missing when they commit.
@@ -63,6 +74,9 @@ func (m *Machine) DeleteCollection(id collection.ID, now statemachine.Time) (sha
 }
 
 func (m *Machine) executeDeleteIntent(intent shardproto.DeleteIntent, now statemachine.Time) (shardproto.Empty, error) {
+	if err := m.slots.CheckWritable(intent.ID); err != nil {
+		return shardproto.Empty{}, err
+	}
 	if c := m.registry.FindCollection(intent.ID); c != nil {
 		m.removeCollection(c, now)
 	}
@@ -72,6 +86,9 @@ func (m *Machine) executeDeleteIntent(intent shardproto.DeleteIntent, now statem
 
 // hideCollection deletes a collection whose creation has not arrived, because that has no records.
 func (m *Machine) hideCollection(intent shardproto.DeleteIntent, now statemachine.Time) (shardproto.Empty, error) {
+	if err := m.slots.CheckWritable(intent.ID); err != nil {
+		return shardproto.Empty{}, err
+	}
 	c := m.registry.FindVisible(intent.ID)
 	if c == nil {
 		return m.executeDeleteIntent(intent, now)

@@ -50,7 +50,8 @@ func TestFeedAgreesWithAScanThroughMergesSplitsAndDeletions(t *testing.T) {
 			position, err = f.client.ReadSegmentFeed(f.Context(), 1, position, visitor)
 			f.expectCode(err, errcode.OK)
 			scanned := segmentSet{}
-			f.expectCode(f.client.ScanSegments(f.Context(), 1, context.Context.Err, scanned.applyChange), errcode.OK)
+			_, err = f.client.ScanSegments(f.Context(), 1, context.Context.Err, scanned.applyChange)
+			f.expectCode(err, errcode.OK)
 			if !maps.Equal(followed, scanned) {
 				f.Fatalf("round=%d: the feed gives %d segments, and a scan %d", round, len(followed), len(scanned))
 			}

@@ -10,6 +10,11 @@ import (
 // ForkCollections creates each fork that neither exists nor was deleted, and counts the deleted ones.
 func (m *Machine) ForkCollections(specs []shardproto.ForkSpec, now statemachine.Time) (deletedCount int, _ error) {
 	for index := range specs {
+		if err := m.slots.CheckWritable(specs[index].Reference.ID); err != nil {
+			return 0, err
+		}
+	}
+	for index := range specs {
 		spec := &specs[index]
 		if m.registry.IsCollectionDeleted(&spec.CollectionSpec) || m.registry.IsDatabaseDeleted(spec.DatabaseID) {
 			deletedCount++
@@ -47,7 +52,7 @@ func (m *Machine) forkCollection(spec *shardproto.ForkSpec, now statemachine.Tim
 func (m *Machine) admitFork(sourceID collection.ID, _ *statemachine.Query) (shardproto.Empty, error) {
 	source := m.registry.FindVisible(sourceID)
 	if source == nil || source.Stored.HeadOffset == source.Stored.CompactedOffset {
-		return shardproto.Empty{}, nil
+		return shardproto.Empty{}, m.slots.CheckOwned(sourceID)
 	}
 	if tenant := source.GetDatabase().Tenant; tenant.LogBytes >= uint64(m.config.MaxTenantLogBytes) {
 		return shardproto.Empty{}, errcode.Errorf(errcode.Overloaded,

@@ -190,7 +190,8 @@ func (m *Machine) installOutput(
 	now statemachine.Time,
 ) []manifest.Entry {
 	c := m.registry.FindVisible(task.ID)
-	if c == nil || len(outputs) == 0 || (task.IsFlush() && task.Offsets.Start != c.Stored.CompactedOffset) {
+	if c == nil || m.slots.IsFrozen(task.ID) || len(outputs) == 0 ||
+		(task.IsFlush() && task.Offsets.Start != c.Stored.CompactedOffset) {
 		return nil
 	}
 	compactedOffset, tailTime := c.Stored.CompactedOffset, now

@@ -1,7 +1,7 @@
 // Package shard is the collections service of a data shard: per-collection logs, manifests, compaction jobs, the
 // deletion queue and admission control. Its machine combines the packages below it:
 //
-//   - registry, jobs, blobs, uploads, feed and idempotency own the replicated state. Each registers its own commands,
+//   - slots, registry, jobs, blobs, uploads, feed and idempotency own the replicated state. Each registers its own commands,
 //     reads and checkpoint keys, and tracks its own changes.
 //   - planner and admission decide on the leader. They only read the replicated state.
 //   - shardproto, checkpoint, manifest and policy define the messages, the stored formats and the configuration.
@@ -36,6 +36,7 @@ import (
 	"github.com/nerola/logvec/internal/state/shard/policy"
 	"github.com/nerola/logvec/internal/state/shard/registry"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/state/shard/slots"
 	"github.com/nerola/logvec/internal/state/shard/uploads"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -69,6 +70,7 @@ type Machine struct {
 	handlers dispatch.Table
 
 	// These parts are replicated and stored.
+	slots     *slots.Table
 	registry  *registry.Registry
 	jobs      *jobs.Table
 	blobs     *blobs.Table
@@ -81,6 +83,7 @@ type Machine struct {
 	planner      *planner.Planner
 	admitter     *admission.Admitter
 	splitBatches splitCache
+	moveOrder    orderState
 	// instanceID is Tail.InstanceID.
 	instanceID uint32
 }
@@ -95,8 +98,9 @@ var (
 func newMachine(shardID statemachine.ShardID, config *policy.Config, metrics *metrics) *Machine {
 	m := &Machine{
 		shardID: shardID, config: config, instanceID: rand.Uint32() | 1,
-		registry: registry.New(), jobs: jobs.NewTable(shardID), uploads: &uploads.Table{}, feed: feed.New(config),
+		slots: slots.NewTable(shardID), jobs: jobs.NewTable(shardID), uploads: &uploads.Table{}, feed: feed.New(config),
 	}
+	m.registry = registry.New(m.slots)
 	m.blobs = blobs.NewTable(shardID, config, m.jobs, m.feed)
 	m.queues = planner.NewQueues(config, m.registry)
 	m.writeKeys = idempotency.NewTable(config, m.registry)
@@ -104,6 +108,8 @@ func newMachine(shardID statemachine.ShardID, config *policy.Config, metrics *me
 	m.planner = planner.New(shardID, m.queues, m.jobs, m.blobs, m.admitter.ListBacklogBlocked)
 	m.Registry = &m.handlers.Registry
 	m.registerHandlers(&m.handlers)
+	m.registerMoveHandlers(&m.handlers)
+	m.slots.Register(&m.handlers)
 	m.registry.Register(&m.handlers)
 	m.jobs.Register(&m.handlers)
 	m.blobs.Register(&m.handlers)
@@ -116,11 +122,26 @@ func newMachine(shardID statemachine.ShardID, config *policy.Config, metrics *me
 
 // Admit implements statemachine.Admitter.
 func (m *Machine) Admit(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
+	switch command.Kind {
+	case shardproto.CommandWithSlots:
+		inner, err := unwrapCommand(command)
+		if err != nil {
+			return statemachine.Admission{}, err
+		}
+		return m.admitter.Admit(inner, log)
+	case shardproto.CommandInstallSlots, shardproto.CommandDecideMove, shardproto.CommandAssignSlots:
+		return statemachine.Admission{IsUrgent: true}, nil // The writes of the frozen slots wait for these.
+	case shardproto.CommandRetainGrants:
+		return statemachine.Admission{}, m.admitGrantUpdate(command)
+	}
 	return m.admitter.Admit(command, log)
 }
 
 // ResetLeaderTimes implements statemachine.LeaderTimeKeeper.
-func (m *Machine) ResetLeaderTimes() { m.admitter.ResetLeaderTimes() }
+func (m *Machine) ResetLeaderTimes() {
+	m.admitter.ResetLeaderTimes()
+	m.moveOrder.cancelOrder()
+}
 
 // rejectConditionalAppend handles the kinds that Admit replaces, which are therefore never logged.
 func rejectConditionalAppend(command *statemachine.Command) ([]byte, error) {
@@ -129,6 +150,12 @@ func rejectConditionalAppend(command *statemachine.Command) ([]byte, error) {
 
 // Read implements statemachine.Machine.
 func (m *Machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
+	switch kind := query.Kind; {
+	case isShardWideRead(kind) && m.slots.HasTable():
+		return statemachine.Reply{}, m.newUnwrappedError(kind)
+	case kind == shardproto.ReadPlan || kind == shardproto.ReadDueClassesInScope:
+		query.Log.ReclaimIndex = max(query.Log.ReclaimIndex, m.moveOrder.getFlushIndex())
+	}
 	return m.handlers.AnswerQuery(query)
 }
 
@@ -138,6 +165,9 @@ func (*Machine) IsDeferrable(kind statemachine.Kind) bool { return shardproto.Is
 // GetRetainedIndex implements statemachine.Retainer.
 func (m *Machine) GetRetainedIndex() (statemachine.RaftIndex, bool) {
 	index, exists := m.uploads.FindOldestIndex()
+	if copyIndex, hasCopy := m.slots.FindOldestIndex(); hasCopy && (!exists || copyIndex < index) {
+		index, exists = copyIndex, true
+	}
 	if tailIndex, hasTail := m.queues.FindOldestIndex(); hasTail && (!exists || tailIndex < index) {
 		return tailIndex, true
 	}
@@ -166,6 +196,8 @@ func (m *Machine) registerHandlers(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandForkCollections, version.RecycleBin, m.ForkCollections)
 	dispatch.AddCommand(table, shardproto.CommandHideCollection, version.RecycleBin, m.hideCollection)
 	dispatch.AddRead(table, shardproto.ReadForkAdmission, m.admitFork)
+	table.AddCommand(shardproto.CommandWithSlots, version.SlotMoves, m.applyWrappedCommand)
+	table.AddRawRead(shardproto.ReadWithSlots, m.readWrapped)
 	table.AddRawRead(shardproto.ReadTail, m.readTail)
 	table.AddRawRead(shardproto.ReadLogRanges, m.readLogRanges)
 	dispatch.AddRead(table, shardproto.ReadJob, m.getJob)

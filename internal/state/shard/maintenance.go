@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/state/shard/policy"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
@@ -37,6 +39,7 @@ func (m *Machine) planMaintenance(_ shardproto.Empty, query *statemachine.Query)
 			m.uploads.HasExpiredUpload(query.Time) ||
 			m.planner.IsClockEntryDue(query),
 		Gauges:         m.readGauges(query.Time),
+		HasMoveWork:    m.slots.GetMovePlan().Move != nil || m.moveOrder.hasOrder(query.Time) || m.blobs.HasGrants(),
 		PendingHistory: m.getPendingHistory(query),
 	}, nil
 }
@@ -46,7 +49,7 @@ func (m *Machine) applyMaintenance(work shardproto.Maintenance, now statemachine
 		_, _ = m.revokeJob(epoch, now) // It cannot fail.
 	}
 	for _, id := range work.Removals {
-		if c := m.registry.FindCollection(id); c != nil && !c.IsVisible() {
+		if c := m.registry.FindCollection(id); c != nil && !c.IsVisible() && !m.slots.IsFrozen(id) {
 			// The tombstone of the database refuses a delayed creation.
 			m.removeCollection(c, now)
 		}
@@ -66,6 +69,11 @@ type maintainer struct {
 func (r *maintainer) runLeader(ctx context.Context, shardID statemachine.ShardID, client statemachine.Client) {
 	label := strconv.Itoa(int(shardID))
 	defer r.metrics.deleteGauges(label)
+	// Moves have their own goroutine, so that an unavailable target delays no maintenance.
+	mover := newMover(shardID, client, r.config, r.metrics)
+	var moves errgroup.Group
+	moves.SetLimit(1)
+	defer func() { _ = moves.Wait() }()
 	for ctx.Err() == nil {
 		// An error means that leadership is in doubt. The next poll, here or on the new leader, finds the same work.
 		reply, err := shardproto.CallControl[shardproto.MaintenanceReply](
@@ -77,6 +85,9 @@ func (r *maintainer) runLeader(ctx context.Context, shardID statemachine.ShardID
 		)
 		if err == nil {
 			r.metrics.setGauges(label, reply.Gauges)
+		}
+		if err == nil && reply.HasMoveWork {
+			moves.TryGo(func() error { mover.runMoves(ctx); return nil })
 		}
 		if err == nil && reply.PendingHistory != 0 {
 			err = shardclient.NewClient(client).StartHistory(ctx, shardID, reply.PendingHistory)

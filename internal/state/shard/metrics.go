@@ -24,8 +24,10 @@ func (m *Machine) readGauges(now statemachine.Time) [shardproto.GaugeCount]float
 }
 
 type metrics struct {
-	gauges    [shardproto.GaugeCount]*prometheus.GaugeVec
-	admission *admission.Metrics
+	gauges      [shardproto.GaugeCount]*prometheus.GaugeVec
+	admission   *admission.Metrics
+	slotCounts  *prometheus.CounterVec
+	moveSeconds prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -33,6 +35,13 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	for index, options := range shardproto.GaugeOptions {
 		created.gauges[index] = promauto.With(registerer).NewGaugeVec(options, []string{"shard"})
 	}
+	created.slotCounts = promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "logvec_shard_slots_total", Help: "Hash slots in the moves that this node has finished, by outcome.",
+	}, []string{"outcome"})
+	created.moveSeconds = promauto.With(registerer).NewHistogram(prometheus.HistogramOpts{
+		Name: "logvec_shard_move_seconds", Help: "Duration of a slot move, which bounds the wait of its writes.",
+		Buckets: []float64{0.01, 0.025, 0.05, 0.1, 0.25, 1},
+	})
 	return created
 }
 

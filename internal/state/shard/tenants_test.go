@@ -7,7 +7,6 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
-	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func TestFinishedTenantDeletionResetsUsageOnce(t *testing.T) {
@@ -21,12 +20,11 @@ func TestFinishedTenantDeletionResetsUsageOnce(t *testing.T) {
 		}
 		deleted := f.createCollection(1, "a")
 		f.appendRecords(deleted, 7)
-		participants := []deletelock.Participant{{Shard: f.client.SelectShard(deleted.ID), Service: statemachine.ServiceCollections}}
 		lock := deletelock.Lock{Target: deletelock.Target{Tenant: "a"}, Epoch: 2}
-		f.expectCode(deletelock.AcquireLocks(f.Context(), f.cluster, participants, lock), errcode.OK)
+		f.expectCode(f.client.AcquireLockInAllSlots(f.Context(), lock), errcode.OK)
 		f.expectCode(f.client.DeleteDatabase(f.Context(), makeSpec(1, "a").DatabaseID), errcode.OK)
 		lock.IsFinished = true
-		f.expectCode(deletelock.ReleaseLocks(f.Context(), f.cluster, participants, lock), errcode.OK)
+		f.expectCode(f.client.ReleaseLockInAllSlots(f.Context(), lock), errcode.OK)
 		requireUsage(shardproto.Usage{})
 		f.cluster.Restart()
 		requireUsage(shardproto.Usage{})
@@ -35,7 +33,7 @@ func TestFinishedTenantDeletionResetsUsageOnce(t *testing.T) {
 		recreated.DatabaseID[15]++
 		f.expectCode(f.client.CreateCollection(f.Context(), recreated), errcode.OK)
 		f.appendRecords(recreated.Reference, 3)
-		f.expectCode(deletelock.ReleaseLocks(f.Context(), f.cluster, participants, lock), errcode.OK)
+		f.expectCode(f.client.ReleaseLockInAllSlots(f.Context(), lock), errcode.OK)
 		time.Sleep(5 * time.Second)
 		f.cluster.Restart()
 		requireUsage(shardproto.Usage{CollectionCount: 1, StoredBytes: 1, RecordsWritten: 3})

@@ -1,6 +1,7 @@
 package blobcache
 
 import (
+	"maps"
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
@@ -114,6 +115,15 @@ func (s *Sweep) KeepSegment(entry *collection.Segment) (isCached bool) {
 	_, isCached = s.unlisted[key]
 	delete(s.unlisted, key)
 	return isCached
+}
+
+// KeepObjects marks all segments of objects as listed.
+func (s *Sweep) KeepObjects(objects []collection.ObjectID) {
+	isKept := make(map[collection.ObjectID]bool, len(objects))
+	for _, object := range objects {
+		isKept[object] = true
+	}
+	maps.DeleteFunc(s.unlisted, func(key rangeKey, _ struct{}) bool { return isKept[key.object] })
 }
 
 // FinishSweep erases the segments that were not marked.

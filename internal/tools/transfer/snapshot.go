@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -42,8 +43,11 @@ type Snapshot struct {
 	releaseHold func()
 }
 
+var errCollectionMoved = errcode.Errorf(errcode.Unavailable, "the collection moved to another shard during its export")
+
 // OpenSnapshot takes one read barrier, and downloads its segments and its tail. Meanwhile it holds the blobs of the
-// whole shard, at most until timeout. It starts again if it fails after the hold's lease has expired, as during a long pause.
+// whole shard, at most until timeout. It starts again if it fails after the hold's lease has expired, as during a long pause,
+// or if the collection has moved.
 func OpenSnapshot(ctx context.Context, cluster backup.Cluster, fetcher table.Fetcher, reference collection.Reference, timeout time.Duration) (*Snapshot, error) {
 	for attemptCount := 1; ; attemptCount++ {
 		snapshot := &Snapshot{}
@@ -52,7 +56,7 @@ func OpenSnapshot(ctx context.Context, cluster backup.Cluster, fetcher table.Fet
 			snapshot.releaseHold() // Close repeats it, in case it fails.
 			return snapshot, nil
 		}
-		isExpired := hold.IsExpired(ctx)
+		isExpired := errors.Is(err, errCollectionMoved) || hold.IsExpired(ctx)
 		if snapshot.Close(); !isExpired || attemptCount == maxSnapshotAttemptCount {
 			return nil, err
 		}
@@ -64,10 +68,20 @@ func (s *Snapshot) downloadCollection(
 ) (hold backup.Hold, err error) {
 	shards := shardclient.NewClient(cluster.Log)
 	var tails []shardproto.Tail
-	s.releaseHold, err = cluster.HoldShard(ctx, shards.SelectShard(reference.ID), timeout, func(opened backup.Hold) (err error) {
+	s.releaseHold = func() {}
+	run, err := shards.FindCurrentRun(ctx, reference.ID)
+	if err != nil {
+		return hold, err
+	}
+	s.releaseHold, err = cluster.HoldShard(ctx, run.Owner, timeout, func(opened backup.Hold) (err error) {
 		hold = opened
 		tails, err = readLog(ctx, shards, hold, reference)
-		return err
+		// The hold covers only the manifests of its own shard.
+		finalRun, runErr := shards.FindCurrentRun(ctx, reference.ID)
+		if runErr == nil && finalRun.Epoch != run.Epoch {
+			return errCollectionMoved
+		}
+		return cmp.Or(err, runErr)
 	})
 	if err != nil {
 		return hold, err

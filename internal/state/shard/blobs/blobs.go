@@ -30,7 +30,9 @@ type Table struct {
 
 	objects map[collection.ObjectID]*Object
 	// heldObjects are the blobs that only holds refer to.
-	heldObjects  map[collection.ObjectID]*Object
+	heldObjects map[collection.ObjectID]*Object
+	// lentObjects are the blobs with a grant.
+	lentObjects  map[collection.ObjectID]*Object
 	holds        []holdRecord
 	rewriteQueue *btree.BTreeG[*Object]
 	deletions    deletionQueue
@@ -48,6 +50,7 @@ func NewTable(
 	return &Table{
 		jobs: runningJobs, shardID: shardID, config: config, feed: changeFeed,
 		objects: map[collection.ObjectID]*Object{}, heldObjects: map[collection.ObjectID]*Object{},
+		lentObjects:  map[collection.ObjectID]*Object{},
 		rewriteQueue: btree.NewG(rewriteQueueDegree, isRewrittenBefore), sharedRanges: rangeTable{},
 	}
 }
@@ -85,6 +88,12 @@ type Object struct {
 	HasDeadBytes bool
 	// unreferencedTime is when the last manifest entry left the blob.
 	unreferencedTime statemachine.Time
+	// lender is the shard that has granted a blob of another shard, and borrowers are those with a grant of this one.
+	lender    statemachine.ShardID
+	borrowers []statemachine.ShardID
+	// deletionEnd follows the sequence number of the blob's valid entry in the deletion queue, or is 0. A borrowed blob
+	// can get references again, which voids that entry.
+	deletionEnd uint64
 
 	// Derived from the manifests.
 	liveBytes      uint64
@@ -97,14 +106,7 @@ type Object struct {
 }
 
 func isRewrittenBefore(left, right *Object) bool {
-	return cmp.Or(
-		cmp.Compare(
-			left.RewriteTime,
-			right.RewriteTime,
-		),
-		cmp.Compare(left.ID.Epoch, right.ID.Epoch),
-		cmp.Compare(left.ID.Sequence, right.ID.Sequence),
-	) < 0
+	return cmp.Or(cmp.Compare(left.RewriteTime, right.RewriteTime), collection.CompareObjectIDs(left.ID, right.ID)) < 0
 }
 
 func (t *Table) AddObject(id collection.ObjectID, size uint64, now statemachine.Time) *Object {

@@ -15,8 +15,12 @@ type objectRecord struct {
 	Size                    uint64
 	CreateTime, DeadRowTime statemachine.Time
 	HasDeadBytes            bool
-	// UnreferencedTime is set only while holds are the only references.
+	// UnreferencedTime is set only while holds or grants are the only references.
 	UnreferencedTime *statemachine.Time `cbor:",omitempty"`
+	// These need version.SlotMoves.
+	Lender      statemachine.ShardID   `cbor:",omitempty"`
+	Borrowers   []statemachine.ShardID `cbor:",omitempty"`
+	DeletionEnd uint64                 `cbor:",omitempty"`
 }
 
 // changeSet lists what changed since the last checkpoint. Duplicates are harmless.
@@ -36,14 +40,19 @@ func (t *Table) WriteChanges(writer statemachine.ChangeWriter, header *checkpoin
 	}
 	for _, id := range changes.objects {
 		key := binary.BigEndian.AppendUint32(checkpoint.MakeNumberKey(checkpoint.KeyObject, uint64(id.Epoch)), id.Sequence)
+		if id.Shard != uint32(t.shardID) {
+			key[0] = checkpoint.KeyBorrowedObject
+			key = binary.BigEndian.AppendUint32(key, id.Shard)
+		}
 		if object := t.objects[id]; object != nil {
 			stored := objectRecord{
 				Size:         object.size,
 				CreateTime:   object.createTime,
 				DeadRowTime:  object.deadRowTime,
 				HasDeadBytes: object.HasDeadBytes,
+				Lender:       object.lender, Borrowers: object.borrowers, DeletionEnd: object.deletionEnd,
 			}
-			if t.heldObjects[id] != nil {
+			if t.heldObjects[id] != nil || len(object.borrowers) > 0 && object.referenceCount == 0 {
 				stored.UnreferencedTime = &object.unreferencedTime
 			}
 			writer.SetKey(key, checkpoint.EncodeRecord(stored))
@@ -70,6 +79,9 @@ func (t *Table) LoadHeader(header *checkpoint.Header) {
 	t.deletions.firstSequence, t.history = header.FirstDeletionSequence, header.History
 }
 
+// borrowedIdentifierLength is that of an epoch, a sequence and a shard.
+const borrowedIdentifierLength = 16
+
 func (t *Table) loadObject(identifier, value []byte) error {
 	var stored objectRecord
 	err := wire.Unmarshal(value, &stored)
@@ -77,13 +89,22 @@ func (t *Table) loadObject(identifier, value []byte) error {
 		Epoch: collection.FencingEpoch(binary.BigEndian.Uint64(identifier)),
 		Shard: uint32(t.shardID), Sequence: binary.BigEndian.Uint32(identifier[8:]),
 	}
+	if stored.Lender != 0 && len(identifier) == borrowedIdentifierLength {
+		id.Shard = binary.BigEndian.Uint32(identifier[12:])
+	}
 	object := &Object{
+		lender: stored.Lender, borrowers: stored.Borrowers, deletionEnd: stored.DeletionEnd,
 		ID: id, size: stored.Size, createTime: stored.CreateTime,
 		deadRowTime: stored.DeadRowTime, HasDeadBytes: stored.HasDeadBytes,
 	}
 	t.objects[id] = object
 	if stored.UnreferencedTime != nil {
-		object.unreferencedTime, t.heldObjects[id] = *stored.UnreferencedTime, object
+		object.unreferencedTime = *stored.UnreferencedTime
+	}
+	if len(object.borrowers) > 0 {
+		t.lentObjects[id] = object
+	} else if stored.UnreferencedTime != nil {
+		t.heldObjects[id] = object
 	}
 	return err
 }
@@ -96,7 +117,8 @@ func (t *Table) loadDeletion(identifier, value []byte) error {
 	if err := wire.Unmarshal(value, &entry); err != nil {
 		return err
 	}
-	if object := t.objects[entry.Object]; entry.Scope == scopeBlob && (object == nil || object.referenceCount > 0) {
+	isOwnBlob := entry.Scope == scopeBlob && entry.Object.Shard == uint32(t.shardID)
+	if object := t.objects[entry.Object]; isOwnBlob && (object == nil || object.referenceCount > 0) {
 		return checkpoint.ErrInconsistentKey
 	}
 	t.deletions.entries = append(t.deletions.entries, entry)

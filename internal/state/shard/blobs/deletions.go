@@ -48,6 +48,18 @@ func (t *Table) queueDeletion(entry deletionEntry, now statemachine.Time) {
 	t.changes.deletions = append(t.changes.deletions, t.deletions.getEndSequence())
 	t.changes.isHeaderDirty = true
 	t.deletions.entries = append(t.deletions.entries, entry)
+	if object := t.objects[entry.Object]; entry.Scope == scopeBlob && object.isBorrowed() {
+		object.deletionEnd, t.changes.objects = t.deletions.getEndSequence(), append(t.changes.objects, object.ID)
+	}
+}
+
+// findQueuedObject returns the committed blob that the entry at sequence removes, or nil.
+func (t *Table) findQueuedObject(entry deletionEntry, sequence uint64) *Object {
+	object := t.objects[entry.Object]
+	if entry.Scope != scopeBlob || object == nil || object.isBorrowed() && object.deletionEnd != sequence+1 {
+		return nil
+	}
+	return object
 }
 
 // CanDeleteBefore is the only gate between the queue and the object store. One job deletes at a time.
@@ -88,6 +100,9 @@ func (t *Table) ListDeletions(deleteBefore uint64) []shardproto.Deletion {
 	var deletions []shardproto.Deletion
 	for sequence := t.deletions.firstSequence; sequence < deleteBefore; sequence++ {
 		entry := t.deletions.entries[sequence-t.deletions.firstSequence]
+		if entry.Object.Shard != uint32(t.shardID) {
+			continue // Only the shard in its key deletes a blob.
+		}
 		deletion := shardproto.Deletion{Key: entry.Object.FormatKey(), IsPrefix: entry.Scope != scopeBlob}
 		switch entry.Scope {
 		case scopeBlob:
@@ -103,10 +118,11 @@ func (t *Table) ListDeletions(deleteBefore uint64) []shardproto.Deletion {
 
 func (t *Table) FinishDeletions(deleteBefore uint64) {
 	for queue := &t.deletions; queue.firstSequence < deleteBefore; queue.firstSequence++ {
-		if entry := queue.entries[0]; entry.Scope == scopeBlob {
-			delete(t.objects, entry.Object)
-			t.feed.PublishDeletedBlob(entry.Object)
-			t.changes.objects = append(t.changes.objects, entry.Object)
+		if object := t.findQueuedObject(queue.entries[0], queue.firstSequence); object != nil {
+			if delete(t.objects, object.ID); !object.isBorrowed() {
+				t.feed.PublishDeletedBlob(object.ID)
+			}
+			t.changes.objects = append(t.changes.objects, object.ID)
 		}
 		t.changes.deletions = append(t.changes.deletions, queue.firstSequence)
 		queue.entries = queue.entries[1:]

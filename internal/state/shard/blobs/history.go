@@ -20,9 +20,14 @@ func (t *Table) StartHistory(history statemachine.HistoryNumber, now statemachin
 	for _, object := range t.heldObjects {
 		t.retireObject(object, now) // A hold covers only the blobs that are retired after it has opened.
 	}
+	for _, object := range t.lentObjects {
+		if object.referenceCount == 0 {
+			t.retireObject(object, now)
+		}
+	}
 	for _, entry := range t.deletions.entries {
-		if entry.Scope == scopeBlob {
-			t.retireObject(t.objects[entry.Object], now)
+		if object := t.findQueuedObject(entry, t.deletions.firstSequence); object != nil {
+			t.retireObject(object, now)
 		}
 		t.changes.deletions = append(t.changes.deletions, t.deletions.firstSequence)
 		t.deletions.firstSequence++

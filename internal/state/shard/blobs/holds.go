@@ -1,11 +1,11 @@
 package blobs
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -29,8 +29,18 @@ func (t *Table) isHeld(object *Object) bool {
 }
 
 // retireObject moves a blob that no manifest refers to into the held set or into the deletion queue.
+// A blob with a grant waits for the end of that.
 func (t *Table) retireObject(object *Object, now statemachine.Time) {
-	if object.unreferencedTime = now; t.isHeld(object) {
+	if object.unreferencedTime = now; len(object.borrowers) > 0 {
+		t.changes.objects = append(t.changes.objects, object.ID)
+	} else {
+		t.holdOrQueueObject(object, now)
+	}
+}
+
+func (t *Table) holdOrQueueObject(object *Object, now statemachine.Time) {
+	if t.isHeld(object) {
+		object.deletionEnd = 0
 		t.heldObjects[object.ID] = object
 		t.changes.objects = append(t.changes.objects, object.ID)
 	} else {
@@ -65,7 +75,7 @@ func (t *Table) releaseHolds(ids []shardproto.HoldID, now statemachine.Time) (sh
 	t.changes.areHoldsDirty = true
 	released := slices.DeleteFunc(slices.Collect(maps.Values(t.heldObjects)), t.isHeld)
 	slices.SortFunc(released, func(left, right *Object) int {
-		return cmp.Or(cmp.Compare(left.ID.Epoch, right.ID.Epoch), cmp.Compare(left.ID.Sequence, right.ID.Sequence))
+		return collection.CompareObjectIDs(left.ID, right.ID)
 	})
 	for _, object := range released {
 		delete(t.heldObjects, object.ID)

@@ -16,6 +16,8 @@ func (t *Table) Register(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandReleaseHolds, version.Base, t.releaseHolds)
 	table.AddCommand(shardproto.CommandOpenHold, version.Base, statemachine.HandleControl(t.openHold))
 	dispatch.AddRead(table, shardproto.ReadHolds, t.listHolds)
+	dispatch.AddRead(table, shardproto.ReadBorrowedBlobs, t.listBorrowedBlobs)
+	table.AddLoader(checkpoint.KeyBorrowedObject, version.SlotMoves, borrowedIdentifierLength, t.loadObject)
 	table.AddLoader(checkpoint.KeyObject, version.Base, 12, t.loadObject)
 	table.AddLoader(checkpoint.KeyDeletion, version.Base, 8, t.loadDeletion)
 	table.AddLoader(checkpoint.KeyHolds, version.Base, 0, func(_, value []byte) error {

@@ -23,7 +23,8 @@ const FormatVersion = 1
 //	uvarint   manifest version, compacted offset, time of the last flush
 //	bytes     manifest entries, length-prefixed
 //	          per batch of the tail, as uvarints: Raft index and time (each minus that of the previous
-//	          batch), position, length, offset count
+//	          batch), position, length, offset count. The upper 32 bits of the length have the fingerprint of
+//	          a batch that has moved from another shard
 const (
 	KeyHeader              = iota + 1 // Header
 	KeyTenant                         // name: records written
@@ -70,6 +71,13 @@ var ErrInconsistentKey = errors.New("malformed, or inconsistent with earlier key
 
 // KeyIdempotencyPage is followed by a page number. Package idempotency specifies its value.
 const KeyIdempotencyPage = 30
+
+// KeySlots is the whole key of the state of package slots.
+const KeySlots = 40
+
+// KeyBorrowedObject is KeyObject for a blob of another shard, whose uint32 ID follows the sequence. It sorts before
+// the collections that refer to it.
+const KeyBorrowedObject = 0
 
 // IsBackupKey reports whether a checkpoint key is part of a backup. Holds belong to the running cluster, and
 // idempotency keys would outlive their retention.

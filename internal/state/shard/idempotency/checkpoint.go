@@ -13,7 +13,7 @@ import (
 // version, a page has the uvarint position of its first entry, and then per entry:
 //
 //	16 bytes  key hash
-//	16 bytes  collection ID
+//	16 bytes  collection ID, or zeros after the key has moved to another shard
 //	uint64    generation, request hash
 //	uvarint   record count, sequence, shard time
 //	boolean   whether it is a cancellation
@@ -49,7 +49,11 @@ func (t *Table) WriteChanges(writer statemachine.ChangeWriter) {
 
 func (t *Table) encodeEntry(destination []byte, stored *entry) []byte {
 	destination = append(append(destination, stored.hash[:]...), stored.collectionID[:]...)
-	destination = wire.AppendUint64(destination, t.clocks[stored.collectionID].generation)
+	var generation uint64
+	if !stored.isVacant() {
+		generation = t.clocks[stored.collectionID].generation
+	}
+	destination = wire.AppendUint64(destination, generation)
 	destination = wire.AppendUint64(destination, stored.result.RequestHash)
 	for _, value := range [...]uint64{stored.result.RecordCount, stored.sequence, uint64(stored.storeTime)} {
 		destination = wire.AppendUvarint(destination, value)
@@ -77,16 +81,27 @@ func (t *Table) loadPage(identifier, value []byte) error {
 	}
 	for reader.Len() > 0 {
 		loaded, generation := decodeEntry(&reader)
-		clock := t.clocks[loaded.collectionID]
-		if clock == nil {
-			clock = t.startClock(loaded.collectionID, generation, loaded.sequence)
-		}
-		_, isDuplicate := t.positions[loaded.hash]
-		if isDuplicate || generation != clock.generation || loaded.sequence != clock.nextSequence ||
-			t.getEndPosition()/pageLength != binary.BigEndian.Uint64(identifier) {
+		if t.getEndPosition()/pageLength != binary.BigEndian.Uint64(identifier) || !t.restoreEntry(loaded, generation) {
 			return checkpoint.ErrInconsistentKey
 		}
-		t.appendEntry(loaded, clock)
 	}
 	return reader.Err()
+}
+
+// restoreEntry appends a decoded entry, and returns false if that does not continue the keys of its collection.
+func (t *Table) restoreEntry(decoded entry, generation uint64) bool {
+	if decoded.isVacant() {
+		t.queue = append(t.queue, decoded)
+		return true
+	}
+	clock := t.clocks[decoded.collectionID]
+	_, isDuplicate := t.positions[decoded.hash]
+	if isDuplicate || clock != nil && (generation != clock.generation || decoded.sequence != clock.nextSequence) {
+		return false
+	}
+	if clock == nil {
+		clock = t.startClock(decoded.collectionID, generation, decoded.sequence)
+	}
+	t.appendEntry(decoded, clock)
+	return true
 }

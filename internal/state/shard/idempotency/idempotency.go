@@ -45,11 +45,14 @@ type entry struct {
 	sequence   uint64
 	storeTime  statemachine.Time
 	isCanceled bool
+	// previousPosition is that of the collection's previous key. It is derived.
+	previousPosition uint64
 }
 
 // collectionClock is derived from the entries of one collection, and exists while there are any.
 type collectionClock struct {
 	generation, firstSequence, nextSequence uint64
+	lastPosition                            uint64
 	// tenantName is charged for the entries. Only admission uses it, and it may differ for a deleted collection.
 	tenantName string
 }
@@ -167,6 +170,7 @@ func (t *Table) getEndPosition() uint64 { return t.firstPosition + uint64(len(t.
 
 func (t *Table) appendEntry(added entry, clock *collectionClock) {
 	t.positions[added.hash] = t.getEndPosition()
+	added.previousPosition, clock.lastPosition = clock.lastPosition, t.getEndPosition()
 	t.queue = append(t.queue, added)
 	clock.nextSequence++
 	t.countsByTenant[clock.tenantName]++
@@ -231,8 +235,8 @@ func (t *Table) ExpireKeys(cutoffTime statemachine.Time) {
 	}
 }
 
-func (t *Table) removeOldestEntry() {
-	oldest := &t.queue[0]
+// forgetEntry removes the oldest key of a collection from the derived state.
+func (t *Table) forgetEntry(oldest *entry) {
 	delete(t.positions, oldest.hash)
 	clock := t.clocks[oldest.collectionID]
 	clock.firstSequence++
@@ -242,6 +246,12 @@ func (t *Table) removeOldestEntry() {
 	t.countsByTenant[clock.tenantName]--
 	if t.countsByTenant[clock.tenantName] == 0 {
 		delete(t.countsByTenant, clock.tenantName)
+	}
+}
+
+func (t *Table) removeOldestEntry() {
+	if oldest := &t.queue[0]; !oldest.isVacant() {
+		t.forgetEntry(oldest)
 	}
 	t.markPosition(t.firstPosition)
 	t.queue, t.firstPosition = t.queue[1:], t.firstPosition+1

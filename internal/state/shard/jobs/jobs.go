@@ -102,6 +102,31 @@ func (t *Table) RecordDeletion(id collection.ID, deleteTime statemachine.Time) {
 	}
 }
 
+// CancelTasks clears the IDs of the tasks for which isCanceled is true, so that their outputs are rejected even if the
+// collections return. It returns, in order, the jobs that have thereby lost their last task.
+func (t *Table) CancelTasks(isCanceled func(collection.ID) bool) (emptiedEpochs []collection.FencingEpoch) {
+	for epoch, job := range t.running {
+		hasCanceled, hasRemaining := false, false
+		for index := range job.Plan.Tasks {
+			switch task := &job.Plan.Tasks[index]; {
+			case task.ID == collection.ID{}:
+			case isCanceled(task.ID):
+				task.ID, hasCanceled = collection.ID{}, true
+			default:
+				hasRemaining = true
+			}
+		}
+		if hasCanceled {
+			t.markJob(epoch)
+		}
+		if hasCanceled && !hasRemaining {
+			emptiedEpochs = append(emptiedEpochs, epoch)
+		}
+	}
+	slices.Sort(emptiedEpochs)
+	return emptiedEpochs
+}
+
 // EndJob fences epoch.
 func (t *Table) EndJob(epoch collection.FencingEpoch) {
 	delete(t.running, epoch)

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -62,7 +63,23 @@ type Config struct {
 
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
+	// MoveFlow paces slot moves. It may be nil.
+	MoveFlow *overload.Flow
+	// OnMoveStep is for tests. It runs on the source's leader after each step of a slot move.
+	OnMoveStep func(MoveStep)
 }
+
+// MoveStep is a completed step of the protocol of package slots.
+type MoveStep uint8
+
+// The steps, in order.
+const (
+	MoveStepFrozen MoveStep = iota
+	MoveStepInstalled
+	MoveStepDecided
+	MoveStepAssigned
+	MoveStepCount
+)
 
 func (c *Config) ApplyDefaults() {
 	c.FlushAge = cmp.Or(c.FlushAge, time.Minute)

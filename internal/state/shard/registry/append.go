@@ -9,9 +9,9 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// RequireCollection is ResolveReference for a decoded reference.
+// RequireCollection is ResolveWritable for a decoded reference.
 func (r *Registry) RequireCollection(reference collection.Reference) (*Collection, error) {
-	return r.ResolveReference(&shardproto.EncodedReference{
+	return r.ResolveWritable(&shardproto.EncodedReference{
 		ID: reference.ID, Tenant: []byte(reference.Tenant), Database: []byte(reference.Database),
 	})
 }
@@ -82,7 +82,7 @@ func (r *Registry) DecodeAppend(command *statemachine.Command) (decoded Append, 
 		return Append{}, err
 	}
 	batch := &decoded.Batch
-	c, err := r.ResolveReference(&reference)
+	c, err := r.ResolveWritable(&reference)
 	if err != nil {
 		return Append{}, err
 	}

@@ -132,7 +132,8 @@ func (c *Collection) appendStored(destination []byte) []byte {
 		}
 		for _, value := range [...]uint64{
 			uint64(batch.Location.Index - previous.Location.Index), uint64(batch.Time - previous.Time),
-			uint64(batch.Location.Position), uint64(batch.Location.Length), uint64(endOffset - batch.StartOffset),
+			uint64(batch.Location.Position), uint64(batch.movedFingerprint)<<32 | uint64(batch.Location.Length),
+			uint64(endOffset - batch.StartOffset),
 		} {
 			destination = wire.AppendUvarint(destination, value)
 		}
@@ -173,7 +174,7 @@ func (r *Registry) loadDatabase(identifier, value []byte) error {
 	database := r.newDatabase(id, stored.Tenant, stored.Name)
 	r.insertDatabase(database)
 	if stored.HideTime != nil {
-		database.markHidden(*stored.HideTime)
+		r.markHidden(database, *stored.HideTime)
 	}
 	if _, database.isDeleted = r.deletedDatabases[id]; database.isDeleted {
 		r.collections.drainingDatabases[id] = database
@@ -206,12 +207,15 @@ func (r *Registry) LoadCollection(id collection.ID, value []byte) (*Collection, 
 	for reader.Len() > 0 {
 		location.Index += statemachine.RaftIndex(reader.ReadUvarint())
 		appendTime += statemachine.Time(reader.ReadUvarint())
-		location.Position, location.Length = uint32(reader.ReadUvarint()), uint32(reader.ReadUvarint())
+		location.Position = uint32(reader.ReadUvarint())
+		lengthAndFingerprint := reader.ReadUvarint()
+		location.Length = uint32(lengthAndFingerprint)
 		offsetCount := collection.Offset(reader.ReadUvarint())
 		if c.Stored.HeadOffset+offsetCount <= c.Stored.HeadOffset {
 			return nil, nil, checkpoint.ErrInconsistentKey
 		}
 		r.addBatch(c, location, offsetCount, appendTime)
+		c.Activity.batches[len(c.Activity.batches)-1].movedFingerprint = uint32(lengthAndFingerprint >> 32)
 	}
 	entries, err := manifest.DecodeEntries(c.GetEncodedEntries())
 	if err := errors.Join(

@@ -137,6 +137,7 @@ type collectionTable struct {
 	slotCount           Slot
 	freeSlots           []Slot
 	byID                map[collection.ID]Slot
+	byHash              hashIndex
 	active              activeIndex
 	ordered             *btree.BTreeG[collection.ID]
 	entries             slab.Store
@@ -186,6 +187,7 @@ func (t *collectionTable) insertCollection(id collection.ID, database *Database)
 	c.Stored.Version = 1
 	t.linkCollection(c, database)
 	t.byID[id] = index
+	t.byHash.addCollection(id, index)
 	t.ordered.ReplaceOrInsert(id)
 	return c
 }
@@ -222,6 +224,7 @@ func (t *collectionTable) unlinkCollection(c *Collection) {
 func (t *collectionTable) removeCollection(c *Collection) {
 	t.unlinkCollection(c)
 	delete(t.byID, c.ID)
+	t.byHash.removeCollection(c)
 	t.active.removeCollection(c.ID)
 	t.ordered.Delete(c.ID)
 	t.freeSlots = append(t.freeSlots, c.Slot)

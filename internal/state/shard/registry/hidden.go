@@ -29,7 +29,8 @@ func (r *Registry) IsDatabaseHidden(id collection.DatabaseID) bool {
 	return r.databases[id] != nil && r.databases[id].isHidden
 }
 
-func (d *Database) markHidden(hideTime statemachine.Time) {
+func (r *Registry) markHidden(d *Database, hideTime statemachine.Time) {
+	r.hiddenDatabases[d.ID] = d
 	d.isHidden, d.hideTime = true, hideTime
 	d.Tenant.usage.CollectionCount -= uint64(d.collectionCount)
 	if d.Tenant.hiddenDatabases == nil {
@@ -42,7 +43,7 @@ func (d *Database) markHidden(hideTime statemachine.Time) {
 func (r *Registry) HideDatabase(spec shardproto.DatabaseSpec, hideTime statemachine.Time) (shardproto.Empty, error) {
 	r.Locks.RemoveLock(deletelock.Target{ID: spec.ID})
 	if !r.IsDatabaseDeleted(spec.ID) && !r.IsDatabaseHidden(spec.ID) {
-		r.ensureDatabase(spec).markHidden(hideTime)
+		r.markHidden(r.ensureDatabase(spec), hideTime)
 		r.changes.databases = append(r.changes.databases, spec.ID)
 	}
 	return shardproto.Empty{}, nil
@@ -56,7 +57,7 @@ func (r *Registry) HideCollection(c *Collection, now statemachine.Time) {
 		return
 	}
 	own := &Database{ID: collection.DatabaseID(c.ID), name: former.name, Tenant: former.Tenant}
-	own.markHidden(c.GetDeleteTime(now))
+	r.markHidden(own, c.GetDeleteTime(now))
 	r.insertDatabase(own)
 	r.changes.databases = append(r.changes.databases, own.ID)
 	r.collections.unlinkCollection(c)

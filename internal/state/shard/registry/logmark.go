@@ -8,6 +8,9 @@ import (
 
 // computeFingerprint hashes the Raft index and the shard time, which are the same on every replica. It never returns 0.
 func (b *Batch) computeFingerprint() uint32 {
+	if b.movedFingerprint != 0 {
+		return b.movedFingerprint
+	}
 	const multiplier = 0x9e3779b97f4a7c15
 	return uint32((uint64(b.Location.Index)*multiplier+uint64(b.Time))*multiplier>>32) | 1
 }

@@ -22,6 +22,8 @@ func (r *Registry) Register(table *dispatch.Table) {
 	table.AddCommand(deletelock.CommandUnlock, version.Base, func(command *statemachine.Command) ([]byte, error) {
 		return nil, r.applyUnlock(command)
 	})
+	dispatch.AddCommand(table, shardproto.CommandMergeDatabases, version.SlotMoves, r.mergeDatabases)
+	dispatch.AddRead(table, shardproto.ReadDatabaseMarks, r.readDatabaseMarks)
 	dispatch.AddRead(table, shardproto.ReadDescriptions, r.describeCollections)
 	dispatch.AddRead(table, shardproto.ReadUsage, r.GetUsage)
 	dispatch.AddRead(table, shardproto.ReadStoredBytes, r.getStoredBytes)

@@ -2,6 +2,7 @@
 package registry
 
 import (
+	"cmp"
 	"iter"
 
 	"github.com/nerola/logvec/internal/model/collection"
@@ -9,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/slab"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/state/shard/slots"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -20,6 +22,9 @@ type Registry struct {
 	tombstones  tombstoneTable
 	// The tombstones of databases never expire, because a create may be delayed for any time.
 	deletedDatabases map[collection.DatabaseID]struct{}
+	hiddenDatabases  map[collection.DatabaseID]*Database
+	// slots decides which collections the shard answers for. The registry only reads it.
+	slots *slots.Table
 	// Locks holds the collections, databases and tenants whose deletion may be committed.
 	Locks deletelock.Table
 	// LogBytes is the size of all tails.
@@ -33,8 +38,9 @@ type Registry struct {
 }
 
 // New returns an empty registry.
-func New() *Registry {
+func New(ownedSlots *slots.Table) *Registry {
 	r := &Registry{
+		slots: ownedSlots, hiddenDatabases: map[collection.DatabaseID]*Database{},
 		tenants: map[string]*Tenant{}, databases: map[collection.DatabaseID]*Database{},
 		tombstones: newTombstoneTable(), deletedDatabases: map[collection.DatabaseID]struct{}{},
 	}
@@ -72,6 +78,7 @@ func (r *Registry) removeDatabase(database *Database) {
 	t := &r.collections
 	t.databases[database.index], t.freeDatabaseIndexes = nil, append(t.freeDatabaseIndexes, database.index)
 	delete(r.databases, database.ID)
+	delete(r.hiddenDatabases, database.ID)
 	delete(database.Tenant.hiddenDatabases, database.ID)
 }
 
@@ -106,7 +113,9 @@ func (r *Registry) ListDeletedCollections(maxCount int) (ids []collection.ID) {
 			if len(ids) == maxCount {
 				return ids
 			}
-			ids = append(ids, c.ID)
+			if !r.slots.IsFrozen(c.ID) {
+				ids = append(ids, c.ID)
+			}
 		}
 	}
 	return ids
@@ -173,9 +182,17 @@ func (r *Registry) ResolveReference(reference *shardproto.EncodedReference) (*Co
 	c := r.FindVisible(reference.ID)
 	if c == nil || c.IsHidden() || c.GetDatabase().name != string(reference.Database) ||
 		c.GetDatabase().Tenant.Name != string(reference.Tenant) {
-		return nil, shardproto.NewNotFoundError(reference.ID)
+		return nil, cmp.Or(r.slots.CheckOwned(reference.ID), shardproto.NewNotFoundError(reference.ID))
 	}
 	return c, nil
+}
+
+// ResolveWritable is ResolveReference for a command, which must not change a frozen slot.
+func (r *Registry) ResolveWritable(reference *shardproto.EncodedReference) (*Collection, error) {
+	if r.slots.IsFrozen(reference.ID) {
+		return nil, r.slots.CheckWritable(reference.ID)
+	}
+	return r.ResolveReference(reference)
 }
 
 func (r *Registry) ensureTenant(name string) *Tenant {
@@ -190,6 +207,9 @@ func (r *Registry) ensureTenant(name string) *Tenant {
 
 func (r *Registry) CreateCollection(spec shardproto.CollectionSpec, _ statemachine.Time) (shardproto.Empty, error) {
 	reference := spec.Reference
+	if err := r.slots.CheckWritable(reference.ID); err != nil {
+		return shardproto.Empty{}, err
+	}
 	if r.IsCollectionDeleted(&spec) || r.IsDatabaseHidden(collection.DatabaseID(reference.ID)) {
 		return shardproto.Empty{}, shardproto.NewNotFoundError(reference.ID)
 	}
@@ -252,6 +272,9 @@ func (r *Registry) describeCollections(
 				Database: []byte(reference.Database),
 			},
 		)
+		if errcode.GetCode(err) == errcode.Moved {
+			return nil, err
+		}
 		if err == nil {
 			descriptions[index] = shardproto.Description{
 				Exists: true, Space: c.Stored.Space, Dimension: int(c.Stored.Dimension), Version: c.Stored.Version,
@@ -275,6 +298,11 @@ func (r *Registry) scanCollections(
 	request shardproto.PageRequest,
 	_ *statemachine.Query,
 ) ([]shardproto.PageEntry, error) {
+	if request.RequiredID != nil {
+		if err := r.slots.CheckOwned(*request.RequiredID); err != nil {
+			return nil, err
+		}
+	}
 	var page []shardproto.PageEntry
 	r.collections.ordered.AscendGreaterOrEqual(request.After, func(id collection.ID) bool {
 		if c := r.FindVisible(id); c != nil && id != request.After {

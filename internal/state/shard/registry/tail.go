@@ -18,6 +18,8 @@ type Batch struct {
 	// startBytes is a running total of lengths, so that any range is measured by one subtraction.
 	startBytes uint64
 	Time       statemachine.Time
+	// movedFingerprint is what the batch had in the shard that first logged it, or 0 if that is this one.
+	movedFingerprint uint32
 }
 
 // Activity exists while a collection has a tail, compacted history or running tasks.
@@ -165,7 +167,7 @@ func (r *Registry) TrimHistory(firstIndex statemachine.RaftIndex, now statemachi
 		entry := r.history.entries[0]
 		r.history.entries = r.history.entries[1:]
 		r.history.batchCount -= entry.batchCount
-		if c := r.collections.findCollection(entry.id); c != nil {
+		if c := r.collections.findCollection(entry.id); c != nil && c.hasBatchUpTo(entry.lastIndex) {
 			activity := c.Activity
 			c.Derived.trimmedFingerprint = activity.batches[entry.batchCount-1].computeFingerprint()
 			activity.batches = activity.batches[entry.batchCount:]
@@ -179,6 +181,11 @@ func (r *Registry) TrimHistory(firstIndex statemachine.RaftIndex, now statemachi
 	if len(r.history.entries) == 0 {
 		r.history.entries = nil
 	}
+}
+
+// hasBatchUpTo is false for a collection that has moved away since index, and has returned.
+func (c *Collection) hasBatchUpTo(index statemachine.RaftIndex) bool {
+	return c.Activity != nil && len(c.Activity.batches) > 0 && c.Activity.batches[0].Location.Index <= index
 }
 
 // FindReadableBatches is FindBatches for a reader: it also fails if this replica's log has deleted the first batch,

@@ -80,8 +80,12 @@ func (r *Registry) expireTombstones(catalog statemachine.ShardID, finishedBefore
 		return len(expired) < maxExpiredTombstones
 	})
 	for _, removed := range expired {
-		t.ordered.Delete(removed)
-		delete(t.positions, removed.id)
-		r.changes.removedCollections = append(r.changes.removedCollections, removed.id)
+		r.removeTombstone(removed)
 	}
+}
+
+func (r *Registry) removeTombstone(removed tombstone) {
+	r.tombstones.ordered.Delete(removed)
+	delete(r.tombstones.positions, removed.id)
+	r.changes.removedCollections = append(r.changes.removedCollections, removed.id)
 }

@@ -58,13 +58,12 @@ func (c *Client) AppendWithOptions(
 			return collection.OffsetRange{}, err
 		}
 	}
-	var reply []byte
-	var err error
-	if len(batch) > shardproto.MaxChunkBytes {
-		reply, err = c.appendInChunks(ctx, reference, batch, &options)
-	} else {
-		reply, err = c.appendWholeBatch(ctx, reference, batch, &options)
-	}
+	reply, err := callOwner(ctx, c, reference.ID, func(ctx context.Context, shardID statemachine.ShardID) ([]byte, error) {
+		if len(batch) > shardproto.MaxChunkBytes {
+			return c.appendInChunks(ctx, shardID, reference, batch, &options)
+		}
+		return c.appendWholeBatch(ctx, shardID, reference, batch, &options)
+	})
 	if err != nil {
 		return collection.OffsetRange{}, err
 	}
@@ -87,18 +86,19 @@ func (c *Client) ReserveAppend(
 	token uint64,
 	duration time.Duration,
 ) (collection.Offset, error) {
-	shardID := c.SelectShard(reference.ID)
 	// For a delete by filter without a match, this is the only command.
 	propose := statemachine.BindOrderKey(c.log, reference.ID[:])
-	headOffset, err := shardproto.CallControl[collection.Offset](
+	headOffset, err := callControlOnOwner[collection.Offset](
 		ctx,
+		c,
 		propose,
-		shardID,
+		reference.ID,
 		shardproto.CommandPrepareAppend,
 		shardproto.PrepareRequest{Reference: reference, Token: token, Reservation: duration},
 	)
 	if errcode.GetCode(err) == errcode.UnknownOutcome {
-		return 0, errcode.Errorf(errcode.Unavailable, "shard=%d committed nothing before the request's deadline", shardID)
+		return 0, errcode.Errorf(errcode.Unavailable,
+			"shard=%d committed nothing before the request's deadline", c.SelectShard(reference.ID))
 	}
 	return headOffset, err
 }
@@ -113,21 +113,22 @@ func (c *Client) AppendIfUnchanged(
 }
 
 func (c *Client) appendWholeBatch(
-	ctx context.Context, reference collection.Reference, batch []byte, options *AppendOptions,
+	ctx context.Context, shardID statemachine.ShardID, reference collection.Reference, batch []byte, options *AppendOptions,
 ) ([]byte, error) {
 	kind := shardproto.CommandAppend
 	if options.IsChecked {
 		kind = shardproto.CommandAppendChecked
 	}
 	kind, suffix := options.encodeSuffix(kind)
-	address := shardproto.GetAddress(c.SelectShard(reference.ID), kind)
+	address := shardproto.GetAddress(shardID, kind)
 	address.OrderKey = statemachine.HashOrderKey(reference.ID[:])
 	return c.log.Propose(ctx, address, append(shardproto.AppendReference(batch, reference), suffix...))
 }
 
 // appendInChunks logs a batch above MaxChunkBytes.
 func (c *Client) appendInChunks(
-	ctx context.Context, reference collection.Reference, encodedBatch []byte, options *AppendOptions,
+	ctx context.Context, shardID statemachine.ShardID, reference collection.Reference, encodedBatch []byte,
+	options *AppendOptions,
 ) ([]byte, error) {
 	batch, _, err := record.ReadBatch(encodedBatch)
 	if err != nil {
@@ -140,7 +141,7 @@ func (c *Client) appendInChunks(
 	}
 	kind, suffix := options.encodeSuffix(shardproto.CommandAppendChunk)
 	header = wire.GrowBytes(header, 4+shardproto.MaxChunkBytes+len(suffix))
-	address := shardproto.GetAddress(c.SelectShard(reference.ID), kind)
+	address := shardproto.GetAddress(shardID, kind)
 	for position := 0; ; position += shardproto.MaxChunkBytes {
 		end := min(position+shardproto.MaxChunkBytes, len(encodedBatch))
 		if end == len(encodedBatch) {

@@ -3,9 +3,7 @@ package shardclient
 
 import (
 	"context"
-
-	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -13,30 +11,24 @@ import (
 	"github.com/nerola/logvec/internal/state/shard/manifest"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
 )
 
 // Client is the typed client of the collections service. It is safe for concurrent use.
 type Client struct {
 	log          statemachine.Client
+	getSlotCache func() *slottable.Cache
 	usageBatcher usageBatcher
 	versions     statemachine.VersionCache
 }
 
 // NewClient returns a Client that sends its requests through log.
-func NewClient(log statemachine.Client) *Client { return &Client{log: log} }
+func NewClient(log statemachine.Client) *Client {
+	return &Client{log: log, getSlotCache: sync.OnceValue(func() *slottable.Cache { return slottable.GetCache(log) })}
+}
 
-// GetShardCount returns the number of data shards. Their IDs start at 1.
+// GetShardCount returns the number of founding data shards. Their IDs start at 1.
 func (c *Client) GetShardCount() int { return c.log.GetShardCount() }
-
-// SelectShard returns the data shard of a collection.
-func (c *Client) SelectShard(id collection.ID) statemachine.ShardID {
-	return SelectShard(id, c.log.GetShardCount())
-}
-
-// SelectShard returns the data shard of a collection in a cluster of shardCount data shards.
-func SelectShard(id collection.ID, shardCount int) statemachine.ShardID {
-	return statemachine.SelectShard(xxhash.Sum64(id[:]), shardCount)
-}
 
 // readFollower reports false if the caller must read from the leader instead.
 func (c *Client) readFollower(
@@ -53,70 +45,30 @@ func (c *Client) readFollower(
 	return reply, err == nil
 }
 
-// callEveryShard runs call for all data shards in parallel, and returns the first error.
-func (c *Client) callEveryShard(call func(statemachine.ShardID) error) error {
-	var group errgroup.Group
-	for index := range c.log.GetShardCount() {
-		group.Go(func() error { return call(statemachine.ShardID(index + 1)) })
-	}
-	return group.Wait()
-}
-
 // CreateCollection is idempotent. It returns errcode.NotFound if the ID or the database was deleted.
 func (c *Client) CreateCollection(ctx context.Context, spec shardproto.CollectionSpec) error {
-	_, err := shardproto.CallControl[shardproto.Empty](
-		ctx,
-		c.log.Propose,
-		c.SelectShard(spec.Reference.ID),
-		shardproto.CommandCreateCollection,
-		spec,
-	)
-	return err
+	return c.proposeToOwner(ctx, spec.Reference.ID, shardproto.CommandCreateCollection, spec)
 }
 
 // DeleteCollection is idempotent, and leaves a permanent tombstone, also for an ID that was never created.
 func (c *Client) DeleteCollection(ctx context.Context, id collection.ID) error {
-	_, err := shardproto.CallControl[shardproto.Empty](
-		ctx,
-		c.log.Propose,
-		c.SelectShard(id),
-		shardproto.CommandDeleteCollection,
-		id,
-	)
-	return err
+	return c.proposeToOwner(ctx, id, shardproto.CommandDeleteCollection, id)
 }
 
 // ExecuteDeleteIntent is DeleteCollection with a tombstone that later intents of the same catalog remove.
 func (c *Client) ExecuteDeleteIntent(ctx context.Context, intent shardproto.DeleteIntent) error {
-	_, err := shardproto.CallControl[shardproto.Empty](
-		ctx,
-		c.log.Propose,
-		c.SelectShard(intent.ID),
-		shardproto.CommandExecuteDeleteIntent,
-		intent,
-	)
-	return err
+	return c.proposeToOwner(ctx, intent.ID, shardproto.CommandExecuteDeleteIntent, intent)
 }
 
 // DeleteDatabase deletes the collections of a database on every shard. It is idempotent; after an error
 // it may have reached only some shards, and must be repeated.
 func (c *Client) DeleteDatabase(ctx context.Context, id collection.DatabaseID) error {
-	return c.callEveryShard(func(shardID statemachine.ShardID) error {
-		_, err := shardproto.CallControl[shardproto.Empty](ctx, c.log.Propose, shardID, shardproto.CommandDeleteDatabase, id)
-		return err
-	})
+	return c.proposeToSlots(ctx, c.GetSlotTable().GetAllSlots(), shardproto.CommandDeleteDatabase, id)
 }
 
 // RequestIndexing makes a collection's delta segments due now, instead of when it has been idle. A restart may forget it.
 func (c *Client) RequestIndexing(ctx context.Context, id collection.ID) error {
-	_, err := shardproto.CallControl[shardproto.Empty](
-		ctx,
-		c.log.Propose,
-		c.SelectShard(id),
-		shardproto.CommandRequestIndexing,
-		id,
-	)
-	return err
+	return c.proposeToOwner(ctx, id, shardproto.CommandRequestIndexing, id)
 }
 
 // DescribeCollections returns one Description per reference, with one linearizable read per shard involved.
@@ -125,29 +77,24 @@ func (c *Client) DescribeCollections(
 	references []collection.Reference,
 ) ([]shardproto.Description, error) {
 	if len(references) == 1 {
-		return c.describeOnShard(ctx, c.SelectShard(references[0].ID), references)
-	}
-	indexesByShard := map[statemachine.ShardID][]int{}
-	for index, reference := range references {
-		shardID := c.SelectShard(reference.ID)
-		indexesByShard[shardID] = append(indexesByShard[shardID], index)
-	}
-	descriptions := make([]shardproto.Description, len(references))
-	var group errgroup.Group
-	for shardID, indexes := range indexesByShard {
-		group.Go(func() error {
-			selected := make([]collection.Reference, len(indexes))
-			for position, index := range indexes {
-				selected[position] = references[index]
-			}
-			results, err := c.describeOnShard(ctx, shardID, selected)
-			for position, result := range results {
-				descriptions[indexes[position]] = result
-			}
-			return err
+		return callOwner(ctx, c, references[0].ID, func(ctx context.Context, shardID statemachine.ShardID) ([]shardproto.Description, error) {
+			return c.describeOnShard(ctx, shardID, references)
 		})
 	}
-	if err := group.Wait(); err != nil {
+	descriptions := make([]shardproto.Description, len(references))
+	getID := func(index int) collection.ID { return references[index].ID }
+	err := c.callOwners(ctx, len(references), getID, func(shardID statemachine.ShardID, indexes []int) error {
+		selected := make([]collection.Reference, len(indexes))
+		for position, index := range indexes {
+			selected[position] = references[index]
+		}
+		results, err := c.describeOnShard(ctx, shardID, selected)
+		for position, result := range results {
+			descriptions[indexes[position]] = result
+		}
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	return descriptions, nil
@@ -184,13 +131,14 @@ func (c *Client) ScanCollections(
 	after collection.ID,
 	limit int,
 ) ([]shardproto.CollectionInfo, error) {
+	return c.readCollectionPage(ctx, shardID, shardproto.PageRequest{After: after, Limit: limit})
+}
+
+func (c *Client) readCollectionPage(
+	ctx context.Context, shardID statemachine.ShardID, request shardproto.PageRequest,
+) ([]shardproto.CollectionInfo, error) {
 	page, err := shardproto.CallControl[[]shardproto.PageEntry](
-		ctx,
-		c.log.ReadBulk,
-		shardID,
-		shardproto.ReadCollectionPage,
-		shardproto.PageRequest{After: after, Limit: limit},
-	)
+		ctx, c.log.ReadBulk, shardID, shardproto.ReadCollectionPage, request)
 	if err != nil {
 		return nil, err
 	}
@@ -259,7 +207,9 @@ func (c *Client) FindCollection(ctx context.Context, id collection.ID) (*shardpr
 			break
 		}
 	}
-	page, err := c.ScanCollections(ctx, c.SelectShard(id), predecessor, 1)
+	page, err := callOwner(ctx, c, id, func(ctx context.Context, shardID statemachine.ShardID) ([]shardproto.CollectionInfo, error) {
+		return c.readCollectionPage(ctx, shardID, shardproto.PageRequest{After: predecessor, Limit: 1, RequiredID: &id})
+	})
 	if err != nil || len(page) == 0 || page[0].Reference.ID != id {
 		return nil, err
 	}

@@ -90,14 +90,15 @@ func (c *Client) ReadSegmentFeed(
 }
 
 // ScanSegments reports every segment of a shard as added. It calls waitForPage before each page of up to 1,024
-// collections.
+// collections. It returns the blobs that the shard has lent, whose segments other shards may list.
 func (c *Client) ScanSegments(
 	ctx context.Context,
 	shardID statemachine.ShardID,
 	waitForPage func(context.Context) error,
 	visit func(*SegmentChange),
-) error {
-	for page := (shardproto.SegmentPage{}); !page.IsLast; {
+) (lentBlobs []collection.ObjectID, _ error) {
+	var page shardproto.SegmentPage
+	for !page.IsLast {
 		err := waitForPage(ctx)
 		if err == nil {
 			page, err = shardproto.CallControl[shardproto.SegmentPage](
@@ -116,8 +117,8 @@ func (c *Client) ScanSegments(
 			)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return page.LentBlobs, nil
 }

@@ -27,7 +27,7 @@ func (c *Client) sendKeyRequest(
 	if err := c.requireKeySupport(ctx, request.Reference); err != nil {
 		return shardproto.KeyStatus{}, err
 	}
-	return shardproto.CallControl[shardproto.KeyStatus](ctx, send, c.SelectShard(request.Reference.ID), kind, request)
+	return callControlOnOwner[shardproto.KeyStatus](ctx, c, send, request.Reference.ID, kind, request)
 }
 
 // GetKeyStatus is a linearizable read of an idempotency key.

@@ -47,8 +47,16 @@ func (c *Client) readOversizedTail(
 
 // ReadTail is the linearizable read barrier. The manifest and the batches of a reply never leave a gap.
 func (c *Client) ReadTail(ctx context.Context, request shardproto.TailRequest) (shardproto.Tail, error) {
+	return callOwner(ctx, c, request.Reference.ID, func(ctx context.Context, shardID statemachine.ShardID) (shardproto.Tail, error) {
+		return c.readTailFromShard(ctx, shardID, request)
+	})
+}
+
+func (c *Client) readTailFromShard(
+	ctx context.Context, shardID statemachine.ShardID, request shardproto.TailRequest,
+) (shardproto.Tail, error) {
 	body := shardproto.EncodeTailRequest(&request)
-	address := shardproto.GetAddress(c.SelectShard(request.Reference.ID), shardproto.ReadTail)
+	address := shardproto.GetAddress(shardID, shardproto.ReadTail)
 	address.ReplyBuffer = request.ReplyBuffer
 	if request.IsHint && request.PrefersFollower {
 		reply, isRead := c.readFollower(

@@ -2,12 +2,18 @@ package shardclient
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
 )
 
 const (
@@ -41,14 +47,7 @@ func (c *Client) GetStoredBytesByShard(ctx context.Context, tenantName string) [
 	if tenantIndex == 0 {
 		clock.SleepFor(ctx, time.Until(batch.sendTime))
 		c.usageBatcher.closeBatch(batch)
-		batch.byteCounts = make([][]uint64, c.log.GetShardCount())
-		var reads sync.WaitGroup
-		for index := range batch.byteCounts {
-			reads.Go(func() {
-				batch.byteCounts[index] = c.readShardBytes(ctx, statemachine.ShardID(index+1), batch.tenantNames)
-			})
-		}
-		reads.Wait()
+		batch.byteCounts = c.readStoredBytes(ctx, batch.tenantNames)
 		close(batch.done)
 	}
 	<-batch.done
@@ -86,13 +85,39 @@ func (b *usageBatcher) closeBatch(batch *usageBatch) {
 	}
 }
 
-// readShardBytes returns the stored bytes of tenantNames, or nil if the shard did not answer.
-func (c *Client) readShardBytes(ctx context.Context, shardID statemachine.ShardID, tenantNames []string) []uint64 {
-	byteCounts, err := shardproto.CallControl[[]uint64](ctx, c.log.Read, shardID, shardproto.ReadStoredBytes, tenantNames)
-	if err != nil {
-		return nil
+// readStoredBytes returns the stored bytes of tenantNames by shard ID - 1, with nil for a shard that did not answer.
+func (c *Client) readStoredBytes(ctx context.Context, tenantNames []string) [][]uint64 {
+	var mutex sync.Mutex // guards countsByShard
+	countsByShard := map[statemachine.ShardID][]uint64{}
+	// After an error, a slot that is moving may be missing or count twice, until the next measurement.
+	_ = c.readEachSlotOnce(ctx, func(ctx context.Context, shardID statemachine.ShardID) ([]slottable.Run, error) {
+		byteCounts, runs, err := readShardWide[[]uint64](ctx, c, shardID, shardproto.ReadStoredBytes, tenantNames)
+		if err != nil {
+			runs = c.GetSlotTable().ListOwnedRuns(shardID)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		countsByShard[shardID] = byteCounts
+		return runs, nil
+	})
+	lastShardID := slices.Max(slices.Collect(maps.Keys(countsByShard)))
+	// A shard that was not asked has no slots.
+	results := slices.Repeat([][]uint64{make([]uint64, len(tenantNames))}, int(lastShardID))
+	for shardID, byteCounts := range countsByShard {
+		results[shardID-1] = byteCounts
 	}
-	return byteCounts
+	return results
+}
+
+// readShardWide also returns the runs to which the result refers.
+func readShardWide[Result any](
+	ctx context.Context, c *Client, shardID statemachine.ShardID, kind statemachine.Kind, request any,
+) (result Result, _ []slottable.Run, _ error) {
+	reply, err := c.sendShardWide(ctx, shardID, false, shardproto.WrappedRequest{Kind: kind, Body: wire.Marshal(request)})
+	if err == nil {
+		err = wire.Unmarshal(reply.Body, &result)
+	}
+	return result, reply.OwnedRuns, err
 }
 
 // GetShardUsage returns a tenant's usage in one shard.
@@ -101,17 +126,28 @@ func (c *Client) GetShardUsage(
 	shardID statemachine.ShardID,
 	tenant string,
 ) (shardproto.Usage, error) {
-	return shardproto.CallControl[shardproto.Usage](ctx, c.log.Read, shardID, shardproto.ReadUsage, tenant)
+	usage, _, err := readShardWide[shardproto.Usage](ctx, c, shardID, shardproto.ReadUsage, tenant)
+	return usage, err
+}
+
+func (c *Client) readUsageByShard(ctx context.Context, tenant string) (map[statemachine.ShardID]shardproto.Usage, error) {
+	var mutex sync.Mutex // guards usages
+	usages := map[statemachine.ShardID]shardproto.Usage{}
+	err := c.readEachSlotOnce(ctx, func(ctx context.Context, shardID statemachine.ShardID) ([]slottable.Run, error) {
+		usage, runs, err := readShardWide[shardproto.Usage](ctx, c, shardID, shardproto.ReadUsage, tenant)
+		mutex.Lock()
+		defer mutex.Unlock()
+		usages[shardID] = usage
+		return runs, err
+	})
+	return usages, err
 }
 
 // GetTenantUsage sums a tenant's usage over all shards. The collections of a deleted database count
 // until the shard has removed them, about a second later.
 func (c *Client) GetTenantUsage(ctx context.Context, tenant string) (shardproto.Usage, error) {
-	usages := make([]shardproto.Usage, c.log.GetShardCount())
-	if err := c.callEveryShard(func(shardID statemachine.ShardID) (err error) {
-		usages[shardID-1], err = c.GetShardUsage(ctx, shardID, tenant)
-		return err
-	}); err != nil {
+	usages, err := c.readUsageByShard(ctx, tenant)
+	if err != nil {
 		return shardproto.Usage{}, err
 	}
 	var total shardproto.Usage
@@ -126,25 +162,23 @@ func (c *Client) GetTenantUsage(ctx context.Context, tenant string) (shardproto.
 // ResetOrphanedUsage removes the count of written records that a deletion or a restore by an earlier release has left
 // under tenantName. isNameFree must be a linearizable read that waits for an unfinished deletion.
 func (c *Client) ResetOrphanedUsage(ctx context.Context, tenantName string, isNameFree func() (bool, error)) error {
-	return c.callEveryShard(func(shardID statemachine.ShardID) error {
-		// The first count may be that of a tenant whose deletion ends before isNameFree returns.
-		var usage shardproto.Usage
-		for range 2 {
-			var err error
-			if usage, err = c.GetShardUsage(ctx, shardID, tenantName); err != nil || usage.RecordsWritten == 0 {
-				return err
-			}
-			if isFree, err := isNameFree(); !isFree {
-				return err
-			}
+	// The first counts may be those of a tenant whose deletion ends before isNameFree returns.
+	var usages map[statemachine.ShardID]shardproto.Usage
+	for range 2 {
+		var err error
+		usages, err = c.readUsageByShard(ctx, tenantName)
+		maps.DeleteFunc(usages, func(_ statemachine.ShardID, usage shardproto.Usage) bool { return usage.RecordsWritten == 0 })
+		if err != nil || len(usages) == 0 {
+			return err
 		}
-		_, err := shardproto.CallControl[shardproto.Empty](
-			ctx,
-			c.log.Propose,
-			shardID,
-			shardproto.CommandResetUsage,
-			shardproto.UsageReset{Tenant: tenantName, RecordsWritten: usage.RecordsWritten},
-		)
-		return err
-	})
+		if isFree, err := isNameFree(); !isFree {
+			return err
+		}
+	}
+	var resets errgroup.Group
+	for shardID, usage := range usages {
+		reset := shardproto.UsageReset{Tenant: tenantName, RecordsWritten: usage.RecordsWritten}
+		resets.Go(func() error { return c.proposeToShard(ctx, shardID, shardproto.CommandResetUsage, reset) })
+	}
+	return resets.Wait()
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/state/shard/registry"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -101,6 +102,16 @@ func (i *Image) ListBlobs() map[collection.ObjectID]uint64 { return i.machine.Li
 // and continues the epochs at minEpoch or later.
 func (i *Image) Detach(minEpoch collection.FencingEpoch) {
 	i.machine.DetachFromCluster(minEpoch, i.now)
+}
+
+// PassSlots moves the slots of run to target. It follows FlushTails.
+func (i *Image) PassSlots(target *Image, run slottable.Run, foundingShardCount int) {
+	i.machine.PassSlots(target.machine, run, foundingShardCount, i.now, target.now)
+}
+
+// AdoptBlobs is shard.Machine.AdoptBlobs.
+func (i *Image) AdoptBlobs() map[collection.ObjectID]collection.ObjectID {
+	return i.machine.AdoptBlobs(i.now)
 }
 
 // FlushTails writes every uncompacted record to store as delta segments, so that the state refers to no

@@ -57,6 +57,8 @@ const MaxPageLength = 1024
 type PageRequest struct {
 	After collection.ID
 	Limit int
+	// RequiredID, if not nil, makes a shard that does not own it answer errcode.Moved.
+	RequiredID *collection.ID `cbor:",omitempty"`
 }
 
 type PageEntry struct {

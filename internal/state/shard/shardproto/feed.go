@@ -31,4 +31,6 @@ type SegmentPage struct {
 	Records []byte
 	LastID  collection.ID
 	IsLast  bool
+	// LentBlobs, in the last page, may have segments that other shards list.
+	LentBlobs []collection.ObjectID `cbor:",omitempty"`
 }

@@ -23,6 +23,8 @@ type MaintenanceReply struct {
 	Maintenance Maintenance
 	IsDue       bool
 	Gauges      [GaugeCount]float64
+	// HasMoveWork is set while the shard has a move, an order or a grant.
+	HasMoveWork bool `cbor:",omitempty"`
 	// PendingHistory, if not 0, is the argument of a due CommandStartHistory.
 	PendingHistory statemachine.HistoryNumber `cbor:",omitempty"`
 }

@@ -1,0 +1,69 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/catalog"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
+)
+
+// The checkpoints of a backup are seconds apart, so a slot that moves between them could be in none. No move is ordered
+// while a backup runs. The backup waits for the last ones, and starts again if a slot has moved nevertheless.
+
+// slotSettlingDelay exceeds the time from commandBegin until the last order is canceled.
+const slotSettlingDelay = time.Second
+
+var errConcurrentMove = errcode.Errorf(errcode.Unavailable, "a slot moved between two shards during the checkpoints")
+
+// IsReadingShards reports whether a backup or an export may be running.
+func IsReadingShards(ctx context.Context, log statemachine.Client) bool {
+	state, err := callRegistry(ctx, log.ReadHint, readRegistry, request{})
+	return err != nil || slices.ContainsFunc(state.Registry.Entries, func(entry registryEntry) bool {
+		return entry.Manifest == nil && entry.ID%shardproto.HoldIDsPerHistory != 0
+	})
+}
+
+// writeCheckpointsBetweenMoves sets the slot table of manifest, and writes a checkpoint of each shard up to the last
+// one with slots.
+func (c Cluster) writeCheckpointsBetweenMoves(ctx context.Context, manifest *Manifest, base *Manifest, pause catalog.ForkPause) error {
+	shards := shardclient.NewClient(c.Log)
+	table, err := shards.ReadCurrentTable(ctx)
+	if err == nil && table.HasMoves() && clock.SleepFor(ctx, slotSettlingDelay) {
+		table, err = shards.ReadCurrentTable(ctx)
+		manifest.Slots, manifest.FoundingShardCount = table, c.Log.GetShardCount()
+	}
+	if err != nil {
+		return err
+	}
+	manifest.Checkpoints = make([]Checkpoint, max(c.Log.GetShardCount(), int(slices.Max(table.ListOwners())))+1)
+	if base != nil {
+		copy(manifest.Checkpoints, base.Checkpoints)
+	}
+	if err := c.writeCheckpointsBetweenReplacements(ctx, manifest, pause); err != nil {
+		return err
+	}
+	finalTable, err := shards.ReadCurrentTable(ctx)
+	if err == nil && len(table.ListNewerRuns(finalTable)) > 0 {
+		return errConcurrentMove
+	}
+	return err
+}
+
+// returnSlots moves every collection to its founding shard. It follows the flush of all tails.
+func (c *clusterImage) returnSlots(foundingShardCount int) {
+	for _, founding := range slottable.NewFoundingTable(foundingShardCount) {
+		for run := range c.slots.IterateRuns(founding.GetRange()) {
+			if source := run.Owner; source != founding.Owner {
+				run.Owner = founding.Owner
+				c.shards[source].collections.PassSlots(c.shards[run.Owner].collections, run, foundingShardCount)
+			}
+		}
+	}
+}

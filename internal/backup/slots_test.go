@@ -1,0 +1,100 @@
+package backup_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/state/shard/policy"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+)
+
+func (c *testCluster) setShardCount(shardCount int) {
+	requireNoError(c.t, membership.NewClient(c.backups.Log).SetShardCount(c.t.Context(), shardCount))
+}
+
+// waitForSlots calls check until no slot is due to move.
+func (c *testCluster) waitForSlots(check func()) {
+	nodetest.WaitUntil(c.t, "all slots have moved", func() bool {
+		check()
+		status, err := membership.NewClient(c.backups.Log).GetStatus(c.t.Context())
+		return err == nil && len(status.Resharding.PendingMoves) == 0
+	})
+}
+
+func (c *testCluster) readDefaultUsage() (usage struct {
+	CollectionCount int `json:"collection_count"`
+	RecordsWritten  int `json:"records_written"`
+}) {
+	c.api.RequireSuccess(c.t, http.MethodGet, "/tenants/default_tenant/usage", nil, &usage)
+	return usage
+}
+
+func TestBackupsDuringAndAfterSlotMovesRestoreEverything(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const collectionCount = 16
+		source := startCluster(t, nil, backup.Policy{}, func(config *node.LogConfig) {
+			config.Policy.PurgeAge = 20 * time.Second
+			config.Policy.OnMoveStep = func(policy.MoveStep) { time.Sleep(200 * time.Millisecond) }
+		})
+		writeAll := func(version string) {
+			for index := range collectionCount {
+				source.writeRecords(fmt.Sprint("notes-", index), index, index+5, version)
+			}
+		}
+		writeAll("flushed")
+		time.Sleep(2 * time.Second)
+		source.api.RequireSuccess(t, http.MethodPost, source.api.GetOrCreateCollection(t, "notes-0")+"/fork", object{"new_name": "fork"}, nil)
+		restoreNewBackup := func() *testCluster {
+			expected, usage := source.readDatabase(), source.readDefaultUsage()
+			manifest := source.createBackup(time.Hour)
+			restored := source.restoreBackup(manifest.ID)
+			requireNoError(t, source.backups.DeleteBackup(t.Context(), manifest.ID))
+			if restored.requireDatabase(expected); restored.readDefaultUsage() != usage || !manifest.Slots.HasMoves() {
+				t.Fatalf("usage=%+v, expected %+v; slots=%v", restored.readDefaultUsage(), usage, manifest.Slots)
+			}
+			return restored
+		}
+		source.setShardCount(7)
+		nodetest.WaitUntil(t, "a slot has moved", func() bool {
+			table, err := shardclient.NewClient(source.backups.Log).ReadCurrentTable(t.Context())
+			return err == nil && table.HasMoves()
+		})
+		for first := restoreNewBackup(); len(first.Names) > 0; first.Names = first.Names[1:] {
+			first.CrashNode(first.Names[0]) // An idle cluster would slow the test.
+		}
+		usage := source.readDefaultUsage()
+		source.waitForSlots(func() {
+			time.Sleep(100 * time.Millisecond)
+			report := source.checkCluster(source.Store)
+			if source.readDefaultUsage() != usage || report.CollectionCount < usage.CollectionCount || report.GetError() != nil {
+				t.Fatalf("usage=%+v and report=%+v, expected %+v", source.readDefaultUsage(), report, usage)
+			}
+		})
+		writeAll("in the tail")
+		restored, expected := restoreNewBackup(), source.readDatabase()
+		// The shards that the restored cluster adds use their prefixes again.
+		restored.setShardCount(5)
+		source.setShardCount(2)
+		for _, cluster := range []*testCluster{restored, source} {
+			cluster.waitForSlots(func() { time.Sleep(time.Second) })
+			cluster.requireDatabase(expected)
+			if report := cluster.checkCluster(cluster.Store); report.GetError() != nil || report.CollectionCount != collectionCount+1 {
+				t.Fatalf("report=%+v", report)
+			}
+			for name := range expected {
+				cluster.api.DeletePermanently(t, nodetest.DefaultCollectionsPath+"/"+name)
+			}
+		}
+		nodetest.WaitUntil(t, "every blob is deleted", func() bool {
+			return len(source.listKeys(collection.SegmentKeyPrefix))+len(restored.listKeys(collection.SegmentKeyPrefix)) == 0
+		})
+	})
+}

@@ -1,0 +1,95 @@
+package multiraft
+
+import (
+	"cmp"
+
+	"github.com/nerola/logvec/internal/log/raftstore"
+	"github.com/nerola/logvec/internal/log/restart"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// Process identifies one session on one disk of a node. It is zero before the node has started its replicas.
+type Process struct{ Incarnation, BootID uint64 }
+
+// GetProcess returns the identity with which this node can become a Founder.
+func (h *Host) GetProcess() Process {
+	s := h.session.Load()
+	if !s.isRunning.Load() {
+		return Process{}
+	}
+	return Process{Incarnation: uint64(s.incarnation), BootID: s.bootID} // Both are constant from isRunning on.
+}
+
+// Founder is an initial voter of a group that is added to a running cluster.
+type Founder struct {
+	Node
+	Process
+}
+
+// CreateGroup adds this node's initial replica of group, unless its disk is none of founders, or has ever had a replica
+// of group. All founders must pass equal arguments, and a group must never get other founders.
+//
+// Only the named process can know that the replica has promised nothing yet. A later one may run on a disk that was
+// rolled back to before the creation. It therefore creates the replica as unconfirmed, like one that has lost all its
+// writes (package restart).
+func (h *Host) CreateGroup(group statemachine.ShardID, founders []Founder, writeKeys func(statemachine.ChangeWriter)) error {
+	s := h.session.Load()
+	if !s.isRunning.Load() || !s.addTask() {
+		return errHostClosed
+	}
+	defer s.tasks.Done()
+	members := make([]member, len(founders))
+	for index, founder := range founders {
+		members[index] = member{Node: founder.Node, Incarnation: incarnation(founder.Incarnation), BootID: founder.BootID}
+	}
+	state := s.newInitialState(members)
+	own := state.Config.FindMember(state.ReplicaID)
+	if own == nil || own.Incarnation != s.incarnation {
+		return nil
+	}
+	s.checkpointer.storageLock.acquire()
+	defer s.checkpointer.storageLock.release()
+	isNeeded := false
+	s.runLocked(func() { isNeeded = s.replicas[group] == nil && s.destroyedReplicas[group] == 0 && !s.isDiskFull() })
+	if !isNeeded {
+		return nil
+	}
+	batch := s.store.NewBatch()
+	batch.SelectInstance(state.Instance)
+	writeKeys(batch)
+	if err := s.store.StageBatch(batch); err != nil {
+		return err
+	}
+	r, err := s.loadInitialReplica(group, state)
+	if err != nil {
+		return err
+	}
+	if own.BootID != s.bootID {
+		r.restart.Rule = restart.NewUnconfirmedRule()
+	}
+	s.runLocked(func() { s.checkpointer.beginReplacement(group) })
+	s.logger.Info("creating a replica of a new group", "group", group, "replica_id", r.id)
+	return s.checkpointer.commitReplacement(group, r)
+}
+
+// newInitialState returns the state of this node's replica in a new group of members, with ReplicaID 0 if it has none.
+// The log starts after a virtual entry 1, so that every later replica needs a snapshot, which carries the configuration.
+func (s *session) newInitialState(members []member) replicaState {
+	state := replicaState{
+		Instance: raftstore.InstanceID(generateRandomID()), Term: 1, AppliedIndex: 1, AppliedTerm: 1, RetainedIndex: 2,
+	}
+	state.Config.NextReplicaID = 1
+	for _, added := range members {
+		state.Config = state.Config.AddMember(added)
+		if added.Name == s.config.Node.Name {
+			state.ReplicaID = state.Config.NextReplicaID - 1
+		}
+	}
+	return state
+}
+
+// loadInitialReplica needs the staged keys of state.
+func (s *session) loadInitialReplica(group statemachine.ShardID, state replicaState) (*Replica, error) {
+	r := s.newReplica(group, state)
+	return r, cmp.Or(r.loadApplication(), r.log.FinishRecovery(state.getNeededEntries()))
+}

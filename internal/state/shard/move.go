@@ -1,0 +1,191 @@
+package shard
+
+import (
+	"cmp"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/state/shard/dispatch"
+	"github.com/nerola/logvec/internal/state/shard/manifest"
+	"github.com/nerola/logvec/internal/state/shard/registry"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/state/shard/slots"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
+)
+
+// This file has the commands and reads of a slot move that span several parts. Package slots describes the protocol.
+
+func (m *Machine) registerMoveHandlers(table *dispatch.Table) {
+	dispatch.AddCommand(table, shardproto.CommandFreezeSlots, version.SlotMoves, m.freezeSlots)
+	dispatch.AddCommand(table, shardproto.CommandDecideMove, version.SlotMoves, m.decideMove)
+	dispatch.AddCommand(table, shardproto.CommandAssignSlots, version.SlotMoves, m.assignSlots)
+	dispatch.AddCommand(table, shardproto.CommandRetainGrants, version.SlotMoves, m.retainGrants)
+	dispatch.AddRead(table, shardproto.ReadSlots, m.readSlots)
+	dispatch.AddRead(table, shardproto.ReadMovePlan, m.planMove)
+	dispatch.AddRead(table, shardproto.ReadTargetStatus, m.readTargetStatus)
+	table.AddRawRead(shardproto.ReadSlotTransfer, m.readTransfer)
+}
+
+func (m *Machine) readTargetStatus(moved slottable.Range, query *statemachine.Query) (shardproto.DatabaseDigest, error) {
+	return m.registry.ComputeDatabaseDigest(), cmp.Or(
+		version.CheckActive(query.Version, version.SlotMoves, "a slot move"),
+		m.slots.CheckInstallable(moved, query.Time), checkWALSpace(m.shardID, query.Log),
+	)
+}
+
+// checkWALSpace leaves the end of the WAL budget to the writes of users.
+func checkWALSpace(shardID statemachine.ShardID, log statemachine.LogStatus) error {
+	if log.DiskUsage >= statemachine.SharedDiskUsage {
+		return errcode.Errorf(errcode.Overloaded, "shard=%d has wal_usage=%.2f, and receives no slots", shardID, log.DiskUsage)
+	}
+	return nil
+}
+
+func (m *Machine) freezeSlots(order shardproto.MoveOrder, _ statemachine.Time) (shardproto.Move, error) {
+	return m.slots.FreezeSlots(order, m.blobs.GetHistory())
+}
+
+// readTransfer replies with the body of shardproto.CommandInstallSlots.
+func (m *Machine) readTransfer(query *statemachine.Query) (statemachine.Reply, error) {
+	var request shardproto.TransferRequest
+	if err := shardproto.DecodeRequest(query.Body, &request); err != nil {
+		return statemachine.Reply{}, err
+	}
+	move, err := m.slots.RequireMove(request.Sequence)
+	if err == nil && move.Phase != shardproto.PhaseFrozen {
+		err = errcode.Errorf(errcode.Fenced, "the move with sequence=%d of shard=%d is decided", move.Sequence, m.shardID)
+	}
+	if err != nil {
+		return statemachine.Reply{}, err
+	}
+	transfer, batches := m.exportSlots(move.Run, m.slots.GetMovePlan().FoundingShardCount, query.Time)
+	transfer.Sequence = move.Sequence
+	transfer.Databases = m.registry.ExportDatabaseMarks(&request.TargetDigest, query.Time)
+	if m.isEmptiedBy(move) {
+		transfer.RecordsWritten = m.registry.ExportRecordsWritten()
+	}
+	uploads := m.uploads.GetSnapshot()
+	complete := func(_ []byte, payloads statemachine.PayloadReader) ([]byte, error) {
+		return appendPayloads(shardproto.EncodeTransfer(transfer), batches, uploads.WrapReader(payloads))
+	}
+	return statemachine.Reply{Complete: complete, PayloadBytes: targetMoveBytes}, nil
+}
+
+// isEmptiedBy reports whether move, which is frozen, has the last slots of the shard. No usage is read from a shard
+// without slots.
+func (m *Machine) isEmptiedBy(move shardproto.Move) bool {
+	return m.slots.GetOwnership().Table.CountSlotsByOwner()[m.shardID] == move.Run.GetRange().GetLength()
+}
+
+func newSlotFilter(run slottable.Run, slotCount int) func(collection.ID) bool {
+	return func(id collection.ID) bool { return run.GetRange().ContainsSlot(id.GetHashSlot(slotCount)) }
+}
+
+// exportSlots returns the state that belongs to the slots of run, and the batches of their tails.
+func (m *Machine) exportSlots(
+	run slottable.Run, foundingShardCount int, now statemachine.Time,
+) (_ *shardproto.Transfer, batches []registry.Batch) {
+	transfer := &shardproto.Transfer{Source: m.shardID, Run: run, FoundingShardCount: foundingShardCount, Time: now}
+	slotCount, isListed := collection.CountHashSlots(foundingShardCount), map[collection.ObjectID]bool{}
+	for _, c := range m.registry.ListCollectionsInSlots(run.GetRange(), slotCount) {
+		if !c.IsVisible() {
+			continue
+		}
+		moved, tail := c.ExportState()
+		transfer.Collections, batches = append(transfer.Collections, moved), append(batches, tail...)
+		transfer.WriteKeys = m.writeKeys.ExportKeys(transfer.WriteKeys, c.ID)
+		for _, entry := range c.GetEntries() {
+			if !isListed[entry.Object] {
+				isListed[entry.Object], transfer.Blobs = true, append(transfer.Blobs, m.blobs.ExportBlob(entry.Object))
+			}
+		}
+	}
+	m.registry.ExportDeletions(transfer, newSlotFilter(run, slotCount))
+	return transfer, batches
+}
+
+func (m *Machine) decideMove(decision shardproto.Decision, now statemachine.Time) (shardproto.Move, error) {
+	move, err := m.slots.RequireMove(decision.Sequence)
+	if err != nil || move.Phase != shardproto.PhaseFrozen {
+		return move, err
+	}
+	if decision.IsInstalled {
+		if m.isEmptiedBy(move) {
+			m.registry.RetainUsage(nil)
+		}
+		m.releaseSlots(move.Run, m.slots.GetMovePlan().FoundingShardCount, now)
+	}
+	return m.slots.DecideMove(decision.IsInstalled, now), nil
+}
+
+// releaseSlots removes the state of the slots of run, and grants their blobs to its owner.
+func (m *Machine) releaseSlots(run slottable.Run, foundingShardCount int, now statemachine.Time) {
+	slotCount := collection.CountHashSlots(foundingShardCount)
+	isMoved := newSlotFilter(run, slotCount)
+	m.registry.RemoveDeletions(isMoved)
+	for _, c := range m.registry.ListCollectionsInSlots(run.GetRange(), slotCount) {
+		for _, entry := range c.GetEntries() {
+			m.blobs.GrantBlob(entry.Object, run.Owner)
+		}
+		m.writeKeys.RemoveKeys(c.ID)
+		// The feed omits the removal, because the disk caches of a large collection still need its segments.
+		m.replaceReferences(c, c.GetEntries(), nil, now)
+		m.removeCollection(c, now)
+	}
+	for _, epoch := range m.jobs.CancelTasks(isMoved) {
+		_, _ = m.revokeJob(epoch, now) // It cannot fail.
+	}
+}
+
+func (m *Machine) assignSlots(assignment shardproto.Assignment, now statemachine.Time) (shardproto.Empty, error) {
+	activated, lost, err := m.slots.AssignSlots(&assignment)
+	for _, run := range lost {
+		m.releaseSlots(run, assignment.FoundingShardCount, now)
+	}
+	for _, installed := range activated {
+		m.importSlots(installed, now)
+	}
+	return shardproto.Empty{}, err
+}
+
+func (m *Machine) importSlots(installed *slots.Copy, now statemachine.Time) {
+	transfer, tails, shift := installed.Transfer, installed.Tails, installed.TimeShift
+	// After an accepted loss the shard can have an earlier state of these slots.
+	m.releaseSlots(slottable.NewRun(transfer.Run.GetRange(), transfer.Source, 0), transfer.FoundingShardCount, now)
+	m.registry.ImportDatabaseMarks(&transfer.Databases, shift)
+	m.blobs.ImportBlobs(transfer, shift, now, func() {
+		for index := range transfer.Collections {
+			moved := &transfer.Collections[index]
+			entries, _ := manifest.DecodeEntries(moved.Entries) // They were validated.
+			for position := range entries {
+				entries[position].WriteTime = shift.ConvertTime(entries[position].WriteTime)
+			}
+			c := m.registry.ImportCollection(moved, &tails, shift)
+			m.replaceEntries(c, nil, entries, now)
+			m.queues.UpdateQueues(c, entries)
+		}
+	})
+	m.registry.ImportDeletions(transfer, shift)
+	m.registry.ImportRecordsWritten(transfer.RecordsWritten)
+	m.writeKeys.ImportKeys(transfer.WriteKeys, shift)
+}
+
+// retainGrants ignores a list that the borrower may have made before it activated a later move.
+func (m *Machine) retainGrants(update shardproto.GrantUpdate, now statemachine.Time) (shardproto.Empty, error) {
+	if plan := m.slots.GetMovePlan(); plan.Move == nil && plan.LastSequence == update.LastSequence {
+		m.blobs.EndGrants(&update, now)
+	}
+	return shardproto.Empty{}, nil
+}
+
+// admitGrantUpdate keeps an update that ends no grant out of the log.
+func (m *Machine) admitGrantUpdate(command *statemachine.Command) error {
+	var update shardproto.GrantUpdate
+	err := shardproto.DecodeRequest(command.Body, &update)
+	if err == nil && len(m.blobs.ListEndedGrants(&update)) == 0 {
+		return errcode.Errorf(errcode.AlreadyExists, "shard=%d needs all its grants of shard=%d", update.Borrower, m.shardID)
+	}
+	return err
+}

@@ -1,0 +1,137 @@
+package registry
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// ExportState returns the copy of c for a slot move, and the batches of its tail.
+func (c *Collection) ExportState() (shardproto.MovedCollection, []Batch) {
+	database, stored := c.GetDatabase(), &c.Stored
+	tail, _ := c.FindBatches(stored.CompactedOffset)
+	moved := shardproto.MovedCollection{
+		ID: c.ID, Database: database.getSpec(),
+		Space: stored.Space, Dimension: stored.Dimension, PartitionBits: stored.PartitionBits,
+		SharesRanges: stored.SharesRanges, Version: stored.Version, CompactedOffset: stored.CompactedOffset,
+		LastFlushTime: stored.LastFlushTime, Fingerprint: c.GetFingerprint(len(tail)),
+		Entries: bytes.Clone(c.GetEncodedEntries()), Tail: make([]shardproto.MovedBatch, len(tail)),
+	}
+	if database.isHidden {
+		moved.HideTime = new(database.hideTime)
+	}
+	endOffset := stored.HeadOffset
+	for index, batch := range slices.Backward(tail) {
+		moved.Tail[index] = shardproto.MovedBatch{
+			Length: batch.Location.Length, OffsetCount: endOffset - batch.StartOffset,
+			Time: batch.Time, Fingerprint: batch.computeFingerprint(),
+		}
+		endOffset = batch.StartOffset
+	}
+	return moved, tail
+}
+
+// ImportCollection adds moved without its manifest entries. Its batches start at tails, which it advances past them.
+func (r *Registry) ImportCollection(
+	moved *shardproto.MovedCollection, tails *statemachine.PayloadLocation, shift shardproto.TimeShift,
+) *Collection {
+	if moved.HideTime != nil {
+		r.importHiddenDatabase(shardproto.HiddenDatabase{DatabaseSpec: moved.Database, HideTime: *moved.HideTime}, shift)
+	}
+	database := r.ensureDatabase(moved.Database)
+	if r.IsDatabaseDeleted(database.ID) {
+		database.isDeleted, r.collections.drainingDatabases[database.ID] = true, database
+	}
+	c := r.collections.insertCollection(moved.ID, database)
+	stored := &c.Stored
+	stored.Space, stored.Dimension, stored.PartitionBits = moved.Space, moved.Dimension, moved.PartitionBits
+	stored.SharesRanges, stored.Version = moved.SharesRanges, moved.Version
+	stored.CompactedOffset, stored.HeadOffset = moved.CompactedOffset, moved.CompactedOffset
+	stored.LastFlushTime, c.Derived.trimmedFingerprint = shift.ConvertTime(moved.LastFlushTime), moved.Fingerprint
+	for index, batch := range moved.Tail {
+		location := statemachine.PayloadLocation{Index: tails.Index, Position: tails.Position, Length: batch.Length}
+		r.addBatch(c, location, batch.OffsetCount, shift.ConvertTime(batch.Time))
+		c.Activity.batches[index].movedFingerprint = batch.Fingerprint
+		tails.Position += batch.Length
+	}
+	r.MarkCollection(c)
+	return c
+}
+
+// listTombstones returns the tombstones for which isMoved is true, in a replicated order.
+func (r *Registry) listTombstones(isMoved func(collection.ID) bool) (listed []shardproto.MovedTombstone) {
+	r.tombstones.ordered.Ascend(func(stored tombstone) bool {
+		if isMoved(stored.id) {
+			listed = append(listed, shardproto.MovedTombstone{ID: stored.id, Position: stored.IntentPosition})
+		}
+		return true
+	})
+	return listed
+}
+
+// isCollectionLock is false for a lock that may be that of a database or a tenant, and so of any slot.
+func (r *Registry) isCollectionLock(lock deletelock.Lock) bool {
+	return lock.ForkSource != [16]byte{} || r.FindCollection(lock.Target.ID) != nil
+}
+
+// ExportDeletions adds to transfer the tombstones and locks that the collections with isMoved may need.
+func (r *Registry) ExportDeletions(transfer *shardproto.Transfer, isMoved func(collection.ID) bool) {
+	transfer.Tombstones, transfer.FinishedBefore = r.listTombstones(isMoved), maps.Clone(r.tombstones.finishedBefore)
+	transfer.Locks = slices.DeleteFunc(r.Locks.ListLocks(), func(lock deletelock.Lock) bool {
+		return r.isCollectionLock(lock) && !isMoved(lock.Target.ID)
+	})
+}
+
+// ImportDeletions is the counterpart of ExportDeletions.
+func (r *Registry) ImportDeletions(transfer *shardproto.Transfer, shift shardproto.TimeShift) {
+	for _, moved := range transfer.Tombstones {
+		r.tombstones.addTombstone(moved.ID, moved.Position)
+		r.changes.removedCollections = append(r.changes.removedCollections, moved.ID)
+	}
+	for catalog, sequence := range transfer.FinishedBefore {
+		r.expireTombstones(catalog, sequence)
+	}
+	for _, lock := range transfer.Locks {
+		if !r.IsDatabaseDeleted(lock.Target.ID) && !r.IsDatabaseHidden(lock.Target.ID) {
+			lock.ExpiryTime = shift.ConvertTime(lock.ExpiryTime)
+			r.Locks.MergeLock(lock)
+		}
+	}
+}
+
+// RemoveDeletions drops the tombstones and the locks of the collections with isMoved. It precedes their removal.
+func (r *Registry) RemoveDeletions(isMoved func(collection.ID) bool) {
+	for _, moved := range r.listTombstones(isMoved) {
+		r.removeTombstone(tombstone{moved.Position, moved.ID})
+	}
+	for _, lock := range r.Locks.ListLocks() {
+		if r.isCollectionLock(lock) && isMoved(lock.Target.ID) {
+			r.Locks.RemoveLock(lock.Target)
+		}
+	}
+}
+
+// ExportRecordsWritten returns the count of each tenant that has one.
+func (r *Registry) ExportRecordsWritten() map[string]uint64 {
+	counts := map[string]uint64{}
+	for name, tenant := range r.tenants {
+		if tenant.usage.RecordsWritten > 0 {
+			counts[name] = tenant.usage.RecordsWritten
+		}
+	}
+	return counts
+}
+
+// ImportRecordsWritten adds counts to those of the tenants.
+func (r *Registry) ImportRecordsWritten(counts map[string]uint64) {
+	for name, count := range counts {
+		tenant := r.ensureTenant(name)
+		tenant.usage.RecordsWritten += count
+		r.markTenant(tenant)
+	}
+}

@@ -1,0 +1,125 @@
+package shardclient
+
+import (
+	"context"
+	"slices"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// maxMergedDatabaseCount bounds the time for which one shardproto.CommandMergeDatabases holds the machine's lock.
+const maxMergedDatabaseCount = 4096
+
+// OrderMove passes order to the leader of source, which works on it for a few seconds. Repeat it until the slots have
+// moved. An order without slots cancels the previous one.
+func (c *Client) OrderMove(
+	ctx context.Context, source statemachine.ShardID, order shardproto.MoveOrder,
+) (shardproto.SlotStatus, error) {
+	order.FoundingShardCount = c.log.GetShardCount()
+	return c.readSlots(ctx, c.log.Read, source, &order)
+}
+
+// PlanMove returns the next step of source. Package slots describes the steps that the other methods take.
+func (c *Client) PlanMove(ctx context.Context, source statemachine.ShardID) (shardproto.MovePlan, error) {
+	return shardproto.CallControl[shardproto.MovePlan](ctx, c.log.ReadHint, source, shardproto.ReadMovePlan, shardproto.Empty{})
+}
+
+// PrepareTarget checks that the target of order can receive its slots, and gives it the deleted databases of source, so that the copy
+// of frozen slots needs only the latest ones. It returns the digest of target.
+func (c *Client) PrepareTarget(
+	ctx context.Context, source statemachine.ShardID, order shardproto.MoveOrder,
+) (shardproto.DatabaseDigest, error) {
+	target := order.Target
+	readDigest := func() (shardproto.DatabaseDigest, error) {
+		return shardproto.CallControl[shardproto.DatabaseDigest](
+			ctx, c.log.Read, target, shardproto.ReadTargetStatus, order.Slots)
+	}
+	digest, err := readDigest()
+	if err != nil {
+		return digest, err
+	}
+	marks, err := shardproto.CallControl[shardproto.DatabaseMarks](
+		ctx, c.log.ReadBulkHint, source, shardproto.ReadDatabaseMarks, digest)
+	if err != nil || len(marks.Deleted)+len(marks.Hidden) == 0 {
+		return digest, err
+	}
+	var pages []shardproto.DatabaseMarks
+	for deleted := range slices.Chunk(marks.Deleted, maxMergedDatabaseCount) {
+		pages = append(pages, shardproto.DatabaseMarks{Deleted: deleted})
+	}
+	for hidden := range slices.Chunk(marks.Hidden, maxMergedDatabaseCount) {
+		pages = append(pages, shardproto.DatabaseMarks{Time: marks.Time, Hidden: hidden})
+	}
+	for _, page := range pages {
+		if err := c.proposeToShard(ctx, target, shardproto.CommandMergeDatabases, page); err != nil {
+			return digest, err
+		}
+	}
+	return readDigest()
+}
+
+func (c *Client) proposeToShard(ctx context.Context, shardID statemachine.ShardID, kind statemachine.Kind, request any) error {
+	_, err := shardproto.CallControl[shardproto.Empty](ctx, c.log.Propose, shardID, kind, request)
+	return err
+}
+
+// FreezeSlots starts a move.
+func (c *Client) FreezeSlots(
+	ctx context.Context, source statemachine.ShardID, order shardproto.MoveOrder,
+) (shardproto.Move, error) {
+	return shardproto.CallControl[shardproto.Move](ctx, c.log.Propose, source, shardproto.CommandFreezeSlots, order)
+}
+
+// CopySlots installs frozen slots in target. The read needs no quorum, because any replica that has frozen the slots
+// has their final state.
+func (c *Client) CopySlots(
+	ctx context.Context, source, target statemachine.ShardID, request *shardproto.TransferRequest,
+) error {
+	body, err := c.log.ReadBulkHint(ctx, shardproto.GetAddress(source, shardproto.ReadSlotTransfer), wire.Marshal(request))
+	if err == nil {
+		_, err = c.log.Propose(ctx, shardproto.GetAddress(target, shardproto.CommandInstallSlots), body)
+	}
+	return err
+}
+
+// DecideMove returns the move with its final phase, which an earlier decision may have set.
+func (c *Client) DecideMove(
+	ctx context.Context, source statemachine.ShardID, decision shardproto.Decision,
+) (shardproto.Move, error) {
+	return shardproto.CallControl[shardproto.Move](ctx, c.log.Propose, source, shardproto.CommandDecideMove, decision)
+}
+
+// AssignSlots is idempotent. It is ordered like a write to every collection, because it stands for the writes that the
+// previous owner has applied.
+func (c *Client) AssignSlots(ctx context.Context, shardID statemachine.ShardID, assignment shardproto.Assignment) error {
+	address := shardproto.GetAddress(shardID, shardproto.CommandAssignSlots)
+	address.OrderKey = statemachine.AllOrderKeys
+	_, err := c.log.Propose(ctx, address, wire.Marshal(assignment))
+	return err
+}
+
+// FinishMove follows the AssignSlots of a decided move.
+func (c *Client) FinishMove(ctx context.Context, source statemachine.ShardID, sequence shardproto.MoveSequence) error {
+	return c.proposeToShard(ctx, source, shardproto.CommandFinishMove, sequence)
+}
+
+// UpdateGrants ends the grants of lender for the blobs that borrower has forgotten. The move lastSequence of lender
+// must be finished.
+func (c *Client) UpdateGrants(
+	ctx context.Context, lender, borrower statemachine.ShardID, lastSequence shardproto.MoveSequence,
+) error {
+	objects, err := shardproto.CallControl[[]collection.ObjectID](
+		ctx, c.log.ReadBulk, borrower, shardproto.ReadBorrowedBlobs, lender)
+	if err != nil {
+		return err
+	}
+	update := shardproto.GrantUpdate{Borrower: borrower, Objects: objects, LastSequence: lastSequence}
+	if err := c.proposeToShard(ctx, lender, shardproto.CommandRetainGrants, update); errcode.GetCode(err) != errcode.AlreadyExists {
+		return err
+	}
+	return nil
+}

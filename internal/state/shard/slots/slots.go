@@ -1,0 +1,332 @@
+// Package slots holds the slots that a data shard owns, and the state of its moves.
+//
+// A move is a two-phase commit, whose coordinator is the source. Its leader, or a successor, takes these steps:
+//
+//  1. CommandFreezeSlots in the source. It then refuses the commands of the slots, and still answers their reads.
+//  2. CommandInstallSlots in the target stores a copy, which no request sees.
+//  3. CommandDecideMove in the source releases the slots, or aborts. This is the commit point.
+//  4. CommandAssignSlots in the target activates the copy, or discards it.
+//  5. CommandFinishMove in the source.
+//
+// Each step names the move's sequence, and is harmless when it is repeated or delayed. After a crash before step 3 the
+// slots stay frozen, and after one before step 4 they have no owner, until the source's next leader continues.
+//
+// Invariant (I15): a shard accepts a slot's commands only between its activation and its freeze. Any other shard
+// answers errcode.Moved, and never errcode.NotFound. See journal/decisions/slot-moves.md.
+package slots
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/shard/checkpoint"
+	"github.com/nerola/logvec/internal/state/shard/dispatch"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
+)
+
+const (
+	// numbersPerHistory exceeds the sequences and epochs that a rollback can discard.
+	numbersPerHistory = 1 << 32
+	// returnDelay outlasts every command that was admitted before a release. Its admission is void once another shard
+	// has written to the slot.
+	returnDelay = statemachine.Time(statemachine.RequestTimeout)
+)
+
+// storedState is the value of checkpoint.KeySlots. The key is absent while Table is nil.
+type storedState struct {
+	Table              slottable.Table
+	FoundingShardCount int
+	LastSequence       shardproto.MoveSequence `cbor:",omitempty"`
+	Move               *shardproto.Move        `cbor:",omitempty"`
+	// Releases includes those of the last returnDelay.
+	Releases []release `cbor:",omitempty"`
+	// Copies and DecidedSequences are keyed by the source.
+	Copies           map[statemachine.ShardID]*Copy                   `cbor:",omitempty"`
+	DecidedSequences map[statemachine.ShardID]shardproto.MoveSequence `cbor:",omitempty"`
+}
+
+type release struct {
+	Slots slottable.Range
+	Time  statemachine.Time
+}
+
+// Copy is an installed transfer.
+type Copy struct {
+	Transfer *shardproto.Transfer
+	// Tails locates the batches of Transfer in the target's log.
+	Tails     statemachine.PayloadLocation
+	TimeShift shardproto.TimeShift
+}
+
+// Table is the slot state of one shard. Before its first move a shard has no table, and accepts every collection: no
+// client then sends it one of another shard.
+type Table struct {
+	shardID statemachine.ShardID
+	state   storedState
+	isDirty bool
+}
+
+// NewTable returns the state of a shard that has taken part in no move.
+func NewTable(shardID statemachine.ShardID) *Table { return &Table{shardID: shardID} }
+
+// GetOwnership returns the table and the frozen slots.
+func (t *Table) GetOwnership() shardproto.Ownership {
+	ownership := shardproto.Ownership{Table: t.state.Table}
+	if move := t.state.Move; move != nil && move.Phase == shardproto.PhaseFrozen {
+		ownership.Frozen = move.Run.GetRange()
+	}
+	return ownership
+}
+
+// GetStatus answers shardproto.ReadSlots.
+func (t *Table) GetStatus() shardproto.SlotStatus {
+	sequences := map[statemachine.ShardID]shardproto.MoveSequence{}
+	for source, installed := range t.state.Copies {
+		sequences[source] = installed.Transfer.Sequence
+	}
+	return shardproto.SlotStatus{Ownership: t.GetOwnership(), Move: t.state.Move, InstalledSequences: sequences}
+}
+
+// GetMovePlan returns the replicated part of the plan.
+func (t *Table) GetMovePlan() shardproto.MovePlan {
+	state := &t.state
+	return shardproto.MovePlan{
+		Move: state.Move, LastSequence: state.LastSequence, FoundingShardCount: state.FoundingShardCount,
+	}
+}
+
+// HasTable reports whether the shard has taken part in a move.
+func (t *Table) HasTable() bool { return t.state.Table != nil }
+
+// CheckOwned returns errcode.Moved unless the shard answers the reads of id.
+func (t *Table) CheckOwned(id collection.ID) error {
+	if t.HasTable() && t.state.Table.FindOwner(id) != t.shardID {
+		return shardproto.NewMovedError(t.shardID, id)
+	}
+	return nil
+}
+
+// IsFrozen reports whether a copy of the slot of id is on its way, so that its state must not change.
+func (t *Table) IsFrozen(id collection.ID) bool {
+	return t.state.Move != nil && t.GetOwnership().Frozen.ContainsSlot(t.state.Table.GetSlot(id))
+}
+
+// CheckWritable returns errcode.Moved unless the shard accepts the commands of id.
+func (t *Table) CheckWritable(id collection.ID) error {
+	if t.IsFrozen(id) {
+		return shardproto.NewMovedError(t.shardID, id)
+	}
+	return t.CheckOwned(id)
+}
+
+// SelectTable returns the shard's table, or the founding one if it has none. It changes nothing.
+func (t *Table) SelectTable(foundingShardCount int) (slottable.Table, error) {
+	if foundingShardCount < 1 || foundingShardCount > int(statemachine.MaxShardID) ||
+		t.HasTable() && foundingShardCount != t.state.FoundingShardCount {
+		return nil, errcode.Errorf(errcode.InvalidArgument,
+			"founding_shard_count=%d is not that of shard=%d", foundingShardCount, t.shardID)
+	}
+	if t.HasTable() {
+		return t.state.Table, nil
+	}
+	return slottable.NewFoundingTable(foundingShardCount), nil
+}
+
+func (t *Table) storeTable(table slottable.Table, foundingShardCount int) {
+	t.state.Table, t.state.FoundingShardCount, t.isDirty = table, foundingShardCount, true
+}
+
+// FreezeSlots is step 1.
+func (t *Table) FreezeSlots(order shardproto.MoveOrder, history statemachine.HistoryNumber) (shardproto.Move, error) {
+	table, err := t.SelectTable(order.FoundingShardCount)
+	if err != nil {
+		return shardproto.Move{}, err
+	}
+	firstNumber, ownedCount := uint64(history)*numbersPerHistory, 0
+	epoch := slottable.Epoch(firstNumber)
+	for run := range table.IterateRuns(order.Slots) {
+		if run.Owner == t.shardID {
+			epoch, ownedCount = max(epoch, run.Epoch), ownedCount+run.GetRange().GetLength()
+		}
+	}
+	if t.state.Move != nil || ownedCount == 0 || ownedCount != order.Slots.GetLength() ||
+		order.Target == t.shardID || !slottable.IsDataShard(order.Target) {
+		return shardproto.Move{}, errcode.Errorf(errcode.Fenced, "shard=%d cannot start the move %+v", t.shardID, order)
+	}
+	t.storeTable(table, order.FoundingShardCount)
+	t.state.LastSequence = max(t.state.LastSequence, shardproto.MoveSequence(firstNumber)) + 1
+	t.state.Move = &shardproto.Move{
+		Sequence: t.state.LastSequence, Phase: shardproto.PhaseFrozen,
+		Run: slottable.NewRun(order.Slots, order.Target, epoch+1),
+	}
+	return *t.state.Move, nil
+}
+
+// RequireMove returns errcode.Fenced unless sequence is the unfinished move.
+func (t *Table) RequireMove(sequence shardproto.MoveSequence) (shardproto.Move, error) {
+	if move := t.state.Move; move != nil && move.Sequence == sequence {
+		return *move, nil
+	}
+	return shardproto.Move{}, errcode.Errorf(errcode.Fenced, "shard=%d has no move with sequence=%d", t.shardID, sequence)
+}
+
+// CheckInstallable returns errcode.Overloaded if the shard has released one of slots within returnDelay.
+func (t *Table) CheckInstallable(slots slottable.Range, now statemachine.Time) error {
+	for _, released := range t.state.Releases {
+		if now-released.Time < returnDelay && released.Slots.IntersectRange(slots).GetLength() > 0 {
+			return errcode.Errorf(errcode.Overloaded, "shard=%d has just released slots=%+v", t.shardID, released.Slots)
+		}
+	}
+	return nil
+}
+
+// installSlots is step 2.
+func (t *Table) installSlots(command *statemachine.Command) ([]byte, error) {
+	transfer, tailPosition, err := shardproto.DecodeTransfer(command.Body)
+	if err != nil {
+		return nil, err
+	}
+	table, err := t.SelectTable(transfer.FoundingShardCount)
+	if err != nil {
+		return nil, err
+	}
+	installed := t.state.Copies[transfer.Source]
+	switch {
+	case installed != nil && installed.Transfer.Sequence == transfer.Sequence:
+		return nil, nil
+	case installed != nil || transfer.Sequence <= t.state.DecidedSequences[transfer.Source]:
+		return nil, errcode.Errorf(errcode.Fenced,
+			"shard=%d refuses the copy with sequence=%d of shard=%d", t.shardID, transfer.Sequence, transfer.Source)
+	}
+	if err := t.CheckInstallable(transfer.Run.GetRange(), command.Time); err != nil {
+		return nil, err
+	}
+	tails := command.Location
+	tails.Position, tails.Length = tails.Position+uint32(tailPosition), uint32(len(command.Body)-tailPosition)
+	if t.state.Copies == nil {
+		t.state.Copies = map[statemachine.ShardID]*Copy{}
+	}
+	t.state.Copies[transfer.Source] = &Copy{
+		Transfer: transfer, Tails: tails, TimeShift: shardproto.TimeShift(command.Time - transfer.Time),
+	}
+	t.storeTable(table, transfer.FoundingShardCount)
+	return nil, nil
+}
+
+// DecideMove is step 3 for a move in shardproto.PhaseFrozen.
+func (t *Table) DecideMove(isInstalled bool, now statemachine.Time) shardproto.Move {
+	move := t.state.Move
+	move.Phase, t.isDirty = shardproto.PhaseAborted, true
+	if isInstalled {
+		move.Phase = shardproto.PhaseReleased
+		isExpired := func(released release) bool { return now-released.Time >= returnDelay }
+		t.state.Releases = append(slices.DeleteFunc(t.state.Releases, isExpired), release{move.Run.GetRange(), now})
+		t.state.Table = t.state.Table.ReplaceRuns([]slottable.Run{move.Run})
+	}
+	return *move
+}
+
+// AssignSlots is step 4. It returns the copies to import, and the runs that the shard has lost. Only after an accepted
+// loss can it lose slots, or gain slots without a copy.
+func (t *Table) AssignSlots(assignment *shardproto.Assignment) (activated []*Copy, lost []slottable.Run, _ error) {
+	table, err := t.SelectTable(assignment.FoundingShardCount)
+	if err != nil {
+		return nil, nil, err
+	}
+	newer := table.ListNewerRuns(assignment.Runs)
+	merged := table.ReplaceRuns(newer)
+	if err := merged.ValidateRuns(); err != nil {
+		return nil, nil, err
+	}
+	for _, run := range newer {
+		if table.FindRun(run.Start).Owner == t.shardID && run.Owner != t.shardID {
+			lost = append(lost, run)
+		}
+		if t.GetOwnership().Frozen.IntersectRange(run.GetRange()).GetLength() > 0 {
+			t.state.Move.Phase = shardproto.PhaseAborted
+		}
+	}
+	for source, sequence := range assignment.DecidedSequences {
+		t.recordDecision(source, sequence)
+	}
+	for _, source := range slices.Sorted(maps.Keys(t.state.Copies)) {
+		installed := t.state.Copies[source]
+		if slices.ContainsFunc(newer, installed.isActivatedBy) {
+			activated = append(activated, installed)
+			t.recordDecision(source, installed.Transfer.Sequence)
+			merged = merged.MergeRuns([]slottable.Run{installed.Transfer.Run})
+		}
+		if installed.Transfer.Sequence <= t.state.DecidedSequences[source] {
+			delete(t.state.Copies, source)
+		}
+	}
+	t.storeTable(merged, assignment.FoundingShardCount)
+	return activated, lost, nil
+}
+
+func (c *Copy) isActivatedBy(run slottable.Run) bool {
+	moved := c.Transfer.Run
+	return run.Owner == moved.Owner && run.Epoch == moved.Epoch &&
+		run.GetRange().IntersectRange(moved.GetRange()).GetLength() > 0
+}
+
+func (t *Table) recordDecision(source statemachine.ShardID, sequence shardproto.MoveSequence) {
+	if t.state.DecidedSequences == nil {
+		t.state.DecidedSequences = map[statemachine.ShardID]shardproto.MoveSequence{}
+	}
+	t.state.DecidedSequences[source] = max(t.state.DecidedSequences[source], sequence)
+}
+
+// finishMove is step 5.
+func (t *Table) finishMove(sequence shardproto.MoveSequence, _ statemachine.Time) (shardproto.Empty, error) {
+	if move := t.state.Move; move != nil && move.Sequence == sequence && move.Phase != shardproto.PhaseFrozen {
+		t.state.Move, t.isDirty = nil, true
+	}
+	return shardproto.Empty{}, nil
+}
+
+// FindOldestIndex returns the Raft index of the oldest copy with tails, and false if there is none.
+func (t *Table) FindOldestIndex() (oldestIndex statemachine.RaftIndex, exists bool) {
+	for _, installed := range t.state.Copies {
+		if installed.Tails.Length > 0 && (!exists || installed.Tails.Index < oldestIndex) {
+			oldestIndex, exists = installed.Tails.Index, true
+		}
+	}
+	return oldestIndex, exists
+}
+
+// ResetState is for a restore, which returns all collections to their founding shards.
+func (t *Table) ResetState() { t.state, t.isDirty = storedState{}, true }
+
+// Register adds the handlers of t to table.
+func (t *Table) Register(table *dispatch.Table) {
+	table.AddCommand(shardproto.CommandInstallSlots, version.SlotMoves, t.installSlots)
+	dispatch.AddCommand(table, shardproto.CommandFinishMove, version.SlotMoves, t.finishMove)
+	table.AddLoader(checkpoint.KeySlots, version.SlotMoves, 0, func(_, value []byte) error {
+		if err := wire.Unmarshal(value, &t.state); err != nil {
+			return err
+		}
+		return t.state.Table.ValidateRuns()
+	})
+}
+
+// MarkAllKeysChanged makes the next WriteChanges write the state.
+func (t *Table) MarkAllKeysChanged() { t.isDirty = t.isDirty || t.HasTable() }
+
+// WriteChanges writes the state if it has changed.
+func (t *Table) WriteChanges(writer statemachine.ChangeWriter) {
+	switch {
+	case !t.isDirty:
+	case t.HasTable():
+		writer.SetKey([]byte{checkpoint.KeySlots}, checkpoint.EncodeRecord(&t.state))
+	default:
+		writer.DeleteKey([]byte{checkpoint.KeySlots})
+	}
+	t.isDirty = false
+}
