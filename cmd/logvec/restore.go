@@ -76,6 +76,11 @@ func newRestoreCommand() *cobra.Command {
 		if err := writeDamages(command.OutOrStdout(), "OMITTED", result.Omitted); err != nil {
 			return err
 		}
+		if !result.HasKeyList {
+			command.PrintErrln("The source has no list of valid API keys. Revoke again each key that was revoked after the backup.")
+		} else if result.RevokedKeyCount > 0 {
+			command.PrintErrf("Omitted %d API keys that became invalid after the backup.\n", result.RevokedKeyCount)
+		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored backup %d, recovery point %s: %d tenants, %d collections, %d verified bytes.\n%s\n",
 			manifest.ID, manifest.StartTime.Format(time.RFC3339), result.TenantCount, result.CollectionCount, result.SegmentBytes, nextStep)
 		return err

@@ -30,6 +30,10 @@ type RestoreResult struct {
 	SegmentBytes int64
 	// Omitted holds one damage of each collection that the new cluster lacks.
 	Omitted []verify.Damage
+	// RevokedKeyCount counts the backup's API keys that the new cluster lacks. It is 0 unless HasKeyList.
+	RevokedKeyCount int
+	// HasKeyList reports whether the source has recorded which API keys are still valid. Release 52382ff does not.
+	HasKeyList bool
 }
 
 // DamagePolicy is what a restore does with a collection that has a damaged segment.
@@ -63,6 +67,10 @@ func Restore(ctx context.Context, source, destination objectstore.Store, manifes
 		if err != nil {
 			return result, err
 		}
+	}
+	result.RevokedKeyCount, result.HasKeyList, err = removeRevokedKeys(ctx, source, manifest, image.shards[statemachine.SystemShard].tenants)
+	if err != nil {
+		return result, err
 	}
 	result.TenantCount = len(image.incarnations)
 	// The source issues far fewer than one epoch per microsecond, so no key of it or of another restore is reused.

@@ -95,6 +95,7 @@ func NewService(config ServiceConfig) statemachine.Service {
 			if config.Interval > 0 {
 				schedule.Go(func() { s.runSchedule(ctx, cluster) })
 			}
+			schedule.Go(func() { s.runKeyPublication(ctx, cluster) })
 			s.runSweeps(ctx, cluster)
 			schedule.Wait()
 		},

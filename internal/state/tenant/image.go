@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"slices"
 
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -39,12 +40,50 @@ func (i *Image) AbortRestores() {
 	clear(i.machine.reservedNames)
 }
 
+// GetVersion returns what ReadVersion returned at the checkpoint.
+func (i *Image) GetVersion() uint64 { return i.machine.version }
+
+// RemoveKeys removes the selected keys of the tenants that ListTenants returns, and counts them.
+func (i *Image) RemoveKeys(isSelected func(Key) bool) (keyCount int) {
+	for _, current := range i.ListTenants() {
+		updated := *current
+		if updated.Keys = slices.DeleteFunc(slices.Clone(current.Keys), isSelected); len(updated.Keys) < len(current.Keys) {
+			keyCount += len(current.Keys) - len(updated.Keys)
+			i.machine.storeTenant(&updated)
+		}
+	}
+	return keyCount
+}
+
 // ReadVersion returns a positive number that only the incarnations of tenants created after this linearizable read exceed.
 func ReadVersion(ctx context.Context, client statemachine.Client) (uint64, error) {
-	var changes changeSet
-	body, err := client.ReadBulk(ctx, getAddress(readChanges), wire.Marshal(request{IsVersionOnly: true}))
+	changes, err := readChangeSet(ctx, client.ReadBulk, request{IsVersionOnly: true})
+	return changes.Version, err
+}
+
+// ReadVersionHint is ReadVersion without a quorum round, so its result may be stale.
+func ReadVersionHint(ctx context.Context, client statemachine.Client) (uint64, error) {
+	changes, err := readChangeSet(ctx, client.ReadHint, request{IsVersionOnly: true})
+	return changes.Version, err
+}
+
+// ReadKeyHashes returns the hash of every valid key, with the result of ReadVersion, from one linearizable read.
+func ReadKeyHashes(ctx context.Context, client statemachine.Client) (hashes []KeyHash, version uint64, _ error) {
+	changes, err := readChangeSet(ctx, client.ReadBulk, request{})
+	for _, tenant := range changes.Tenants {
+		for _, key := range tenant.Keys {
+			hashes = append(hashes, key.Hash)
+		}
+	}
+	return hashes, changes.Version, err
+}
+
+func readChangeSet(
+	ctx context.Context, read func(context.Context, statemachine.Address, []byte) ([]byte, error), arguments request,
+) (changes changeSet, _ error) {
+	body, err := read(ctx, getAddress(readChanges), wire.Marshal(arguments))
 	if err == nil {
 		err = wire.Unmarshal(body, &changes)
 	}
-	return changes.Version, err
+	return changes, err
 }

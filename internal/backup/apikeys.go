@@ -1,0 +1,98 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/storage/objectstore"
+)
+
+const (
+	// validKeysKey holds the validKeys. It belongs to no backup, because every restore needs the latest list.
+	validKeysKey = "api-keys/valid"
+	// keyDigestBytes is the length of the prefix of a tenant.KeyHash that validKeys stores.
+	keyDigestBytes = 8
+)
+
+// validKeys lists the API keys that the cluster accepted at Time. Its versions are those of tenant.ReadVersion.
+type validKeys struct {
+	TenantVersion uint64    `json:"tenant_version"`
+	Time          time.Time `json:"time"`
+	Digests       []byte    `json:"digests"`
+}
+
+// runKeyPublication stores the validKeys within pollInterval of each change of a tenant, once a backup has begun.
+func (s *service) runKeyPublication(ctx context.Context, cluster Cluster) {
+	var publishedVersion uint64
+	warning := rate.Sometimes{Interval: retryDelay}
+	for hasBackup := false; clock.SleepFor(ctx, pollInterval); {
+		if !hasBackup {
+			result, err := callRegistry(ctx, cluster.Log.ReadHint, readRegistry, request{})
+			if hasBackup = err == nil && result.Registry.LastID > 0; !hasBackup {
+				continue
+			}
+		}
+		if version, err := tenant.ReadVersionHint(ctx, cluster.Log); err != nil || version == publishedVersion {
+			continue
+		}
+		var err error
+		if publishedVersion, err = cluster.publishValidKeys(ctx); err != nil && ctx.Err() == nil {
+			warning.Do(func() { s.Logger.Warn("storing the list of valid API keys failed; retrying", "error", err) })
+		}
+	}
+}
+
+// publishValidKeys reads the keys after the object's tag, so that a deposed leader cannot replace a later list.
+func (c Cluster) publishValidKeys(ctx context.Context) (version uint64, _ error) {
+	_, tag, err := c.Store.GetObjectWithETag(ctx, validKeysKey)
+	if err != nil && errcode.GetCode(err) != errcode.NotFound {
+		return 0, err
+	}
+	current := &validKeys{Time: time.Now().UTC()}
+	var hashes []tenant.KeyHash
+	if hashes, current.TenantVersion, err = tenant.ReadKeyHashes(ctx, c.Log); err != nil {
+		return 0, err
+	}
+	for _, hash := range hashes {
+		current.Digests = append(current.Digests, hash[:keyDigestBytes]...)
+	}
+	encoded, err := wire.EncodeDocument(documentFormatVersion, current)
+	if err == nil {
+		_, err = c.Store.PutObjectIfMatch(ctx, validKeysKey, encoded, tag)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return current.TenantVersion, nil
+}
+
+// removeRevokedKeys removes the keys that the source stopped accepting after the backup.
+func removeRevokedKeys(
+	ctx context.Context, source objectstore.Store, manifest *Manifest, tenants *tenant.Image,
+) (keyCount int, hasList bool, _ error) {
+	var valid validKeys
+	switch err := getDocument(ctx, source, validKeysKey, &valid); {
+	case errcode.GetCode(err) == errcode.NotFound:
+		return 0, false, nil
+	case errcode.GetCode(err) == errcode.Corruption:
+		return 0, false, fmt.Errorf("%w; delete that object to restore every API key of the recovery point, also those that were revoked later", err)
+	case err != nil:
+		return 0, false, err
+	case valid.TenantVersion <= tenants.GetVersion() && !valid.Time.After(manifest.EndTime):
+		// The backup is newer. Versions alone cannot show that, because an accepted loss lowers them.
+		return 0, true, nil
+	}
+	digests := map[string]bool{}
+	for digest := range slices.Chunk(valid.Digests, keyDigestBytes) {
+		digests[string(digest)] = true
+	}
+	return tenants.RemoveKeys(func(key tenant.Key) bool { return !digests[string(key.Hash[:keyDigestBytes])] }), true, nil
+}
