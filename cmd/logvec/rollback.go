@@ -19,6 +19,8 @@ import (
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/storage/identity"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
@@ -89,7 +91,7 @@ func newAcceptLossCommand(connection *connectionFlags) *cobra.Command {
 	data.store.addFlags(command.Flags(), "URLs of the object store of a multi-host cluster; needed with --seeds")
 	command.Flags().BoolVar(&acceptance.skipsVerification, "no-verify", false, "do not read all segments afterwards")
 	command.Flags().BoolVar(&isOffline, "offline", false,
-		"all log nodes are stopped: accept whatever their disks lack at their next start")
+		"all log nodes and compactors are stopped: accept whatever the log disks lack at their next start")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		data.connectionFlags = *connection
 		acceptance.output = command.OutOrStdout()
@@ -115,6 +117,15 @@ func (a lossAcceptance) printLine(format string, arguments ...any) {
 	_, _ = fmt.Fprintf(a.output, format+"\n", arguments...) // A closed output must not interrupt the recovery.
 }
 
+func (a lossAcceptance) startHistory(
+	ctx context.Context, store objectstore.Store, isLossAccepted func(statemachine.ShardID) bool,
+) (statemachine.HistoryNumber, error) {
+	if err := identity.FenceReleasesWithoutHistories(ctx, store); err != nil {
+		return 0, err
+	}
+	return rollback.StartHistory(ctx, store, a.logger, isLossAccepted)
+}
+
 func (a lossAcceptance) acceptAllLosses(ctx context.Context, data dataFlags) (err error) {
 	var store *localcluster.Store
 	switch {
@@ -130,7 +141,7 @@ func (a lossAcceptance) acceptAllLosses(ctx context.Context, data dataFlags) (er
 	if err != nil {
 		return err
 	}
-	history, err := rollback.StartHistory(ctx, store.Store, a.logger, rollback.AcceptAllLosses)
+	history, err := a.startHistory(ctx, store.Store, rollback.AcceptAllLosses)
 	if err == nil {
 		a.printLine("Started history %d. Start the nodes, then run 'logvec verify'.", history)
 	}
@@ -150,7 +161,10 @@ func (c *connectionFlags) requireStoppedNodes(ctx context.Context) error {
 }
 
 func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup.Cluster, addresses []string) error {
-	losses, err := fetchLosses(ctx, cluster.Network, addresses)
+	losses, undecided, err := collectLosses(ctx, func() []multiraft.WaitingReplica {
+		replies, _ := callLogNodes(ctx, cluster.Network, addresses, multiraft.FetchWaitingReplicas)
+		return slices.Concat(replies...)
+	})
 	if err != nil {
 		return err
 	}
@@ -160,7 +174,7 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 		}
 	}
 	isLossAccepted := func(shard statemachine.ShardID) bool { return losses[shard] != nil }
-	history, err := rollback.StartHistory(ctx, cluster.Store, a.logger, isLossAccepted)
+	history, err := a.startHistory(ctx, cluster.Store, isLossAccepted)
 	if err != nil {
 		return err
 	}
@@ -168,6 +182,11 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 		last, recorded := losses[shard].LastEntry, losses[shard].RecordedEntry
 		a.printLine("Shard %s has lost entries up to index %d of term %d. It continues from index %d of term %d.",
 			formatShard(shard), recorded.Index, recorded.Term, last.Index, last.Term)
+	}
+	for _, shard := range slices.Sorted(maps.Keys(undecided)) {
+		a.printLine("Shard %s is not included: it waits for %s, which may have its writes. "+
+			"If it reports a rollback after their start, repeat this command.",
+			formatShard(shard), undecided[shard].FormatAwaitedNames())
 	}
 	// A node that misses the announcement learns the history from a poll or from the object store.
 	announceHistory(ctx, cluster.Network, addresses, history)
@@ -189,24 +208,6 @@ func (a lossAcceptance) finishRecovery(ctx context.Context, cluster backup.Clust
 	}
 	a.printLine("The cluster serves again. Checking for unreadable collections; an interrupt stops only this check.")
 	return verifyCluster(ctx, cluster, "", a.output)
-}
-
-// fetchLosses fails unless a log node reports a rollback. The result is empty if only the commit records are missing.
-func fetchLosses(
-	ctx context.Context, network rpc.Network, addresses []string,
-) (map[statemachine.ShardID]*multiraft.Loss, error) {
-	replies, _ := callLogNodes(ctx, network, addresses, multiraft.FetchWaitingReplicas)
-	losses, hasRollback := map[statemachine.ShardID]*multiraft.Loss{}, false
-	for _, replica := range slices.Concat(replies...) {
-		hasRollback = hasRollback || replica.Reason == multiraft.WaitForLostEntries
-		if replica.Loss != nil {
-			losses[replica.Shard] = replica.Loss
-		}
-	}
-	if !hasRollback {
-		return nil, errors.New("no log node waits with the reason 'rollback'; see 'logvec cluster status'")
-	}
-	return losses, nil
 }
 
 func announceHistory(

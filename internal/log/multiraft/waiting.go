@@ -124,6 +124,7 @@ func (poller *poller) listWaitingReplicas() (replicas []WaitingReplica) {
 		nodes := round.ListSilentNodes()
 		if len(nodes) == 0 {
 			waiting.Reason, nodes = WaitForData, round.ListPolledNodes()
+			waiting.Loss = r.describeLostMove(round)
 		}
 		for _, node := range nodes {
 			waiting.AwaitedNodes = append(waiting.AwaitedNodes, s.transport.getPeer(node).getNode())
@@ -168,6 +169,16 @@ func (r *Replica) describeLoss() *Loss {
 		LastEntry:     r.restart.checker.GetLastKnownEntry(r.getLastEntry()),
 		RecordedEntry: cmp.Or(skippedEntry, recorded.GetLast()),
 	}
+}
+
+// describeLostMove takes a round whose polled nodes are all empty. If only the commit records have moved the shard to
+// those nodes, a new history lets it continue on its earlier members.
+func (r *Replica) describeLostMove(round *restart.Round) *Loss {
+	if round.Config.GetVersion() <= r.getCommittedConfig().GetVersion() || !r.lacksKnownHolder() {
+		return nil
+	}
+	lastEntry := r.restart.checker.GetLastKnownEntry(r.getLastEntry())
+	return &Loss{LastEntry: lastEntry, RecordedEntry: r.getRecordedEntries().GetLast()}
 }
 
 // reportWaitingReplicas publishes the waiting replicas to the log, the metrics and FetchWaitingReplicas.

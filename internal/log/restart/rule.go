@@ -105,7 +105,12 @@ func (r *Rule) GetConfirmationTerm() uint64 { return r.confirmationTerm }
 func (r *Rule) GetRound() *Round { return r.round }
 
 // CancelRound discards all answers. ObserveTick starts again with a first round.
-func (r *Rule) CancelRound() { r.round = nil }
+func (r *Rule) CancelRound() {
+	if r.round != nil {
+		r.round.Config = raftgroup.Config{} // It may belong to a lost history, and a queued request must not spread it.
+	}
+	r.round = nil
+}
 
 // StartFirstRound discards all answers, and polls again at once.
 func (r *Rule) StartFirstRound(o Observation) Actions {

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -33,13 +32,15 @@ const (
 	storeRemedy = "correct --s3-endpoints, --s3-bucket and --s3-prefix"
 )
 
-// prefixRecord is immutable.
+// prefixRecord is immutable, except for isFenced.
 type prefixRecord struct {
 	ClusterID     ClusterID `json:"cluster_id"`
 	EndpointIndex int       `json:"endpoint_index"`
 	EndpointCount int       `json:"endpoint_count"`
 	// IsUpgraded is set if the cluster is older than its ID, so that a log directory may lack an identity file.
 	IsUpgraded bool `json:"is_upgraded"`
+	// isFenced is stored as fencedFormatVersion.
+	isFenced bool
 }
 
 func formatRecordKey(endpointIndex int) string {
@@ -75,7 +76,7 @@ func readPrefixRecords(ctx context.Context, store objectstore.Store) ([]prefixRe
 		if err != nil {
 			return err
 		}
-		if err := wire.DecodeDocument(data, formatVersion, &records[index]); err != nil {
+		if err := records[index].decodeDocument(data); err != nil {
 			return createRefusal("object key=%s is not a valid identity record: %v", key, err)
 		}
 		return nil
@@ -100,7 +101,7 @@ func compareRecords(records []prefixRecord, id ClusterID) error {
 }
 
 func putRecord(ctx context.Context, endpoint objectstore.Store, record prefixRecord, expected objectstore.ETag) error {
-	data, err := wire.EncodeDocument(formatVersion, record)
+	data, err := record.encodeDocument()
 	if err == nil {
 		_, err = endpoint.PutObjectIfMatch(ctx, formatRecordKey(record.EndpointIndex), data, expected)
 	}
