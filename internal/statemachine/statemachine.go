@@ -95,6 +95,9 @@ type LogStatus struct {
 	// History is the latest that the node knows. A machine that has not started it may have lost state, so it must
 	// neither issue the keys of objects nor delete objects.
 	History HistoryNumber
+	// RestartTerm is the term that followed the last restart of a majority, or 0. It changes with every rollback, also
+	// with one that no commit record reveals.
+	RestartTerm uint64
 }
 
 // HistoryNumber counts the losses of committed entries that the operator has accepted (docs/rollback.md).

@@ -28,3 +28,11 @@ The test fails without that field.
 Every start now also waits for a shard without a leader or with a dead target if the shard, or one of its voters, is in the node's cell, or if the node has no cell.
 That leaves a shard that is moving to another cell and has no leader, whose voters nobody reports. Its replicas poll all members every 0.6 s, and a node that finds itself as a voter
 without that replica records the loss (`TestPollOfAGroupWithoutALeaderRevealsALostVoter`). If the lost voter was removed before that, the node is ready, and `cluster status` shows the shard without a leader.
+
+**A shard without a leader in another cell.** `TestRolledBackNodeIsNotReadyWhileALeaderlessShardOfAnotherCellLacksItsVoter` reached that last case, and found the node ready in 4 of 4 runs.
+The evidence that survives is in the commit records, which every start reads. Their newest configuration now replaces the missing leader's report: the node waits if it names the node, or has
+fewer voters than the target. For a shard with a leader, too few voters and a dead target, it waits if its own record has that shard. It also waits for both kinds while its record is unread.
+The test's control shows that the outage of a cell with complete shards still delays no restart elsewhere.
+
+Waiting for every shard without a leader would need no records, but lets one cell's outage keep all restarted servers out of the load balancer.
+The records have the limit of [A24](a24-rolled-back-majority.md): they lack a move to the node that lies wholly within an outage of the object store, if no replica of the shard has uploaded since.

@@ -45,3 +45,31 @@ and then accepted, finalized and kept its backup (one run).
 
 **Tests.** All three cases of the script pass. `backup/history_test.go` fails without each of these: the skip of epochs, the orphan rule, the emptied queue, the sweep's rule, the planner's wait and the reset in a restore.
 The planner's wait first survived its removal, because the test's two collections had random IDs and often different shards.
+
+## A start of `52382ff` after the command
+
+That release ignores `histories/`, so after `--offline` it reused the keys of the lost history. But none of its nodes uses the bucket before it has read `identity/endpoints/` in format 1.
+The command now first rewrites those records in format 2, with equal content. Marking the log disks instead would not work, because the command has no access to them.
+A compactor that keeps running has passed that check, and an old log node that cannot reach the store could still give it a job. So `--offline` requires stopped compactors too.
+A bucket of `49a45f1` has no such records, and is not marked.
+
+## A rollback that needed a second command
+
+A tester's disks were from before a `cluster add`. That run's logs are lost. In-process runs with 1 or 3 added nodes, which were running, restarted, empty or down, found three causes.
+
+| Cause | Fix |
+|---|---|
+| A moved shard polls its recorded configuration, and reports a loss only when the added node has answered. The command accepted one reading of the reports | It waits up to 10 s for such shards, and names those that remain. Accepting them too would discard writes that the silent node may hold |
+| A shard that had moved wholly to nodes that are now empty reported `data` and no loss, so no number of commands released it | It reports the loss too |
+| A poll that was queued before the new history was sent with the new number and the void configuration. The peers learned that configuration again, and waited for its nodes | A canceled round is not sent. `TestShardReportsTheLossOfAMoveToNodesThatAreNowEmpty` failed in at least 5 of 15 runs before, and in 0 of 30 after |
+
+## Counters that a rollback repeats
+
+**`VersionCache`.** A rollback to before a finalization lowered the shard's version, while a surviving client kept the higher one. Leaders refuse a new command then, but would ignore a new field (I14).
+The client now sends the highest version that it has read with each probe. A leader below it gives no route, and activates that version again, first in the system shard.
+Clearing the cache at a new history was rejected: a request can pass the check before its client notices the rollback, and a rollback without evidence has no history.
+Test: `TestCachedVersionStaysActiveAfterARollbackOfItsActivation`.
+
+**The segment feed.** A reader that was paused until the feed had its earlier length again got no gap. It missed removals, so deleted segments stayed in its disk cache. Answers do not depend on the feed.
+Positions now have an origin that derives from the term after the last restart of a majority, which every rollback includes. That changes no message or stored field, and costs each cache one scan of the shard.
+Tests: `TestPositionOfALostHistoryHasAGap`, `TestRestartTermChangesOnlyWhenAMajorityRestarts`.

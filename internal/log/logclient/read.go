@@ -13,7 +13,11 @@ import (
 
 // Read implements statemachine.Client.
 func (c *Client) Read(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
-	return c.sendRead(ctx, false, logproto.MethodRead, address, body)
+	result, err := c.sendRead(ctx, false, logproto.MethodRead, address, body)
+	if address.Service == statemachine.ServiceVersion && err == nil {
+		c.shards[address.Shard].recordKnownVersion(result)
+	}
+	return result, err
 }
 
 // ReadBulk implements statemachine.Client.

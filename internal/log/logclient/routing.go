@@ -53,6 +53,8 @@ type shardRouting struct {
 	// avoidanceEndTimes holds the addresses that get no follower reads.
 	avoidanceEndTimes  map[string]time.Time
 	successorProbeTime time.Time
+	// knownVersion is the highest version.Version that the client has read from the shard.
+	knownVersion atomic.Uint32
 
 	receiptMutex sync.Mutex // guards receipt
 	receipt      logproto.Receipt
@@ -189,6 +191,7 @@ func (c *Client) probeNode(ctx context.Context, target path, shard statemachine.
 	result := probeResult{path: target}
 	header := logproto.AppendRequestHeader(nil, statemachine.Address{Shard: shard})
 	body := wire.AppendUvarint(logproto.AppendReceipt(nil, routing.getReceipt()), uint64(version.Binary))
+	body = wire.AppendUvarint(body, uint64(routing.knownVersion.Load()))
 	reply, err := target.sendCall(ctx, c.transport, logproto.MethodGetRoute, nil, header, body)
 	if result.err = err; err == nil {
 		result.err = wire.Unmarshal(reply, &result.route)

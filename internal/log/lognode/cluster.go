@@ -57,6 +57,7 @@ func (n *Node) runMembership() {
 			n.checkOtherShards(awaitedShards)
 		}
 		n.announceToSilentNodes()
+		n.restoreLostVersions()
 	}
 	// The client closes first, because that is what interrupts an ambiguous proposal.
 	client.Close()
@@ -152,7 +153,8 @@ func (n *Node) checkOtherShards(awaitedShards map[statemachine.ShardID]bool) {
 		return
 	}
 	for _, shard := range status.Shards {
-		isAwaited := !n.isRecoveredVoter(shard.Shard) && status.MayLackReplica(shard, n.config.Name, mayHaveLostDisk || awaitedShards[shard.Shard])
+		mayHaveLostVoter := mayHaveLostDisk || awaitedShards[shard.Shard] || n.mayHaveLostVoter(shard)
+		isAwaited := !n.isRecoveredVoter(shard.Shard) && status.MayLackReplica(shard, n.config.Name, mayHaveLostVoter)
 		if awaitedShards[shard.Shard] = isAwaited; isAwaited {
 			bootID = 0
 		}

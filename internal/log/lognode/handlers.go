@@ -84,6 +84,9 @@ func (n *Node) handleGetRoute(call *rpc.ServerCall) {
 		return
 	}
 	route := n.buildRoute(shard, receipt)
+	if reader.Len() > 0 && !n.checkKnownVersion(shard, version.Version(reader.ReadUvarint())) {
+		route.Stamp = logproto.Stamp{}
+	}
 	route.HasOrdering = true
 	call.Reply(reader.Err(), wire.Marshal(route))
 }

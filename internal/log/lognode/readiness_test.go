@@ -65,3 +65,76 @@ func TestRolledBackNodeIsNotReadyWhileAShardWithADeadTargetLacksItsVoter(t *test
 		}
 	})
 }
+
+// Neither the disk of log-0, nor the placement, nor a poll shows that the shard has had a voter on that node.
+func TestRolledBackNodeIsNotReadyWhileALeaderlessShardOfAnotherCellLacksItsVoter(t *testing.T) {
+	for _, isRolledBack := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := startCluster(t, lognodetest.Options{ShardCount: 2, Configure: func(config *lognode.Config) {
+				config.ReplacementDelay = 10 * time.Minute
+			}})
+			client := membership.NewClient(cluster.Client)
+			waitForStatus := func(description string, isExpected func(*membership.Status) bool) {
+				cluster.WaitUntil(description, func() bool {
+					status, err := client.GetStatus(t.Context())
+					return err == nil && isExpected(status)
+				})
+			}
+			waitForShard := func(description string, isExpected func(membership.ShardStatus) bool) {
+				waitForStatus(description, func(s *membership.Status) bool { return slices.ContainsFunc(s.Shards, isExpected) })
+			}
+			secondCell := []string{"log-3", "log-4", "log-5"}
+			time.Sleep(5 * time.Second) // The copy must record that the node has been ready.
+			restoreDisk := cluster.CopyDisk(0)
+			for range secondCell {
+				cluster.AddNode()
+			}
+			waitForShard("a shard is in the second cell", func(shard membership.ShardStatus) bool {
+				return slices.Equal(slices.Sorted(slices.Values(shard.Replicas)), secondCell)
+			})
+			if !isRolledBack {
+				time.Sleep(5 * time.Second)
+				for _, index := range []int{3, 4, 5, 0} {
+					cluster.CrashNode(index)
+				}
+				time.Sleep(10 * time.Second)
+				cluster.StartNode(0)
+				cluster.WaitUntil("log-0 is ready during the outage of the other cell", cluster.GetNode(0).IsReady)
+				return
+			}
+
+			// The shard returns under replica IDs that the copy lacks, and then moves until only log-3 lacks its replica.
+			for _, name := range secondCell {
+				cluster.WaitUntil("the node drains", func() bool { return client.DrainNode(t.Context(), name) == nil })
+			}
+			for _, name := range secondCell {
+				waitForStatus("the shard has returned", func(s *membership.Status) bool { return s.IsReplicatedWithout(name) })
+			}
+			cluster.ShutDownNode(3)
+			cluster.Network.RefuseConnections("log-3")
+			cluster.StartNode(3)
+			for _, name := range secondCell {
+				cluster.WaitUntil("the node resumes", func() bool { return client.ResumeNode(t.Context(), name) == nil })
+			}
+			waitForShard("the last replica moves", func(shard membership.ShardStatus) bool {
+				return slices.Equal(slices.Sorted(slices.Values(shard.Target)), secondCell)
+			})
+			cluster.ShutDownNode(0)
+			restoreDisk()
+			cluster.StartNode(0)
+			waitForShard("the lost voter is removed", func(shard membership.ShardStatus) bool { return len(shard.Replicas) == 2 })
+			time.Sleep(time.Second)
+			cluster.ShutDownNode(0)
+			cluster.CrashNode(4)
+			time.Sleep(10 * time.Second)
+			cluster.StartNode(0)
+			time.Sleep(15 * time.Second)
+			if cluster.GetNode(0).IsReady() {
+				t.Fatal("log-0 is ready, although a shard without a leader lacks its voter")
+			}
+			cluster.Network.Heal()
+			cluster.StartNode(4)
+			cluster.WaitUntilReady()
+		})
+	}
+}

@@ -29,6 +29,8 @@ type replica struct {
 	machines []statemachine.Machine
 	// versions is the machine of statemachine.ServiceVersion.
 	versions *statemachine.VersionMachine
+	// lostVersion is a version.Version that restoreLostVersions must activate, or 0.
+	lostVersion atomic.Uint32
 	// restoreID is the value of RestoreIDKey. It never changes after the load.
 	restoreID uint64
 	// leadership is nil unless this replica leads.

@@ -114,6 +114,7 @@ func (r *Replica) GetLogStatus() statemachine.LogStatus {
 		Shares:       &r.session.host.walShares,
 		HasRollback:  !r.session.allowsDeletions.Load(),
 		History:      r.session.guard.Load().history,
+		RestartTerm:  r.termChanges.Load().GetRestartTerm(),
 	}
 }
 

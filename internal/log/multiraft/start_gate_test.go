@@ -190,3 +190,42 @@ func TestNewHistoryDiscardsTheRecordedConfiguration(t *testing.T) {
 		c.checkConvergence()
 	})
 }
+
+func TestRestartTermChangesOnlyWhenAMajorityRestarts(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		readRestartTerm := func(n *testNode) uint64 {
+			c.checkConvergence()
+			return n.host.GetReplicas()[0].GetLogStatus().RestartTerm
+		}
+		for _, restartCount := range []int{1, 3, 1, 2} {
+			previous := readRestartTerm(c.nodes[2])
+			time.Sleep(time.Second)
+			c.cutPowerOfNodes(c.nodes[:restartCount]...)
+			c.startNodes(c.nodes[:restartCount]...)
+			if term := readRestartTerm(c.nodes[0]); (term != previous) != (restartCount > 1) {
+				t.Errorf("restart_count=%d: restart_term=%d follows %d", restartCount, term, previous)
+			}
+		}
+	})
+}
+
+func TestShardReportsTheLossOfAMoveToNodesThatAreNowEmpty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 6, 3, 1)
+		c.startNodes(c.nodes...)
+		c.checkConvergence()
+		restoreDisks := copyDisks(c.nodes...)
+		c.setPlacement(0, c.nodes[3:]...)
+		c.checkConvergence()
+		c.stopAllNodes()
+		restoreDisks()
+		c.setPlacement(0, c.nodes[:3]...)
+		c.startNodes(c.nodes...)
+		c.checkNoWriteSucceeds()
+		if waiting := *c.nodes[0].host.waitingReplicas.Load(); len(waiting) != 1 || waiting[0].Loss == nil {
+			t.Errorf("waiting replicas=%+v, expected one with a loss", waiting)
+		}
+		c.announceHistory(0)
+		c.checkConvergence()
+	})
+}

@@ -23,6 +23,8 @@ type Detector struct {
 	// recordedEntries is nil until the first listing. It has the entries of each record, because after a rollback the
 	// latest one does not imply the others.
 	recordedEntries map[statemachine.ShardID][]raftgroup.Position
+	// recordedPoints merges all records, and ownPoints those of this node.
+	recordedPoints, ownPoints Points
 	// loadedNodes has the nodes whose records are in recordedEntries, and unreadNodes the other listed ones.
 	loadedNodes, unreadNodes                        map[string]bool
 	hasReadFailed, isOverridden, isOwnRecordMissing bool
@@ -33,6 +35,7 @@ type Detector struct {
 func (d *Detector) ObserveListing(listing *Listing) Points {
 	if d.recordedEntries == nil {
 		d.recordedEntries, d.loadedNodes = map[statemachine.ShardID][]raftgroup.Position{}, map[string]bool{}
+		d.recordedPoints, d.ownPoints = Points{}, Points{}
 		isOwn := func(record Record) bool { return record.NodeName == d.NodeName }
 		d.isOwnRecordMissing = d.ExpectsOwnRecord && !slices.ContainsFunc(listing.Records, isOwn)
 	}
@@ -51,6 +54,10 @@ func (d *Detector) ObserveListing(listing *Listing) Points {
 		}
 		d.loadedNodes[record.NodeName] = true
 		points.mergePoints(record.Points)
+		d.recordedPoints.mergePoints(record.Points)
+		if record.NodeName == d.NodeName {
+			d.ownPoints.mergePoints(record.Points)
+		}
 		for shard, point := range record.Points {
 			d.ObserveCommittedEntry(shard, point.Entry)
 			d.ObserveCommittedEntry(shard, point.LostEntry)
@@ -81,6 +88,16 @@ func (d *Detector) ObserveNotice(now time.Time) (isFirst bool) {
 // GetRecordedEntries returns the entries that the records and the verified receipts show as committed.
 func (d *Detector) GetRecordedEntries(shard statemachine.ShardID) RecordedEntries {
 	return d.recordedEntries[shard]
+}
+
+// GetRecordedConfig returns the newest recorded configuration of shard, and whether the node's own record may have
+// the shard. The configuration is zero while that record is unread.
+func (d *Detector) GetRecordedConfig(shard statemachine.ShardID) (_ raftgroup.Config, wasHosted bool) {
+	if d.recordedEntries == nil || d.unreadNodes[d.NodeName] {
+		return raftgroup.Config{}, true
+	}
+	_, wasHosted = d.ownPoints[shard]
+	return d.recordedPoints[shard].Config, wasHosted
 }
 
 // RecordedEntries are committed entries of one shard.

@@ -24,6 +24,8 @@ func (c TermChange) skipsEntry(entry raftgroup.Position) bool {
 	return c.LastEntry.CompareTo(entry) < 0 && entry.Term < c.NextTerm
 }
 
+func (c TermChange) isElection() bool { return c.NextTerm-c.LastEntry.Term < minRestartTermIncrease }
+
 // TermChanges is an immutable list of the latest changes in a replica's applied entries.
 type TermChanges []TermChange
 
@@ -34,9 +36,36 @@ func (c TermChanges) AppendChange(added TermChange) TermChanges {
 	if len(c) <= MaxTermChangeCount {
 		return c
 	}
-	isElection := func(change TermChange) bool { return change.NextTerm-change.LastEntry.Term < minRestartTermIncrease }
-	index := max(0, slices.IndexFunc(c[:MaxTermChangeCount/2], isElection))
+	index := max(0, slices.IndexFunc(c[:MaxTermChangeCount/2], TermChange.isElection))
 	return slices.Delete(c, index, index+1)
+}
+
+// GetRestartTerm returns the term that followed the last restart of a majority, or 0.
+func (c TermChanges) GetRestartTerm() uint64 {
+	for _, change := range slices.Backward(c) {
+		if !change.isElection() {
+			return change.NextTerm
+		}
+	}
+	return 0
+}
+
+// FindTerm returns the term of the entry at index, or 0 if the list does not determine it. The list ends at lastApplied.
+func (c TermChanges) FindTerm(index uint64, lastApplied raftgroup.Position) uint64 {
+	following := lastApplied
+	for _, change := range slices.Backward(c) {
+		if change.LastEntry.Index < index {
+			if change.NextTerm == following.Term && index <= following.Index {
+				return following.Term
+			}
+			break
+		}
+		following = change.LastEntry
+	}
+	if following.Index == index {
+		return following.Term
+	}
+	return 0
 }
 
 // SkipsEntry reports whether the applied entries have reached a later term without entry.

@@ -96,10 +96,18 @@ func (f *Feed) PublishDeletedBlob(id collection.ObjectID) {
 	)
 }
 
-func (f *Feed) readFeed(position shardproto.FeedPosition, _ *statemachine.Query) (shardproto.FeedReply, error) {
-	reply := shardproto.FeedReply{EndPosition: f.endPosition, MergeDelay: time.Duration(f.config.GetIdleDelay())}
-	byteCount := f.endPosition - position
-	if reply.HasGap = position > f.endPosition || byteCount > shardproto.FeedPosition(len(f.records)); !reply.HasGap {
+// computeOrigin returns the position that readers see for the start of the feed. A rollback repeats byte counts with other
+// records, so each restart of a majority moves the origin pseudorandomly below 2^62, and earlier positions get a gap.
+func computeOrigin(restartTerm uint64) shardproto.FeedPosition {
+	const fibonacciMultiplier = 0x9e3779b97f4a7c15
+	return shardproto.FeedPosition(restartTerm * fibonacciMultiplier >> 2)
+}
+
+func (f *Feed) readFeed(position shardproto.FeedPosition, query *statemachine.Query) (shardproto.FeedReply, error) {
+	endPosition := computeOrigin(query.Log.RestartTerm) + f.endPosition
+	reply := shardproto.FeedReply{EndPosition: endPosition, MergeDelay: time.Duration(f.config.GetIdleDelay())}
+	byteCount := endPosition - position
+	if reply.HasGap = position > endPosition || byteCount > shardproto.FeedPosition(len(f.records)); !reply.HasGap {
 		reply.Records = f.records[len(f.records)-int(byteCount):]
 	}
 	return reply, nil

@@ -17,7 +17,8 @@ const (
 	FeedDeletedBlob
 )
 
-// FeedPosition is a byte position in a shard's segment feed. It is the same on every replica.
+// FeedPosition is a byte position in a shard's segment feed. It is the same on every replica, and is valid
+// until a majority restarts.
 type FeedPosition uint64
 
 type FeedReply struct {
