@@ -61,7 +61,7 @@ A tester's disks were from before a `cluster add`. That run's logs are lost. In-
 |---|---|
 | A moved shard polls its recorded configuration, and reports a loss only when the added node has answered. The command accepted one reading of the reports | It waits up to 10 s for such shards, and names those that remain. Accepting them too would discard writes that the silent node may hold |
 | A shard that had moved wholly to nodes that are now empty reported `data` and no loss, so no number of commands released it | It reports the loss too |
-| A poll that was queued before the new history was sent with the new number and the void configuration. The peers learned that configuration again, and waited for its nodes | A canceled round is not sent. `TestShardReportsTheLossOfAMoveToNodesThatAreNowEmpty` failed in at least 5 of 15 runs before, and in 0 of 30 after |
+| A poll that was queued before the new history was sent with the new number and the void configuration. The peers learned that configuration again, and waited for its nodes | A canceled round loses its configuration. `TestShardReportsTheLossOfAMoveToNodesThatAreNowEmpty` failed in at least 5 of 15 runs before, and in 0 of 30 after |
 
 ## Counters that a rollback repeats
 

@@ -38,6 +38,6 @@ A node of `52382ff` sends no such checkpoint. After 10 s the replica therefore r
 So the state cannot be computed if all checkpoints of a shard are damaged while its nodes are stopped, or if the log of the only intact replica ends before the first entry that the other logs still have.
 The effects of the entries in between then exist only in the damaged tables. Continuing from the older checkpoint would return deleted records and name deleted segments, which a backup's
 hold prevents. The shard waits with the reason `checkpoint` (`TestShardWaitsIfNoLogContinuesTheOnlyCheckpoint`).
-Not built: salvaging a shard whose own blocks are intact from a damaged store, which stays in the quarantine; and using entries that the intact replica has, but does not know to be committed.
+[A43](../bugs/a43-two-damaged-checkpoints.md#all-stores-are-damaged-at-a-start) has the proof, and the salvage of shards whose own blocks are intact.
 
 The first version also refused a checkpoint that ends directly before the first entry of the log, because a start does not know the term of that position. That failed 8 of 60 runs of a test.

@@ -68,6 +68,7 @@ func TestRolledBackNodeIsNotReadyWhileAShardWithADeadTargetLacksItsVoter(t *test
 
 // Neither the disk of log-0, nor the placement, nor a poll shows that the shard has had a voter on that node.
 func TestRolledBackNodeIsNotReadyWhileALeaderlessShardOfAnotherCellLacksItsVoter(t *testing.T) {
+	t.Parallel()
 	for _, isRolledBack := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			cluster := startCluster(t, lognodetest.Options{ShardCount: 2, Configure: func(config *lognode.Config) {

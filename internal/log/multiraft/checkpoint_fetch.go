@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -48,11 +50,29 @@ func (missingApplication) WriteChanges(writer statemachine.ChangeWriter) {
 type snapshotRequest struct {
 	Group               statemachine.ShardID
 	ReplicaID, MinIndex uint64
+	// MinIndexTerm is the term of the committed entry at MinIndex, or 0 if it is unknown.
+	MinIndexTerm uint64 `cbor:",omitempty"`
 }
 
 // mayFetchKeys waits for the confirmation, which compares the history of this log with those of the others.
 func (r *Replica) mayFetchKeys() bool {
 	return r.restart.lacksKeys && !r.restart.IsUnconfirmed() && !r.restart.checker.IsDiverged()
+}
+
+// getAppliedTerm returns the term of an applied entry, also of a deleted one, or 0 if it is unknown.
+func (r *Replica) getAppliedTerm(index uint64) uint64 {
+	return r.termChanges.Load().FindTerm(index, logPosition{Term: r.appliedTerm, Index: r.appliedIndex})
+}
+
+// adoptCommittedEntry commits the log up to entry, which another replica has applied, if the log has it. Without a
+// leader nothing else would, because the commit index reaches a follower only after the entry.
+func (r *Replica) adoptCommittedEntry(entry logPosition) {
+	if entry.Index > r.commitIndex && entry.Term != 0 && r.log.GetTerm(entry.Index) == entry.Term &&
+		r.isActive && !r.restart.isExcludedFromRaft() && !r.hasLiveLeader() {
+		r.commitIndex, r.leaderID = entry.Index, raft.None
+		r.createRawNode()
+		r.markDirty()
+	}
 }
 
 // fetchMissingKeys returns once r is stopped, as the installation of a snapshot does.
@@ -62,6 +82,7 @@ func (s *session) fetchMissingKeys(r *Replica) {
 		request, isActive, mayFetch := snapshotRequest{Group: r.group, ReplicaID: r.id}, false, false
 		s.runLocked(func() {
 			isActive, mayFetch, request.MinIndex = r.isActive, r.mayFetchKeys(), r.log.GetFirstIndex()-1
+			request.MinIndexTerm = r.getAppliedTerm(request.MinIndex)
 		})
 		if !isActive {
 			return
@@ -94,6 +115,9 @@ func (s *session) handleSnapshotRequest(body []byte) ([]byte, error) {
 	var sender *snapshotSender
 	s.runLocked(func() {
 		r := s.replicas[request.Group]
+		if r != nil {
+			r.adoptCommittedEntry(logPosition{Term: request.MinIndexTerm, Index: request.MinIndex})
+		}
 		if r != nil && r.isActive && r.remotes[request.ReplicaID] != nil && r.appliedIndex >= request.MinIndex &&
 			!r.restart.lacksKeys && !r.restart.checker.IsDiverged() {
 			sender = r.newSnapshotSender(r.remotes[request.ReplicaID])

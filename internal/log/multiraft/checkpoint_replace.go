@@ -22,8 +22,9 @@ func markCheckpointDamage(err error) error {
 	return err
 }
 
-// replaceCheckpointStore moves the checkpoint store to the quarantine, and creates one in which every replica has
-// missingKeysMarker as its only key. A crash leaves the damaged store or an empty one, and the next start repeats this.
+// replaceCheckpointStore moves the checkpoint store to the quarantine, and creates one in which each replica has
+// its salvaged keys, or only missingKeysMarker. A crash leaves the damaged store or an empty one, and the next start
+// repeats this.
 func (h *Host) replaceCheckpointStore() error {
 	fs, path := h.config.FS, h.getPath(stateDirectoryName, checkpointDirectoryName)
 	encodedState, err := raftstore.ReadNodeStateCopy(fs, path)
@@ -34,28 +35,39 @@ func (h *Host) replaceCheckpointStore() error {
 	if err != nil {
 		return err
 	}
-	quarantinePath := h.getPath(quarantineDirectoryName, "damaged-checkpoint")
-	if _, err = fs.Stat(quarantinePath); err == nil { // No snapshot has arrived since, so it may be the last copy.
-		err = fs.RemoveAll(path)
+	ctx, fail := context.WithCancelCause(context.Background())
+	defer fail(nil)
+	firstPath := h.getPath(quarantineDirectoryName, "damaged-checkpoint")
+	laterPath := firstPath + "-2"
+	if _, err = fs.Stat(firstPath); err != nil {
+		err = cmp.Or(atomicfile.CreateDirectory(fs, fs.PathDir(firstPath)), fs.Rename(path, firstPath))
+	} else if source, _ := h.openSalvageSource(ctx, path); source != nil {
+		source.Close() // No snapshot has arrived since the first damage, so firstPath may be the last copy of a replica.
+		err = cmp.Or(fs.RemoveAll(laterPath), fs.Rename(path, laterPath))
 	} else {
-		err = cmp.Or(atomicfile.CreateDirectory(fs, fs.PathDir(quarantinePath)), fs.Rename(path, quarantinePath))
+		err = fs.RemoveAll(path)
 	}
 	if err := cmp.Or(err, atomicfile.CreateDirectory(fs, path)); err != nil {
 		return err
 	}
-	ctx, fail := context.WithCancelCause(context.Background())
-	defer fail(nil)
 	store, err := raftstore.OpenCheckpointStore(ctx, fs, path, h.config.Logger, fail, func() {})
 	if err != nil {
 		return err
 	}
 	defer store.Close()
+	missing := state.Replicas
+	if err := cmp.Or(h.salvageKeys(ctx, store, firstPath, missing), h.salvageKeys(ctx, store, laterPath, missing)); err != nil {
+		return err
+	}
 	batch := store.NewBatch()
-	for _, replica := range state.Replicas {
+	for _, replica := range missing {
 		batch.SelectInstance(replica.Instance)
 		missingApplication{}.WriteChanges(batch)
 	}
-	return store.CommitBatch(batch, encodedState)
+	if err := store.CommitBatch(batch, encodedState); err != nil || len(missing) > 0 {
+		return err
+	}
+	return cmp.Or(fs.RemoveAll(firstPath), fs.RemoveAll(laterPath)) // No snapshot will delete them.
 }
 
 // openAfterDamage opens a session on state in which reason was found. It keeps the WAL if it can.
@@ -70,7 +82,7 @@ func (h *Host) openAfterDamage(reason error) (*session, error) {
 		return h.discardState(errors.Join(reason, err))
 	}
 	h.metrics.checkpointRepairs.Inc()
-	h.config.Logger.Error("replaced the damaged checkpoint store; replicas keep their logs, and fetch their keys",
+	h.config.Logger.Error("replaced the damaged checkpoint store; replicas keep their logs, and fetch their damaged keys",
 		"reason", reason)
 	s, err := openSession(h, 0)
 	if errcode.GetCode(err) != errcode.Corruption {

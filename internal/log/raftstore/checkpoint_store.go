@@ -77,6 +77,12 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 func OpenCheckpointStore(
 	ctx context.Context, baseFS vfs.FS, path string, logger *slog.Logger, fail func(error), onDamage func(),
 ) (*CheckpointStore, error) {
+	return openStore(ctx, baseFS, path, logger, fail, onDamage, false)
+}
+
+func openStore(
+	ctx context.Context, baseFS vfs.FS, path string, logger *slog.Logger, fail func(error), onDamage func(), isReadOnly bool,
+) (*CheckpointStore, error) {
 	if err := baseFS.RemoveAll(getSiblingPath(baseFS, path, rebuiltTableName)); err != nil {
 		return nil, err
 	}
@@ -89,7 +95,7 @@ func OpenCheckpointStore(
 	store.scheduler = newCompactionScheduler(ctx, func() bool { return store.GetDamage() != nil })
 	options := &pebble.Options{
 		FS: store.fs, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
-		MemTableSize: 16 << 20, CacheSize: 4 << 20, DisableTableStats: true,
+		MemTableSize: 16 << 20, CacheSize: 4 << 20, DisableTableStats: true, ReadOnly: isReadOnly,
 		// Every checkpoint adds a sublevel, and each compaction of level 0 rewrites the level below it. The store is
 		// only scanned, at a start or for a snapshot, so many sublevels cost little (journal/decisions/many-collections-memory.md).
 		L0CompactionThreshold: 48, L0StopWritesThreshold: 1000,
