@@ -397,6 +397,47 @@ paths:
       responses:
         "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Deleted"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/patch:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection_id"
+    post:
+      operationId: patchRecords
+      summary: Merge metadata into the selected records, and increment numbers
+      x-access: write
+      parameters: [{$ref: "#/components/parameters/idempotency_key"}, {$ref: "#/components/parameters/issue_time"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Patch"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Patched"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/conditional/get:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection_id"
+    post:
+      operationId: getSnapshotRecords
+      summary: Get records in a transaction's snapshot
+      x-access: read
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotGet"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotResult"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/conditional/commit:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection_id"
+    post:
+      operationId: commitTransaction
+      summary: Apply operations atomically, unless their records changed after the snapshot
+      x-access: write
+      parameters: [{$ref: "#/components/parameters/idempotency_key"}, {$ref: "#/components/parameters/issue_time"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Commit"}}}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Committed"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/issue_time:
     parameters:
       - $ref: "#/components/parameters/tenant"
@@ -875,6 +916,43 @@ components:
         documents: {$ref: "#/components/schemas/Texts"}
         uris: {$ref: "#/components/schemas/Texts"}
         metadatas: {$ref: "#/components/schemas/Metadatas"}
+        if_versions: {$ref: "#/components/schemas/IfVersions"}
+    IfVersions:
+      type: array
+      description: Per ID a version that was read, 0 for an absent record, or null. Not for an add, a filter or a transaction
+      items: {type: [integer, "null"], minimum: 0}
+    Versions: {type: array, description: Present only if included, items: {type: integer, minimum: 1}}
+    Patch:
+      allOf: [{$ref: "#/components/schemas/Selector"}]
+      properties:
+        metadata: {type: object, description: Merged as by an update}
+        increment: {type: object, additionalProperties: {type: number}}
+    Patched:
+      type: object
+      properties: {patched: {type: integer}}
+    SnapshotGet:
+      allOf: [{$ref: "#/components/schemas/Get"}]
+      properties: {read_token: {type: [integer, "null"], minimum: 1}}
+    SnapshotResult:
+      allOf: [{$ref: "#/components/schemas/GetResult"}]
+      properties: {read_token: {type: integer, minimum: 1}}
+    Commit:
+      type: object
+      required: [operations]
+      properties:
+        read_token: {type: [integer, "null"], minimum: 1}
+        read_ids: {type: array, items: {type: string}}
+        operations:
+          type: array
+          items:
+            type: object
+            required: [operation, payload]
+            properties:
+              operation: {enum: [add, upsert, update, delete]}
+              payload: {$ref: "#/components/schemas/Write"}
+    Committed:
+      type: object
+      properties: {record_count: {type: integer}, first_inserted_record_offset: {type: [integer, "null"]}}
     Insert:
       allOf: [{$ref: "#/components/schemas/Write"}]
       required: [embeddings]
@@ -886,10 +964,12 @@ components:
         ids: {type: array, items: {type: string}}
         where: {type: object, minProperties: 1, maxProperties: 1, description: See "Filters" in api.md}
         where_document: {type: object, minProperties: 1, maxProperties: 1, description: See "Filters" in api.md}
-    Include: {type: array, items: {enum: [documents, metadatas, embeddings, uris, distances]}}
+    Include: {type: array, items: {enum: [documents, metadatas, embeddings, uris, distances, versions]}}
     Delete:
       allOf: [{$ref: "#/components/schemas/Selector"}]
-      properties: {limit: {type: integer, minimum: 0, description: Requires a filter}}
+      properties:
+        limit: {type: integer, minimum: 0, description: Requires a filter}
+        if_versions: {$ref: "#/components/schemas/IfVersions"}
     Deleted:
       type: object
       properties: {deleted: {type: integer}}
@@ -926,6 +1006,7 @@ components:
         documents: {$ref: "#/components/schemas/Texts"}
         uris: {$ref: "#/components/schemas/Texts"}
         metadatas: {$ref: "#/components/schemas/Metadatas"}
+        versions: {$ref: "#/components/schemas/Versions"}
         next_cursor: {type: [string, "null"], description: Present if the request has a cursor}
         include: {$ref: "#/components/schemas/Include"}
     QueryResult:
@@ -937,6 +1018,7 @@ components:
         documents: {type: [array, "null"], items: {$ref: "#/components/schemas/Texts"}}
         uris: {type: [array, "null"], items: {$ref: "#/components/schemas/Texts"}}
         metadatas: {type: [array, "null"], items: {$ref: "#/components/schemas/Metadatas"}}
+        versions: {type: array, items: {$ref: "#/components/schemas/Versions"}}
         distances: {type: [array, "null"], items: {type: array, items: {type: number}}}
         include: {$ref: "#/components/schemas/Include"}
     SparseVector:

@@ -43,6 +43,9 @@ def pytest_configure(config):
         "markers",
         "differs_from_chroma: single-node Chroma returns a wrong result (see docs/api.md)",
     )
+    config.addinivalue_line(
+        "markers", "waits_for_flush: takes a minute with the default --flush-age"
+    )
 
 
 def find_free_base_port():
@@ -107,3 +110,15 @@ def server(request):
         return
     with run_cluster(FLAG_SETS[request.param]) as cluster:
         yield Server(cluster["endpoints"], {"x-chroma-token": cluster["admin_key"]})
+
+
+def pytest_collection_modifyitems(config, items):
+    """Run the tests that wait for a flush only on the cluster that flushes at once."""
+    deselected = [
+        item
+        for item in items
+        if item.get_closest_marker("waits_for_flush")
+        and item.callspec.params["server"] == "default"
+    ]
+    config.hook.pytest_deselected(items=deselected)
+    items[:] = [item for item in items if item not in deselected]

@@ -18,6 +18,13 @@ var validBodies = map[string][]string{
 	"update": {`{"ids":["secret-other"],"metadatas":[{"k":2}]}`},
 	"delete": {`{"ids":["secret-other"]}`, `{"where":{"k":1}}`, `{"where":{"k":1},"limit":0}`, `{}`},
 
+	"patch":          {`{"ids":["secret-other"],"increment":{"k":1}}`, `{"where":{"k":1},"metadata":{"k":2}}`, `{"ids":[]}`},
+	snapshotGetRoute: {`{}`, `{"read_token":2}`},
+	commitRoute: {
+		`{"operations":[]}`, `{"operations":[{"operation":"delete","payload":{"ids":["secret-other"]}}]}`,
+		`{"read_token":2,"operations":[{"operation":"delete","payload":{"ids":["secret-other"]}}]}`,
+	},
+
 	"fork":              {`{"new_name":"forked"}`},
 	"count_matches":     {`{}`, `{"ids":[]}`, `{"where":{"k":1},"group_by":"k"}`},
 	"update_collection": {`{"new_name":"renamed"}`, `{}`},
@@ -85,7 +92,7 @@ func TestReadOnlyKeyChangesNothing(t *testing.T) {
 	forEachRequest(s, owner, owner, func(r *route, method, path, body string) {
 		switch {
 		case r.method == anyMethod:
-		case r.name == "query" || r.name == "get" || r.name == "search" || r.name == "count_matches" ||
+		case r.name == "query" || r.name == "get" || r.name == "search" || r.name == "count_matches" || r.name == snapshotGetRoute ||
 			(method == "GET" && !strings.HasSuffix(r.name, "_tenants") && r.name != "list_keys" && r.name != "routes"):
 			s.requireResponse(owner.readOnlyKey, method, path, body, 200)
 		default:

@@ -29,6 +29,8 @@ var statusesByCode = map[errcode.Code]int{
 	errcode.PermissionDenied: http.StatusForbidden,
 	errcode.NotFound:         http.StatusNotFound,
 	errcode.AlreadyExists:    http.StatusConflict,
+	errcode.Conflict:         http.StatusConflict,
+	errcode.StaleRead:        http.StatusPreconditionFailed,
 	errcode.Expired:          http.StatusPreconditionFailed,
 	errcode.TooLarge:         http.StatusRequestEntityTooLarge,
 	errcode.QuotaExceeded:    http.StatusUnprocessableEntity,
@@ -75,16 +77,27 @@ func (e *exchange) classifyError(err error) (int, string) {
 func (e *exchange) setErrorResponse(err error) {
 	var message string
 	e.status, message = e.classifyError(err)
-	name := getErrorName(e.status)
-	if e.status == http.StatusConflict && errcode.GetCode(err) != errcode.AlreadyExists {
-		name = genericErrorName // Clients take a UniqueConstraintError for an existing name.
-	}
-	e.responseBody = appendErrorBody(e.responseBody[:0], name, message)
+	e.responseBody = appendErrorBody(e.responseBody[:0], e.selectErrorName(errcode.GetCode(err)), message)
 	if e.status == http.StatusTooManyRequests || e.status == http.StatusServiceUnavailable {
 		e.retryAfter = time.Second
 		if coded, ok := errors.AsType[*errcode.Error](err); ok {
 			e.retryAfter = max(e.retryAfter, (coded.RetryAfter + time.Second - 1).Truncate(time.Second))
 		}
+	}
+}
+
+func (e *exchange) selectErrorName(code errcode.Code) string {
+	switch {
+	case code == errcode.Conflict:
+		return "ConditionalWriteConflictError"
+	case code == errcode.StaleRead:
+		return "StaleReadError"
+	case code == errcode.Overloaded && e.route != nil && (e.route.name == snapshotGetRoute || e.route.name == commitRoute):
+		return "Backoff" // A client repeats a transaction only after this name.
+	case e.status == http.StatusConflict && code != errcode.AlreadyExists:
+		return genericErrorName // Clients take a UniqueConstraintError for an existing name.
+	default:
+		return getErrorName(e.status)
 	}
 }
 

@@ -55,9 +55,11 @@ func (g *Gateway) writeAtMostOnce(ctx context.Context, e *exchange, write writeF
 	}
 	e.writeKey.RequestHash = xxhash.Sum64(e.requestBody) ^ xxhash.Sum64String(e.route.name)
 	recordCount, err := write(ctx, e)
-	// A storage quota or a merged size can refuse a repetition before the shard has compared its key.
+	// A storage quota, a merged size or a condition can refuse a repetition before the shard has compared its key.
 	code := errcode.GetCode(err)
-	if code != errcode.AlreadyExists && code != errcode.QuotaExceeded && code != errcode.TooLarge {
+	switch code {
+	case errcode.AlreadyExists, errcode.QuotaExceeded, errcode.TooLarge, errcode.Conflict, errcode.StaleRead:
+	default:
 		return recordCount, err
 	}
 	switch status, statusErr := g.config.Shards.GetKeyStatus(ctx, e.reference, e.writeKey.Hash); {

@@ -53,6 +53,7 @@ func TestNilUUIDNamesNoCollection(t *testing.T) {
 			"add": writeBody, "upsert": writeBody, "update": writeBody, "get": `{"ids":["a"]}`, "delete": `{"ids":["a"]}`,
 			"query": `{"query_embeddings":[[1]]}`, "update_collection": `{"new_name":"notes","new_metadata":{"a":1}}`,
 			"fork": `{"new_name":"forked"}`, "count_matches": `{"group_by":"a"}`, "search": `{"searches":[{}]}`,
+			"patch": `{"ids":["a"]}`, snapshotGetRoute: `{}`, commitRoute: `{"operations":[]}`,
 		}
 		parameters := strings.NewReplacer("{tenant}", owner.name, "{database}", "main", "{collection_id}", uuid.Nil.String())
 		for index := range s.gateway.routes {

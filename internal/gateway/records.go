@@ -27,7 +27,7 @@ func (g *Gateway) createWriteHandler(operation record.Operation, successStatus i
 		if err != nil {
 			return 0, err
 		}
-		return 0, g.appendBatch(ctx, e.reference, batch, e.writeKey)
+		return 0, g.writeBatch(ctx, e, batch)
 	}
 	return func(ctx context.Context, e *exchange) error {
 		e.status = successStatus
@@ -55,8 +55,15 @@ func (g *Gateway) appendBatch(
 		_, err := g.describeCollection(ctx, reference)
 		return err
 	}
+	_, err := g.appendRecords(ctx, reference, batch, shardclient.AppendOptions{Key: key})
+	return err
+}
+
+// appendRecords is a mutation.AppendFunc.
+func (g *Gateway) appendRecords(
+	ctx context.Context, reference collection.Reference, batch []byte, options shardclient.AppendOptions,
+) (collection.OffsetRange, error) {
 	write := g.config.Queries.BeginWrite(reference, batch)
-	options := shardclient.AppendOptions{Key: key}
 	offsets, err := g.config.Shards.AppendWithOptions(ctx, reference, batch, options)
 	if errcode.GetCode(err) == errcode.CheckRequired {
 		if err = g.checkMergedSizes(ctx, reference, batch); err == nil {
@@ -64,11 +71,10 @@ func (g *Gateway) appendBatch(
 			offsets, err = g.config.Shards.AppendWithOptions(ctx, reference, batch, options)
 		}
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		g.config.Queries.FinishWrite(write, offsets)
 	}
-	g.config.Queries.FinishWrite(write, offsets)
-	return nil
+	return offsets, err
 }
 
 func (g *Gateway) describeCollection(ctx context.Context, reference collection.Reference) (shardproto.Description, error) {
@@ -108,7 +114,7 @@ func (g *Gateway) applyDelete(ctx context.Context, e *exchange) (deletedCount in
 	if e.writeKey != nil {
 		e.writeKey.RecordCount = uint64(selection.SentIDCount)
 	}
-	return selection.SentIDCount, g.appendBatch(ctx, e.reference, batch, e.writeKey)
+	return selection.SentIDCount, g.writeBatch(ctx, e, batch)
 }
 
 func (g *Gateway) queryRecords(ctx context.Context, e *exchange) error {
@@ -139,18 +145,24 @@ func (g *Gateway) getRecords(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
+	return g.answerGet(ctx, e, &selection)
+}
+
+func (g *Gateway) answerGet(ctx context.Context, e *exchange, selection *payload.Selection) error {
 	order, err := selection.DecodeOrder(e.reference.ID)
 	if err == nil {
 		err = g.config.Queries.Get(ctx, &query.GetRequest{
 			Collection: e.reference, Selector: selection.Selector, Order: order, NeedsLastSortKey: selection.Cursor != nil,
 			Offset: selection.Offset, Limit: selection.Limit, Include: selection.Include.GetStoredColumns(),
+			Token: selection.Token,
 		}, &e.result)
 	}
 	if err != nil {
 		return err
 	}
 	return g.renderResult(ctx, e, resultFormat{
-		render: payload.AppendGetResponse, include: selection.Include, extraFields: selection.EncodeCursorField(e.reference.ID, e.result.LastSortKey),
+		render: payload.AppendGetResponse, include: selection.Include,
+		extraFields: selection.AppendTokenField(selection.EncodeCursorField(e.reference.ID, e.result.LastSortKey)),
 	})
 }
 

@@ -71,6 +71,9 @@ func (g *Gateway) createRoutes() []route {
 	addRoute("POST", collectionPath+"/search", "search", accessRead, g.searchRecords)
 	addRoute("GET", collectionPath+"/count", "count", accessRead, g.countRecords)
 	addRoute("POST", collectionPath+"/count", "count_matches", accessRead, g.countMatches)
+	addRoute("POST", collectionPath+"/patch", "patch", accessWrite, g.patchRecords)
+	addRoute("POST", collectionPath+"/conditional/get", snapshotGetRoute, accessRead, g.getSnapshotRecords)
+	addRoute("POST", collectionPath+"/conditional/commit", commitRoute, accessWrite, g.commitTransaction)
 	addRoute("GET", collectionPath+"/indexing_status", "indexing_status", accessRead, g.getIndexingStatus)
 	addRoute("POST", collectionPath+"/issue_time", "issue_time", accessWrite, g.createIssueTime)
 	addRoute("POST", collectionPath+"/cancel", "cancel", accessWrite, g.cancelWrite)
@@ -126,7 +129,7 @@ func (g *Gateway) createRoutes() []route {
 	addRoute("GET", routetable.Path, "routes", accessAdmin, g.getRouteTable)
 	addRoute("POST", apiPath+"/reset", "reset", accessAdmin, g.resetCluster)
 
-	for _, operation := range []string{"conditional", "functions", "attached_functions"} {
+	for _, operation := range []string{"functions", "attached_functions"} {
 		addRoute(anyMethod, collectionPath+"/"+operation, "not_implemented", accessRead, rejectCloudRoute)
 	}
 	addRoute(anyMethod, apiPath+"/collections/{name}", "not_implemented", accessRead, rejectCloudRoute)

@@ -71,7 +71,7 @@ func TestRecordRoutesReturnExactBodies(t *testing.T) {
 		{"GET", "count?read_level=index_only", "", 200, `1`},
 		{"GET", "count?read_level=stale", "", 400, `read_level`},
 		{"POST", "delete", `{"ids":["a","missing"]}`, 200, `{"deleted":2}`},
-		{"POST", "conditional/get", `{}`, 501, `"error":"ChromaError"`},
+		{"POST", "functions/attach", `{}`, 501, `"error":"ChromaError"`},
 		{"GET", "add", "", 405, `GET`},
 		{"GET", "unknown", "", 404, `no route`},
 	} {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/query/deletion"
+	"github.com/nerola/logvec/internal/query/mutation"
 	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/query/view"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -16,17 +16,21 @@ import (
 func (s *Service) DeleteWhere(ctx context.Context, request *DeleteRequest) (int, error) {
 	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
-	selector := deletion.Selector{IDs: request.IDs, Filter: request.Filter}
-	return s.deletions.DeleteMatches(ctx, request.Collection, selector, min(request.Limit, maxRowCount), request.Key)
+	selector := mutation.Selector{IDs: request.IDs, Filter: request.Filter}
+	return s.mutations.DeleteMatches(ctx, request.Collection, selector, min(request.Limit, maxRowCount), request.Key)
 }
 
-// matchReader implements deletion.Reader.
+// GetMutations returns the coordinator of the other writes that depend on a read.
+func (s *Service) GetMutations() *mutation.Coordinator { return s.mutations }
+
+// matchReader implements mutation.Reader.
 type matchReader struct{ *Service }
 
-// ListMatches implements deletion.Reader.
-func (r matchReader) ListMatches(ctx context.Context, reference collection.Reference, selector deletion.Selector, limit int) (table.Rows, error) {
+// ListMatches implements mutation.Reader.
+func (r matchReader) ListMatches(ctx context.Context, reference collection.Reference, selector mutation.Selector, limit int) (table.Rows, error) {
 	answered, err := r.serveRead(ctx, &operation{
-		Plan: plan.Plan{Selector: convertSelector(selector), Limit: limit}, key: view.Key{Collection: reference}, expectedBytes: selector.ExpectedBytes,
+		Plan: plan.Plan{Selector: convertSelector(selector), Limit: limit, Include: selector.Include},
+		key:  view.Key{Collection: reference}, expectedBytes: selector.ExpectedBytes, token: selector.Token,
 	})
 	if err != nil {
 		return nil, err
@@ -34,12 +38,12 @@ func (r matchReader) ListMatches(ctx context.Context, reference collection.Refer
 	return answered.Lists[0], nil
 }
 
-// CountMatches implements deletion.Reader.
-func (r matchReader) CountMatches(ctx context.Context, reference collection.Reference, selector deletion.Selector) (int, error) {
+// CountMatches implements mutation.Reader.
+func (r matchReader) CountMatches(ctx context.Context, reference collection.Reference, selector mutation.Selector) (int, error) {
 	answered, err := r.serveRead(ctx, &operation{Plan: plan.CountRows(convertSelector(selector)), key: view.Key{Collection: reference}})
 	return answered.RowCount, err
 }
 
-func convertSelector(selector deletion.Selector) Selector {
+func convertSelector(selector mutation.Selector) Selector {
 	return Selector{IDs: selector.IDs, Filter: selector.Filter}
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/platform/overload"
-	"github.com/nerola/logvec/internal/query/deletion"
+	"github.com/nerola/logvec/internal/query/mutation"
 )
 
 func TestLimitedListOfMatchesScansPartitionsOnce(t *testing.T) {
@@ -17,7 +17,7 @@ func TestLimitedListOfMatchesScansPartitionsOnce(t *testing.T) {
 		model.insertRows(3 * limit)
 		cluster.waitUntilMoved(model)
 		coordinator, _ := cluster.findOwner(model)
-		reader, selector := matchReader{coordinator.Service}, deletion.Selector{Filter: filter.AppendFilter(nil, filter.NewDocumentContains([]byte("document")))}
+		reader, selector := matchReader{coordinator.Service}, mutation.Selector{Filter: filter.AppendFilter(nil, filter.NewDocumentContains([]byte("document")))}
 		allRows, err := reader.ListMatches(t.Context(), model.reference, selector, NoLimit)
 		requireNoError(t, err)
 		startCount := readCounter(t, coordinator.metrics.roundCount)

@@ -43,6 +43,7 @@ type executor struct {
 	prefetcher                  *prefetcher
 	scheduler                   *overload.Scheduler
 	scanLimiter, scatterLimiter *overload.Limiter
+	earlierTableLimiter         *overload.Limiter
 	searchWorkerSlots           *semaphore.Weighted
 	recall                      recallSampler
 	distances                   distanceHistory
@@ -118,6 +119,9 @@ func (e *executor) executeCollection(ctx context.Context, root *view.View, op *o
 		return answer{}, err
 	}
 	state, err := root.Synchronize(ctx)
+	if err == nil && op.token != 0 {
+		err = op.token.CheckIssued(state.HeadOffset)
+	}
 	if err != nil {
 		return answer{}, err
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/table"
-	"github.com/nerola/logvec/internal/query/deletion"
+	"github.com/nerola/logvec/internal/query/mutation"
 )
 
 func TestForwardedReadGetsMemoryWhileItsHoldersWaitForAnotherNode(t *testing.T) {
@@ -23,7 +23,7 @@ func TestForwardedReadGetsMemoryWhileItsHoldersWaitForAnotherNode(t *testing.T) 
 			reads.Go(func() {
 				request, _ := node.GetScheduler().AdmitRequest(t.Context(), "tenant")
 				defer request.Close()
-				_, _ = matchReader{node.Service}.ListMatches(request.AttachTo(t.Context()), model.reference, deletion.Selector{ExpectedBytes: resultBytes}, table.NoLimit)
+				_, _ = matchReader{node.Service}.ListMatches(request.AttachTo(t.Context()), model.reference, mutation.Selector{ExpectedBytes: resultBytes}, table.NoLimit)
 			})
 		}
 		time.Sleep(time.Millisecond)

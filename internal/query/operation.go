@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/query/mutation"
 	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/query/view"
 )
@@ -32,6 +33,8 @@ type operation struct {
 	key view.Key
 	// snapshot has no partitions for the whole collection. Otherwise they answer together, at its HeadOffset.
 	snapshot view.PartialSnapshot
+	// token, if not 0, selects an earlier snapshot than the barrier's. The operation then searches no vector.
+	token mutation.ReadToken
 	// isHedge is transmitted as the RPC method.
 	isHedge bool
 	// isLimitShared makes a coordinator ask each node for its share of limit. It is not transmitted.
@@ -123,7 +126,8 @@ func readByteStrings[T ~[]byte](reader *wire.Reader) []T {
 //	the plan's extension
 //	the lineage of the snapshot
 func appendOperation(destination []byte, op *operation) []byte {
-	destination = view.AppendKey(append(destination, byte(op.SelectEncoding()), byte(op.Include)), &op.key)
+	destination = appendIncludeAndToken(append(destination, byte(op.SelectEncoding())), op.Include, op.token)
+	destination = view.AppendKey(destination, &op.key)
 	destination = appendSnapshot(destination, &op.snapshot)
 	for _, value := range [...]uint64{
 		uint64(op.InsertionOffsets.Start), uint64(op.InsertionOffsets.End), uint64(op.maxUnreservedBytes),
@@ -151,7 +155,9 @@ const maxRowCount = math.MaxInt64 / 4
 func decodeOperation(body []byte) (operation, error) {
 	reader := wire.NewReader(body)
 	encoding := plan.Encoding(reader.ReadUint8())
-	op := operation{Plan: plan.Plan{Include: Include(reader.ReadUint8())}, key: view.ReadKey(&reader), snapshot: readSnapshot(&reader)}
+	var op operation
+	op.Include, op.token = readIncludeAndToken(&reader)
+	op.key, op.snapshot = view.ReadKey(&reader), readSnapshot(&reader)
 	op.InsertionOffsets = collection.OffsetRange{Start: readOffset(&reader), End: readOffset(&reader)}
 	op.maxUnreservedBytes = int(min(reader.ReadUvarint(), MaxResultBytes))
 	op.SkipCount, op.Limit = int(min(reader.ReadUvarint(), maxRowCount)), int(min(reader.ReadUvarint(), maxRowCount+1))-1

@@ -62,7 +62,7 @@ func (e *executor) executePartitions(ctx context.Context, op *operation, now tim
 	if err := cmp.Or(logReads.Wait(), localErr); err != nil {
 		return answer{}, err
 	}
-	answered, err := e.readTables(ctx, views, tables, op)
+	answered, err := e.readAtToken(ctx, views, tables, op)
 	answered.tier = slices.Max(tiers)
 	return answered, err
 }

@@ -38,6 +38,9 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 	selector := table.Selector{
 		IDs: op.IDs, InsertionOffsets: op.InsertionOffsets, AtOffset: op.snapshot.HeadOffset, HasOffset: len(op.snapshot.Partitions) > 0,
 	}
+	if op.token != 0 {
+		selector.AtOffset, selector.HasOffset = op.token.GetOffset(), true
+	}
 	tableBytes, rowCount := int64(0), 0
 	for _, rows := range tables {
 		tableBytes, rowCount = tableBytes+rows.GetMemoryBytes(), rowCount+rows.GetRowCount()

@@ -6,7 +6,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/platform/overload"
-	"github.com/nerola/logvec/internal/query/deletion"
+	"github.com/nerola/logvec/internal/query/mutation"
 	"github.com/nerola/logvec/internal/query/plan"
 )
 
@@ -31,7 +31,7 @@ func TestReadReleasesTheMemoryOfItsPatterns(t *testing.T) {
 	runClusterTest(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
 		model := cluster.createCollection("tenant", 1)
 		model.insertRows(10)
-		selector := deletion.Selector{Filter: createLargeRegexSelector(t, 11_000).Filter}
+		selector := mutation.Selector{Filter: createLargeRegexSelector(t, 11_000).Filter}
 		for _, node := range cluster.nodes {
 			request, err := node.GetScheduler().AdmitRequest(t.Context(), "tenant")
 			requireNoError(t, err)

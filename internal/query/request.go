@@ -5,6 +5,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/query/mutation"
 	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/query/view"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -19,6 +20,7 @@ const (
 	IncludeDocument = table.IncludeDocument
 	IncludeURI      = table.IncludeURI
 	IncludeMetadata = table.IncludeMetadata
+	IncludeVersion  = table.IncludeVersion
 )
 
 // Tier is the slowest storage tier that an answer had to read.
@@ -64,6 +66,8 @@ type GetRequest struct {
 	Offset           int
 	Limit            int
 	Include          Include
+	// Token, if not 0, selects an earlier snapshot. It needs version.ConditionalWrites.
+	Token mutation.ReadToken
 }
 
 // DeleteRequest removes the first Limit matches of a Selector that has a Filter.

@@ -12,6 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/query/mutation"
 	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
@@ -41,6 +42,8 @@ type scatter struct {
 	state         view.State
 	routes        []routing.Route
 	partitionBits uint8
+	// token is that of every call.
+	token mutation.ReadToken
 	// assignment may be nil.
 	assignment *pool.Assignment
 	// tier is the slowest tier of any answer so far.
@@ -64,6 +67,7 @@ func (e *executor) coordinateOperation(ctx context.Context, op *operation, state
 	e.waitForAssignment(ctx, op.key, state.PartitionBits)
 	partitions := scatter{
 		forwarder: e.forwarder, distances: &e.distances, state: state, partitionBits: state.PartitionBits, isHedge: op.isHedge,
+		token:  op.token,
 		routes: e.router.RoutePartitions(op.key.Collection.ID, state.PartitionBits), assignment: e.router.GetMap().Collections[op.key.Collection.ID],
 	}
 	if op.Vectors != nil {
@@ -166,7 +170,7 @@ func (s *scatter) encodeOperation(op operation, node *routing.Node, prefixes []u
 		_, isIncluded := slices.BinarySearch(prefixes, uint32(s.findPrefix(collection.HashRecordID(id))))
 		return !isIncluded
 	})
-	if op.isLimitShared {
+	if op.token = s.token; op.isLimitShared {
 		op.shareLimit(len(prefixes), s.partitionBits)
 	}
 	if op.snapshot, err = s.state.SelectPartitions(node.Address, prefixes); err != nil {

@@ -72,7 +72,7 @@ func (s *scatter) readFields(ctx context.Context, op *operation, rows table.Rows
 		if !isFound {
 			return nil, errcode.Errorf(errcode.Internal, "id=%q is missing from a second read at offset=%d", row.ID, s.state.HeadOffset)
 		}
-		row.Record = found.Record
+		row.Record, row.Version = found.Record, found.Version
 		completed = table.AppendRow(completed, &row)
 	}
 	return completed, nil

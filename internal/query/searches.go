@@ -23,7 +23,7 @@ func (e *executor) readCollection(ctx context.Context, root *view.View, state *v
 	case len(op.Searches) > 0:
 		return e.runSearches(ctx, root, *state, op)
 	case state.Table != nil:
-		return e.readTables(ctx, []*view.View{root}, table.Group{state.Table}, op)
+		return e.readAtToken(ctx, []*view.View{root}, table.Group{state.Table}, op)
 	default:
 		return e.coordinateOperation(ctx, op, *state)
 	}

@@ -28,7 +28,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query/attempt"
 	"github.com/nerola/logvec/internal/query/cachesync"
-	"github.com/nerola/logvec/internal/query/deletion"
+	"github.com/nerola/logvec/internal/query/mutation"
 	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/query/poolagent"
 	"github.com/nerola/logvec/internal/query/prefetch"
@@ -97,7 +97,7 @@ type Service struct {
 	executor   *executor
 	forwarder  *forwarder
 	prefetcher *prefetcher
-	deletions  *deletion.Coordinator
+	mutations  *mutation.Coordinator
 	metrics    *metrics
 }
 
@@ -128,7 +128,7 @@ func NewService(config Config) *Service {
 	if config.WatchHeap != nil {
 		config.WatchHeap(func(heapBytes int64) { s.views.FitToHeap(heapBytes + config.Blobs.GetPinnedBytes()) })
 	}
-	s.deletions = deletion.NewCoordinator(config.Shards, matchReader{s})
+	s.mutations = mutation.NewCoordinator(config.Shards, matchReader{s})
 	_, diskBytes := config.Blobs.GetUsage()
 	s.poolAgent = poolagent.StartAgent(poolagent.Config{
 		GetAssignments: s.router.GetAssignments, IsEnteringPool: s.router.IsEnteringPool,
@@ -145,6 +145,7 @@ func NewService(config Config) *Service {
 		config: &s.config, router: s.router, views: s.views, poolAgent: s.poolAgent, forwarder: s.forwarder, prefetcher: s.prefetcher,
 		scheduler: s.scheduler, searchWorkerSlots: semaphore.NewWeighted(searchWorkerSlotCount),
 		scanLimiter: newScanLimiter(scheduler), scatterLimiter: newScatterLimiter(scheduler), metrics: s.metrics,
+		earlierTableLimiter: newEarlierTableLimiter(scheduler),
 	}
 	s.forwarder.executeLocally, s.forwarder.isLocallyStalled = s.executor.executeOperation, s.executor.isStalled
 	s.prefetcher.startTasks(cmp.Or(config.PrefetchRate, 2000), max(1, config.MaxLoadCount/2))
@@ -202,7 +203,7 @@ func (s *Service) Search(ctx context.Context, request *SearchRequest, result *Re
 
 // Get returns a page of records.
 func (s *Service) Get(ctx context.Context, request *GetRequest, result *Result) error {
-	op := operation{key: view.Key{Collection: request.Collection}, Plan: plan.Plan{
+	op := operation{key: view.Key{Collection: request.Collection}, token: request.Token, Plan: plan.Plan{
 		Selector: request.Selector, Rank: plan.Rank{Order: request.Order},
 		SkipCount: min(request.Offset, maxRowCount), Limit: min(request.Limit, maxRowCount), Include: request.Include,
 	}}
@@ -258,7 +259,8 @@ func (s *Service) admitAndRouteOperation(ctx context.Context, route routing.Rout
 // timeout or an unreadable segment, is errcode.Unavailable.
 func convertToClientError(op *operation, err error) error {
 	switch errcode.GetCode(err) {
-	case errcode.OK, errcode.NotFound, errcode.InvalidArgument, errcode.TooLarge, errcode.Overloaded, errcode.Unavailable:
+	case errcode.OK, errcode.NotFound, errcode.InvalidArgument, errcode.TooLarge, errcode.Overloaded, errcode.Unavailable,
+		errcode.StaleRead:
 		return err
 	default:
 		return errcode.Errorf(errcode.Unavailable, "collection %v is unavailable: %v", op.key.Collection.ID, err)

@@ -28,3 +28,9 @@ Presumably a busy node exceeds its reservation of 0.5 s or misses the series, an
 
 **Tried.** Queued deletes joined the running group once its reservation was granted. Two of four paired runs failed with that change, and two without it, so it was discarded.
 It also exposes more deletes to the deadline of a group's oldest member, which ends the whole group.
+
+## With conflict keys
+
+A delete whose filter implies an equality now [conflicts only with writes of its keys](../decisions/conditional-writes.md), and is paced for its own record instead of the load in flight.
+So it reserves nothing. In two alternated pairs of runs on two cores, four clients completed 41 and 42 deletes at a median of 3 s before, and 264 and 268 at under 0.1 s after.
+The slowest `add` fell from 7.2 and 9.1 s to 5.2 s. `TestConditionalDeleteDoesNotWaitForAPacedLoad` replaces the script. Other filters still reserve, which F16 now lists.

@@ -43,6 +43,8 @@ by itself. A delete that matches nothing, the most common one from frameworks, n
 
 ## Commuting deletes
 
+[Conflict keys](conditional-writes.md) have since replaced this mechanism.
+
 | Option | Verdict |
 |---|---|
 | Shorten the reserved section, by evaluating changes from the log alone | Not built. It still takes two commits, and two nodes alternate: eight rounds per add and delete, against four |

@@ -22,12 +22,12 @@ Format 2 is format 1 with a list of **typed sections** at the end of its directo
 
 ## Sections
 
-**Only type 1 is built.** The others are designs whose numbers are reserved, and their sizes are computed for 384 dimensions. The first writer of each fixes its bytes and adds a fixture.
+**Types 1 and 2 are built.** The others are designs whose numbers are reserved, and their sizes are computed for 384 dimensions. The first writer of each fixes its bytes and adds a fixture.
 
 | Type | Section | Content | Bytes per row | Absent |
 |---|---|---|---|---|
 | 1 | [Value checksums](verified-reads.md) | A salt. Each value is followed by its CRC-32C | 4 per value | Blocks are verified |
-| 2 | Write offsets | Per row and tombstone, its offset less the segment's start. The parameter is the width: 1, 2, 4 or 8 | 1 to 4 | The segment's last offset |
+| 2 | Write offsets | Per row and tombstone, its offset less the segment's start. The parameter is the width: 1 to 8 bytes | 1 to 4 | The segment's last offset |
 | 4 | Write order | Rows and tombstones by write offset, then ID. From 4,096 of them | 4 | Sorted on demand |
 | 3 | Expiry | Pairs of Unix seconds (uint64) and row, by time, like a numeric field's postings; then the same by row | 24 per expiring row | Nothing expires |
 | 5 | Row order | The key; the rows by insertion offset; per distinct value its sort key and end row | 4, and 12 per value | Insertion order |
@@ -45,7 +45,7 @@ Sections that a node pins are contiguous and verified once. Those that it reads 
 
 A row without a write offset reports its segment's last offset. A merge stores that value, and never derives it again, or versions would rise without a write.
 A node that still has the row in its tail reports the true, lower offset. The test is "not written after this version", so that can cause a false conflict, but no lost update.
-The feed repeats such a row at worst. Copying a small segment into a memtable must keep the offsets, in a field apart from the memtable's own order.
+The feed repeats such a row at worst. Copying a small segment into a memtable keeps the offsets. That needed no second field: the memtable's order matters only from the end of those segments on.
 
 Keeping tombstones at offset 0 needs no new layout. The offset below which they were dropped belongs in the manifest, because a cursor must get 410 without a fetch.
 

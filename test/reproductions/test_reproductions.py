@@ -15,7 +15,6 @@ KNOWN_ISSUES = {
     "F16": "writes/logged_filter_blocks_writes.py",
     "E17": "clients/handshakes_delay_clients_of_same_address.py",
     "A37": "operations/latest_disks_lose_last_write.py",
-    "B61": "clients/deletes_by_filter_fail_beside_paced_load.py",
     "F46": "writes/stalled_cache_disk_blocks_shutdown.py",
     "B17": "writes/lagging_full_disk_stops_election.py",
     "B65": "writes/interrupted_deletion_stops_listings.py",

@@ -34,6 +34,8 @@ func TestSimulation(t *testing.T) {
 	requiredCounters = append(requiredCounters,
 		"restored tenants", "restored databases", "restored collections", "purged source of a fork")
 	requiredCounters = slices.Concat(requiredCounters, countedMetrics, countedMessages, keyedWriteCounters)
+	requiredCounters = append(requiredCounters,
+		"patch success", "if_versions success", "if_versions 409", "commit success", "commit 409")
 	for _, kind := range faultKinds {
 		requiredCounters = append(requiredCounters, kind.name)
 	}
@@ -70,6 +72,9 @@ func checkSimulation(t *testing.T, seed uint64, random *rand.Rand, totals *count
 	totals.addCount("checked operations", result.CheckedCount)
 	for outcome, count := range result.Outcomes {
 		totals.addCount("outcome "+outcome, count)
+	}
+	for outcome, count := range result.ConditionalWrites {
+		totals.addCount(outcome, count)
 	}
 	for outcome, count := range result.Deletions {
 		totals.addCount("deletion of "+outcome, count)

@@ -239,10 +239,10 @@ func TestInspectEncodingCountsLeavesAndFindsARegex(t *testing.T) {
 		t.Fatal(err)
 	}
 	metadata := NewOr(NewEquals([]byte("a"), value, record.AppendIntValue(nil, 2)), NewRange([]byte("b"), Less, value), NewArrayContains([]byte("c"), value))
-	for _, last := range []*Filter{nil, NewDocumentContains([]byte("a")), regex} {
+	for last, expectedCount := range map[*Filter]int{nil: 3, NewDocumentContains([]byte("a")): 4, regex: 4} {
 		root := NewAnd(metadata, last)
-		if termCount, hasRegex := InspectEncoding(AppendFilter(nil, root)); termCount != root.CountTerms() || hasRegex != (last == regex) {
-			t.Errorf("term_count=%d has_regex=%t, expected %d and %t", termCount, hasRegex, root.CountTerms(), last == regex)
+		if termCount, hasRegex := InspectEncoding(AppendFilter(nil, root)); termCount != expectedCount || hasRegex != (last == regex) {
+			t.Errorf("term_count=%d has_regex=%t, expected %d and %t", termCount, hasRegex, expectedCount, last == regex)
 		}
 	}
 }

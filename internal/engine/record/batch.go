@@ -14,17 +14,24 @@ import (
 // and a range of a log is a concatenation of batches. The enclosing format carries the checksum.
 //
 //	uint32 length of the whole batch
-//	uint8  format version
+//	uint8  format version: 2 for OperationTransaction, and otherwise 1
 //	uint8  Operation
 //	uint32 record count
 //	uint32 dimension of every vector in the batch; 0 if it has none
 //	bytes  filter, length-prefixed; empty except for OperationDeleteWhere
 //	       the records, as AppendRecord writes them
 const (
-	batchFormatVersion = 1
-	recordCountIndex   = 6
-	dimensionIndex     = 10
+	baseFormat, transactionFormat = 1, 2
+	recordCountIndex              = 6
+	dimensionIndex                = 10
 )
+
+func getFormat(operation Operation) byte {
+	if operation == OperationTransaction {
+		return transactionFormat
+	}
+	return baseFormat
+}
 
 // BatchBuilder encodes one batch. The caller has validated every record.
 type BatchBuilder struct {
@@ -36,7 +43,7 @@ type BatchBuilder struct {
 // StartBatch begins a batch at the end of destination. encodedFilter is nil except for OperationDeleteWhere.
 func StartBatch(destination []byte, operation Operation, encodedFilter []byte) BatchBuilder {
 	startIndex := len(destination)
-	destination = append(destination, 0, 0, 0, 0, batchFormatVersion, byte(operation), 0, 0, 0, 0, 0, 0, 0, 0)
+	destination = append(destination, 0, 0, 0, 0, getFormat(operation), byte(operation), 0, 0, 0, 0, 0, 0, 0, 0)
 	return BatchBuilder{data: wire.AppendBytes(destination, encodedFilter), startIndex: startIndex}
 }
 
@@ -72,8 +79,8 @@ func ReadBatch(data []byte) (Batch, []byte, error) {
 	length := int(lengthReader.ReadUint32())
 	reader := wire.NewReader(lengthReader.ReadFixed(length - 4))
 	format := reader.ReadUint8()
-	if format > batchFormatVersion {
-		return Batch{}, nil, version.CheckFormat("a record batch", format, batchFormatVersion)
+	if format > transactionFormat {
+		return Batch{}, nil, version.CheckFormat("a record batch", format, transactionFormat)
 	}
 	batch := Batch{
 		Operation:   Operation(reader.ReadUint8()),
@@ -82,8 +89,8 @@ func ReadBatch(data []byte) (Batch, []byte, error) {
 		Filter:      reader.ReadBytes(),
 		records:     reader.PeekRemaining(),
 	}
-	if reader.Err() != nil || format != batchFormatVersion || batch.RecordCount > len(batch.records) ||
-		batch.Operation < OperationAdd || batch.Operation > OperationDeleteWhere {
+	if reader.Err() != nil || format != getFormat(batch.Operation) || batch.RecordCount > len(batch.records) ||
+		batch.Operation < OperationAdd || batch.Operation > OperationTransaction {
 		return Batch{}, nil, errcode.Errorf(errcode.Corruption,
 			"malformed batch: length=%d of %d bytes, version=%d, operation=%d, record_count=%d",
 			length, len(data), format, batch.Operation, batch.RecordCount)
@@ -102,6 +109,14 @@ func (b *Batch) GetOffsetCount() collection.Offset {
 // GetRecordOffset returns the offset of the record at recordIndex, in a batch that starts at startOffset.
 func (b *Batch) GetRecordOffset(startOffset collection.Offset, recordIndex int) collection.Offset {
 	return startOffset + min(collection.Offset(recordIndex), b.GetOffsetCount()-1)
+}
+
+// GetOperation returns the operation that applies one of the batch's records.
+func (b *Batch) GetOperation(operand *Record) Operation {
+	if b.Operation == OperationTransaction {
+		return operand.Operation
+	}
+	return b.Operation
 }
 
 // HasFilter reports whether the batch's fold evaluates a filter. Any other batch affects only the IDs that it lists.

@@ -15,7 +15,14 @@ const (
 	// OperationDeleteWhere takes one offset. Without a filter it removes the listed records. With one it removes the
 	// records that match at the batch's offset, and if the batch lists records, only those IDs are candidates.
 	OperationDeleteWhere
+	// OperationTransaction applies each record with its own Record.Operation. It needs version.ConditionalWrites.
+	OperationTransaction
 )
+
+// CanMerge reports whether a batch of the operation can merge a record into a stored one.
+func (o Operation) CanMerge() bool {
+	return o == OperationUpsert || o == OperationUpdate || o == OperationTransaction
+}
 
 // Effect is what one operation does to one record ID.
 type Effect uint8

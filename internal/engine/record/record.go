@@ -15,22 +15,26 @@ type Record struct {
 	Document []byte
 	URI      []byte
 	Metadata Metadata
+	// Operation is set only in a batch of OperationTransaction, and is at most OperationDelete.
+	Operation Operation
 }
 
 // A record is encoded as a flags byte and then the present fields, each length-prefixed, in the order
-// of these flags. Flags of zero mark a record that FilterBatches removed.
+// of these flags. Flags of zero mark a record that FilterBatches removed. The upper three bits are Operation.
 const (
 	flagID = 1 << iota
 	flagVector
 	flagDocument
 	flagURI
 	flagMetadata
+
+	operationShift = iota
 )
 
 // AppendRecord appends the encoding of record.
 func AppendRecord(destination []byte, record *Record) []byte {
 	flagsIndex := len(destination)
-	destination = append(destination, 0)
+	destination = append(destination, byte(record.Operation)<<operationShift)
 	var vector []byte
 	if len(record.Vector) > 0 {
 		vector = wire.CastToBytes(record.Vector)
@@ -57,8 +61,8 @@ func GetFieldSize(length int) int {
 
 // ReadRecord decodes a record written by AppendRecord.
 func ReadRecord(reader *wire.Reader) Record {
-	var record Record
 	flags := reader.ReadUint8()
+	record := Record{Operation: Operation(flags >> operationShift)}
 	if flags&flagID != 0 {
 		record.ID = reader.ReadBytes()
 	}

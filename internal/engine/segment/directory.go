@@ -42,6 +42,7 @@ type directory struct {
 	fields                   []fieldSection
 	hasValueChecksums        bool
 	checksumSalt             uint32
+	writeOffsets             writeOffsetSection
 	// unsupportedSection is 0, or the type of a required section that this release does not know.
 	unsupportedSection sectionType
 }
@@ -56,21 +57,31 @@ type sectionType uint64
 const sectionValueChecksums sectionType = 1
 
 func appendTypedSections(destination []byte, d *directory) []byte {
-	if !d.hasValueChecksums {
-		return wire.AppendUvarint(destination, 0)
+	countIndex := len(destination)
+	destination = append(destination, 0) // The count is below 128.
+	appendSection := func(kind sectionType, location extent, parameters []byte) {
+		destination[countIndex]++
+		destination = wire.AppendBytes(appendExtent(wire.AppendUvarint(destination, uint64(kind)), location), parameters)
 	}
-	destination = wire.AppendUvarint(wire.AppendUvarint(destination, 1), uint64(sectionValueChecksums))
-	return wire.AppendBytes(appendExtent(destination, extent{}), wire.AppendUint32(nil, d.checksumSalt))
+	if d.hasValueChecksums {
+		appendSection(sectionValueChecksums, extent{}, wire.AppendUint32(nil, d.checksumSalt))
+	}
+	if d.writeOffsets.elementSize > 0 {
+		appendSection(sectionWriteOffsets, d.writeOffsets.extent, []byte{byte(d.writeOffsets.elementSize)})
+	}
+	return destination
 }
 
 func (d *directory) readTypedSections(reader *wire.Reader, bodySize int) {
 	for range reader.ReadCount() {
 		kind := sectionType(reader.ReadUvarint())
-		readExtent(reader, bodySize)
+		location := readExtent(reader, bodySize)
 		parameters := wire.NewReader(reader.ReadBytes())
 		switch {
 		case kind == sectionValueChecksums:
 			d.hasValueChecksums, d.checksumSalt = true, parameters.ReadUint32()
+		case kind == sectionWriteOffsets:
+			d.writeOffsets = writeOffsetSection{location, int(parameters.ReadUint8())}
 		case kind%2 == 1:
 			d.unsupportedSection = kind
 		}
@@ -162,7 +173,7 @@ func (d *directory) decodeDirectory(data []byte, bodySize int, format byte) bool
 	}
 	return reader.Err() == nil && reader.Len() == 0 && (d.dimension > 0 || d.rowCount == 0) &&
 		d.columns[ColumnVector].values.length == d.getVectorStride()*d.rowCount &&
-		(!d.hasValueChecksums || d.vectorIndex.length > 0) &&
+		(!d.hasValueChecksums || d.vectorIndex.length > 0) && d.writeOffsets.isValid(d.countValues(ColumnID)) &&
 		d.insertionOffsets.length == 8*d.rowCount && d.idIndex.length == 8*d.countValues(ColumnID)
 }
 

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 
 	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
@@ -153,7 +155,7 @@ func TestUnknownFormatOrRequiredSectionIsANewerFormat(t *testing.T) {
 	sectionEntry, sectionData := writeSegmentWithSection(t, 101)
 	formatEntry, formatData := wrapBody(t, []byte("unknown"), newestFormat+1)
 	batches := makeTestBatches()
-	batches[4]++
+	batches[4] = 3
 	deltaEntry, deltaData := wrapBody(t, append(make([]byte, deltaHeaderSize), batches...), baseFormat)
 	for index, err := range []error{
 		getError(ReadDelta(&deltaEntry, deltaData)),
@@ -185,4 +187,82 @@ func FuzzOpenMappedSource(f *testing.F) {
 			requireCorruption(t, err, "mutated segment")
 		}
 	})
+}
+
+// readFixture is readFixtures for a segment of one format.
+func readFixture(t *testing.T, name string, currentEntry collection.Segment, currentData []byte) (collection.Segment, []byte) {
+	path := filepath.Join("testdata", name)
+	if _, err := os.Stat(path); err != nil && *shouldWriteFixtures {
+		requireNoError(t, os.WriteFile(path, append(collection.AppendSegment(nil, &currentEntry), currentData...), 0o600))
+	}
+	fixture, err := os.ReadFile(path)
+	requireNoError(t, err)
+	reader := wire.NewReader(fixture)
+	entry := collection.ReadSegment(&reader)
+	requireNoError(t, Verify(&entry, reader.PeekRemaining()))
+	return entry, reader.PeekRemaining()
+}
+
+// fixedRows has two rows of dimension 1.
+type fixedRows struct{}
+
+func (fixedRows) GetRowCount() int                                { return 2 }
+func (fixedRows) GetInsertionOffset(row uint32) collection.Offset { return collection.Offset(row) }
+
+func (fixedRows) GetValue(row uint32, column Column) []byte {
+	return map[Column][]byte{ColumnID: {'a' + byte(row)}, ColumnVector: make([]byte, 4)}[column]
+}
+
+func TestWriteOffsetsAreStoredFromTheirVersion(t *testing.T) {
+	const endOffset = 70_000
+	writeOffsets := []collection.Offset{endOffset - 2, 100, 356}
+	for active, expected := range map[version.Version][]collection.Offset{
+		version.ConditionalWrites - 1: {endOffset - 1, endOffset - 1, endOffset - 1}, version.ConditionalWrites: writeOffsets,
+	} {
+		var output bytes.Buffer
+		entry, err := WriteIndexed(t.Context(), &output, &Contents{
+			ClusterVersion: active, Dimension: 1, Offsets: collection.OffsetRange{Start: 100, End: endOffset},
+			Rows: fixedRows{}, Tombstones: [][]byte{{'z'}},
+			GetWriteOffset: func(row uint32) collection.Offset { return writeOffsets[row] },
+		})
+		requireNoError(t, err)
+		checkOffsets := func(entry collection.Segment, data []byte) {
+			s, err := OpenSource(t.Context(), &entry, newMappedSource(t, data))
+			requireNoError(t, err)
+			for row, offset := range expected {
+				if actual := s.GetWriteOffset(uint32(row)); actual != offset {
+					t.Errorf("cluster_version=%d row=%d: write_offset=%d, expected %d", active, row, actual, offset)
+				}
+			}
+		}
+		if checkOffsets(entry, output.Bytes()); active == version.ConditionalWrites {
+			checkOffsets(readFixture(t, "v2-write-offsets.segment", entry, output.Bytes()))
+		}
+	}
+}
+
+func TestTransactionFixture(t *testing.T) {
+	operands := []record.Record{
+		{ID: []byte("a"), Vector: []float32{1}, Operation: record.OperationAdd},
+		{ID: []byte("b"), Operation: record.OperationDelete},
+	}
+	builder := record.StartBatch(nil, record.OperationTransaction, nil)
+	for index := range operands {
+		builder.AddRecord(&operands[index])
+	}
+	var output bytes.Buffer
+	entry, err := WriteDelta(&output, 7, builder.FinishBatch())
+	requireNoError(t, err)
+	entry, data := readFixture(t, "v1-transaction.segment", entry, output.Bytes())
+	batches, err := ReadDelta(&entry, data)
+	requireNoError(t, err)
+	batch, _, err := record.ReadBatch(batches)
+	requireNoError(t, err)
+	var decoded []record.Record
+	for _, operand := range batch.IterateRecords() {
+		decoded = append(decoded, operand)
+	}
+	if !reflect.DeepEqual(decoded, operands) {
+		t.Errorf("records=%+v, expected %+v", decoded, operands)
+	}
 }

@@ -71,7 +71,8 @@ func (s *Indexed) openBody(ctx context.Context, columns Columns) error {
 	d := &s.directory
 	s.fields = make([]atomic.Pointer[fieldIndex], len(d.fields))
 	ids := &d.columns[ColumnID]
-	if err := s.file.loadSections(ctx, ids.values, ids.ends, d.insertionOffsets, d.idIndex); err != nil {
+	err := s.file.loadSections(ctx, ids.values, ids.ends, d.insertionOffsets, d.writeOffsets.extent, d.idIndex)
+	if err != nil {
 		return err
 	}
 	for column := range columnCount {

@@ -39,6 +39,8 @@ type Contents struct {
 	GetMetadata func(row uint32) record.PatchedMetadata
 	// Tombstones are distinct IDs that have no row.
 	Tombstones [][]byte
+	// GetWriteOffset, if not nil, returns an offset in Offsets for each row, and for each tombstone after the rows.
+	GetWriteOffset func(row uint32) collection.Offset
 	// IsPartition is set for the rows of a partitioned collection.
 	IsPartition bool
 	// Trials may be nil.
@@ -91,6 +93,7 @@ func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (co
 	}
 	w.writeColumn(ColumnID)
 	w.writeInsertionOffsets()
+	w.writeWriteOffsets()
 	w.writeIDIndex()
 	var directoryBuffer [128]byte
 	w.output.writeBytes(appendDirectory(directoryBuffer[:0], d, w.output.format))

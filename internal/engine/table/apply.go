@@ -178,18 +178,19 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 }
 
 func (v *version) stageBatch(config *Config, s *scratch, batch *record.Batch, startOffset collection.Offset) error {
-	needsVector := record.GetEffect(batch.Operation, false) == record.EffectInsert
 	var err error
 	stageRecord := func(recordIndex int, operand record.Record) bool {
-		offset := batch.GetRecordOffset(startOffset, recordIndex)
-		if needsVector || operand.Vector != nil {
+		offset, operation := batch.GetRecordOffset(startOffset, recordIndex), batch.GetOperation(&operand)
+		if operand.Vector != nil || record.GetEffect(operation, false) == record.EffectInsert {
 			if err = v.adoptDimension(len(operand.Vector)); err != nil {
 				err = fmt.Errorf("apply record: offset=%d: %w", offset, err)
 				return false
 			}
 		}
 		if hash := collection.HashRecordID(operand.ID); config.Hashes.ContainsHash(hash) {
-			s.operations = append(s.operations, stagedOperation{operand: operand, operation: batch.Operation, offset: offset, batchOffset: startOffset, hash: hash})
+			s.operations = append(s.operations, stagedOperation{
+				operand: operand, operation: operation, offset: offset, batchOffset: startOffset, hash: hash,
+			})
 		}
 		return true
 	}

@@ -97,12 +97,14 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (_ c
 	rows := &compactedRows{
 		ctx: ctx, abort: abort, parts: v.parts[firstInput:], locations: v.collectRows(firstInput, startOffset),
 	}
+	tombstoneIDs, tombstoneOffsets := v.collectTombstones(firstInput, startOffset, config.Hashes)
+	rows.tombstoneOffsets = tombstoneOffsets
 	entry, err := segment.WriteIndexed(ctx, output, &segment.Contents{
 		Space: config.Space, Dimension: v.dimension, Offsets: collection.OffsetRange{Start: startOffset, End: v.offset},
 		IsPartition: config.Hashes.Bits > 0, Trials: compaction.Trials,
 		Rows: rows, GetMetadata: rows.getMetadata,
 		ClusterVersion: compaction.ClusterVersion, ChecksumSalt: compaction.ChecksumSalt,
-		Tombstones: v.collectTombstones(firstInput, startOffset, config.Hashes),
+		Tombstones: tombstoneIDs, GetWriteOffset: rows.getWriteOffset,
 	})
 	entry.Hashes = config.Hashes
 	return entry, cmp.Or(context.Cause(ctx), err)
@@ -185,23 +187,42 @@ func (v *version) collectRows(firstInput int, startOffset collection.Offset) []r
 	return appendMergedRows(make([]rowLocation, 0, rowCount), cursors, math.MaxInt)
 }
 
-// collectTombstones returns the IDs in hashes that were deleted at or after startOffset and have no live row.
-func (v *version) collectTombstones(firstInput int, startOffset collection.Offset, hashes collection.HashRange) [][]byte {
+// collectTombstones returns the IDs in hashes that were deleted at or after startOffset and have no live row, and the
+// offset of each one's last deletion.
+func (v *version) collectTombstones(
+	firstInput int, startOffset collection.Offset, hashes collection.HashRange,
+) (ids [][]byte, offsets []collection.Offset) {
 	if startOffset == 0 {
-		return nil
+		return nil, nil
 	}
-	var ids [][]byte
-	for _, input := range v.getSegmentParts()[firstInput:] {
-		ids = slices.AppendSeq(ids, input.segment.IterateTombstones())
+	type deletion struct {
+		id     []byte
+		offset collection.Offset
 	}
-	for _, id := range v.iterateDeletions(startOffset) {
-		ids = append(ids, id)
-	}
-	ids = slices.DeleteFunc(ids, func(id []byte) bool {
+	var deletions []deletion
+	addDeletion := func(offset collection.Offset, id []byte) {
 		hash := collection.HashRecordID(id)
-		_, isLive := v.findLiveRow(hash, id, firstInput, len(v.parts))
-		return isLive || !hashes.ContainsHash(hash)
+		if _, isLive := v.findLiveRow(hash, id, firstInput, len(v.parts)); !isLive && hashes.ContainsHash(hash) {
+			deletions = append(deletions, deletion{id, offset})
+		}
+	}
+	for _, input := range v.getSegmentParts()[firstInput:] {
+		row := uint32(input.rowCount)
+		for id := range input.segment.IterateTombstones() {
+			addDeletion(input.getWriteOffset(row), id)
+			row++
+		}
+	}
+	for offset, id := range v.iterateDeletions(startOffset) {
+		addDeletion(offset, id)
+	}
+	slices.SortFunc(deletions, func(left, right deletion) int {
+		return cmp.Or(bytes.Compare(left.id, right.id), cmp.Compare(right.offset, left.offset))
 	})
-	slices.SortFunc(ids, bytes.Compare)
-	return slices.CompactFunc(ids, bytes.Equal)
+	for index, deleted := range deletions {
+		if index == 0 || !bytes.Equal(deleted.id, deletions[index-1].id) {
+			ids, offsets = append(ids, deleted.id), append(offsets, deleted.offset)
+		}
+	}
+	return ids, offsets
 }

@@ -22,6 +22,8 @@ type compactedRows struct {
 	hasFailed bool
 	parts     []part
 	locations []rowLocation
+	// tombstoneOffsets continues the write offsets of locations.
+	tombstoneOffsets []collection.Offset
 	// reader has one column of the output rows from firstRow on.
 	reader   rowReader
 	firstRow int
@@ -35,6 +37,15 @@ func (r *compactedRows) GetRowCount() int { return len(r.locations) }
 func (r *compactedRows) GetInsertionOffset(row uint32) collection.Offset {
 	location := r.locations[row]
 	return r.parts[location.partIndex].getInsertionOffset(location.row)
+}
+
+// getWriteOffset is segment.Contents.GetWriteOffset.
+func (r *compactedRows) getWriteOffset(row uint32) collection.Offset {
+	if int(row) >= len(r.locations) {
+		return r.tombstoneOffsets[int(row)-len(r.locations)]
+	}
+	location := r.locations[row]
+	return r.parts[location.partIndex].getWriteOffset(location.row)
 }
 
 // GetValue returns metadata without its patches, which getMetadata adds.

@@ -43,7 +43,7 @@ func (c *manifestChange) prepareChange(ctx context.Context, shouldPrefetch bool)
 		if s.isShared = s.file != nil && s.HasRowsOutside(c.config.Hashes); shouldPrefetch {
 			err = s.Prefetch(ctx)
 		}
-		if err == nil && !isCopied && s.GetRowCount() > 0 {
+		if err == nil && !isCopied && !c.config.IsLookupOnly && s.GetRowCount() > 0 {
 			s.vectors, s.vectorMemoryBytes, err = s.OpenVectors(ctx)
 		}
 		return err
@@ -202,7 +202,7 @@ func (v *version) copySegmentsToMemtable(space collection.Space, segmentParts []
 		for row := range uint32(p.rowCount) {
 			if !p.dead.containsRow(row) {
 				stored := p.segment.GetRecord(row)
-				v.appendRow(space, &stored, &inheritance{}, p.getInsertionOffset(row), v.offset-1)
+				v.appendRow(space, &stored, &inheritance{}, p.getInsertionOffset(row), p.getWriteOffset(row))
 			}
 		}
 	}

@@ -22,7 +22,8 @@ const (
 )
 
 // memtable holds rows in memory, in ascending write offset. It is append-only: a copy of the struct is
-// a snapshot, and the writer appends through its own copy.
+// a snapshot, and the writer appends through its own copy. Rows that were copied from segments come first, in any
+// order: no read and no manifest distinguishes the offsets below the end of those segments.
 type memtable struct {
 	// vectors is nil if borrowedVectors holds the vectors instead.
 	vectors         *index.Set

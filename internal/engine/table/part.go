@@ -86,6 +86,14 @@ func (p *part) getInsertionOffset(row uint32) collection.Offset {
 	return p.segment.GetInsertionOffset(row)
 }
 
+// getWriteOffset returns the offset of the last write of row, or an upper bound for a segment of an earlier release.
+func (p *part) getWriteOffset(row uint32) collection.Offset {
+	if p.memtable != nil {
+		return p.memtable.rows[row].writeOffset
+	}
+	return p.segment.GetWriteOffset(row)
+}
+
 // findRow returns the newest row of id below rowCount, live or dead.
 func (p *part) findRow(hash uint64, id []byte, rowCount int) (uint32, bool) {
 	if p.memtable != nil {

@@ -24,6 +24,8 @@ const (
 	IncludeDocument Include = 1 << segment.ColumnDocument
 	IncludeURI      Include = 1 << segment.ColumnURI
 	IncludeMetadata Include = 1 << segment.ColumnMetadata
+	// IncludeVersion is no segment.Column. It needs version.ConditionalWrites.
+	IncludeVersion Include = 1 << 7
 )
 
 // NoLimit is the Limit that returns every selected row.

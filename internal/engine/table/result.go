@@ -31,6 +31,12 @@ func (r *SearchRequest) makeEncoder() resultEncoder {
 	return resultEncoder{columns: segment.Columns(r.Include), admitResult: r.AdmitResult, maxBytes: r.MaxResultBytes}
 }
 
+func (e *resultEncoder) includesVersion() bool { return Include(e.columns)&IncludeVersion != 0 }
+
+func (e *resultEncoder) getRecordColumns() segment.Columns {
+	return e.columns&segment.AllColumns | segment.ColumnID.GetMask()
+}
+
 // addList measures the rows at s.locations, as one list without distances.
 func (e *resultEncoder) addList(ctx context.Context, v *version, s *scratch) error {
 	s.resultListEnds = append(s.resultListEnds, len(s.resultLocations)+len(s.locations))
@@ -60,6 +66,9 @@ func (e *resultEncoder) addRows(ctx context.Context, v *version, s *scratch) err
 			vector.Prefetch(m.rows[location.row:][:1])
 		}
 	}
+	if e.includesVersion() {
+		e.sizeBytes += versionBytes * len(s.locations)
+	}
 	var unmeasured []rowLocation
 	for rowIndex, location := range s.locations {
 		if err := meter.Charge(rowReadCost); err != nil {
@@ -67,7 +76,7 @@ func (e *resultEncoder) addRows(ctx context.Context, v *version, s *scratch) err
 		}
 		if rowIndex%readBatchRowCount == 0 {
 			s.reader.setLocations(v.parts, s.locations[rowIndex:min(rowIndex+readBatchRowCount, len(s.locations))])
-			if err := s.reader.locateRows(ctx, e.columns|segment.ColumnID.GetMask()); err != nil {
+			if err := s.reader.locateRows(ctx, e.getRecordColumns()); err != nil {
 				return err
 			}
 		}
@@ -103,12 +112,16 @@ func (e *resultEncoder) encodeLists(ctx context.Context, v *version, s *scratch,
 		}
 	}
 	output, listIndex, listPosition := make(Rows, 0, e.sizeBytes), 0, 0
-	columns := e.columns | segment.ColumnID.GetMask() | segment.ColumnInsertionOffset.GetMask()
+	columns := e.getRecordColumns() | segment.ColumnInsertionOffset.GetMask()
 	return s.reader.visitRows(ctx, v.parts, s.resultLocations, columns, func(rowIndex int, stored *storedRow) error {
 		for rowIndex == s.resultListEnds[listIndex] {
 			listIndex, listPosition = listIndex+1, len(output)
 		}
 		row := Row{Record: stored.getRecord(), InsertionOffset: stored.getInsertionOffset()}
+		if e.includesVersion() {
+			location := s.resultLocations[rowIndex]
+			row.Version = RowVersion(v.parts[location.partIndex].getWriteOffset(location.row)) + 1
+		}
 		if len(s.searchResults) > 0 {
 			result := &s.searchResults[rowIndex]
 			row.Distance, row.RankingDistance, row.HasRankingDistance = result.Distance, result.RankingDistance, true

@@ -20,14 +20,19 @@ import (
 //	        the record, as record.AppendRecord writes it
 //	float64 ranking distance; absent for Get, and from release 52382ff, which ignores it
 //	uint8   index.Mark; absent if it is 0
+//	7 bytes version, only with IncludeVersion
 type Rows []byte
 
-const rowHeaderBytes, rankingDistanceBytes = 4 + 8 + 4, 8
+const rowHeaderBytes, rankingDistanceBytes, versionBytes = 4 + 8 + 4, 8, 7
+
+// RowVersion is the offset of a row's last write, plus 1.
+type RowVersion uint64
 
 // Row is a decoded row. It aliases its Rows, and fields that were not included are nil.
 type Row struct {
 	record.Record
 	InsertionOffset collection.Offset
+	Version         RowVersion
 	Distance        float32
 	// RankingDistance, if HasRankingDistance is set, is the value from which vector.RoundRankingDistance gave Distance.
 	HasRankingDistance bool
@@ -54,6 +59,10 @@ func AppendRow(destination Rows, row *Row) Rows {
 		if row.Mark != 0 {
 			destination = append(destination, byte(row.Mark))
 		}
+	}
+	if row.Version != 0 {
+		var encoded [8]byte
+		destination = append(destination, wire.AppendUint64(encoded[:0], uint64(row.Version))[:versionBytes]...)
 	}
 	binary.LittleEndian.PutUint32(destination[startIndex:], uint32(len(destination)-startIndex-4))
 	return destination
@@ -82,8 +91,13 @@ func (r Rows) decodeFirstRow(row *Row) Rows {
 		row.RankingDistance = math.Float64frombits(reader.ReadUint64())
 	}
 	row.Mark = 0
-	if reader.Len() > 0 {
+	if reader.Len()%versionBytes > 0 {
 		row.Mark = index.Mark(reader.ReadUint8())
+	}
+	if row.Version = 0; reader.Len() >= versionBytes {
+		var encoded [8]byte
+		copy(encoded[:], reader.ReadFixed(versionBytes))
+		row.Version = RowVersion(binary.LittleEndian.Uint64(encoded[:]))
 	}
 	return following
 }

@@ -41,6 +41,8 @@ type Config struct {
 	// HistoryDuration is how long superseded rows stay readable with Selector.AtOffset. Zero keeps none.
 	HistoryDuration time.Duration
 	Fetcher         Fetcher
+	// IsLookupOnly loads no vector index, so the table must not be searched.
+	IsLookupOnly bool
 	// Searcher may be nil, which runs every scan on the calling goroutine.
 	Searcher *index.Searcher
 	// Scheduler, if not nil, charges the CPU time of folds to Tenant.

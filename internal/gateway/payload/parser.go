@@ -5,6 +5,7 @@
 package payload
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/query/mutation"
 )
 
 // Parser decodes request bodies into buffers that it reuses. A result aliases the Parser and the
@@ -34,6 +36,8 @@ type Parser struct {
 	records []record.Record
 	ids     [][]byte
 	vectors [][]float32
+	// preconditions is nil without the field if_versions.
+	preconditions []mutation.Precondition
 	// These arenas only grow during a parse, so earlier slices of them stay valid.
 	vectorArena   []float32
 	metadataArena []byte
@@ -66,18 +70,26 @@ func (p *Parser) parseBody(body []byte, validNames []string, readField func(name
 	p.requiredVersion, p.indexUses = version.Base, p.indexUses[:0]
 	p.resetArenas()
 	p.chargeWork(time.Duration(len(body)) * textByteCost)
+	p.preconditions = nil
+	p.readRequestObject(validNames, readField)
+	return p.decoder.Finish()
+}
+
+// readRequestObject reads an object as parseBody does.
+func (p *Parser) readRequestObject(validNames []string, readField func(name []byte) bool) {
+	firstIndex := len(p.fieldNames)
 	for name := range p.decoder.IterateObject() {
 		switch {
-		case slices.ContainsFunc(p.fieldNames, func(earlier []byte) bool { return string(earlier) == string(name) }):
+		case slices.ContainsFunc(p.fieldNames[firstIndex:], func(earlier []byte) bool { return bytes.Equal(earlier, name) }):
 			p.decoder.Failf("the field occurs twice")
-		case len(p.fieldNames) == maxFieldCount:
+		case len(p.fieldNames)-firstIndex == maxFieldCount:
 			p.decoder.Failf("the request has more than %d fields", maxFieldCount)
 		case !p.decoder.SkipNull() && !readField(name):
 			p.decoder.Failf("unknown field; expected %s", FormatAlternatives(validNames))
 		}
 		p.fieldNames = append(p.fieldNames, name)
 	}
-	return p.decoder.Finish()
+	p.fieldNames = p.fieldNames[:firstIndex]
 }
 
 // requireVersion records that the request uses feature, the subject of an error of version.CheckActive.

@@ -2,6 +2,7 @@ package payload
 
 import (
 	"math"
+	"strconv"
 
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
 	"github.com/nerola/logvec/internal/query"
@@ -50,7 +51,7 @@ func appendResult(destination []byte, lists [][]query.Row, include Include, isQu
 	destination = appendColumn(append(destination, `{"ids":`...), lists, columnIDsOnly, isQuery, options)
 	for bit, name := range includeNames {
 		column := Include(1 << bit)
-		if column == includeDistances && !isQuery {
+		if column == includeDistances && !isQuery || column == includeVersions && !include.hasVersions() {
 			continue
 		}
 		destination = append(append(append(destination, `,"`...), name...), `":`...)
@@ -113,6 +114,8 @@ func appendCell(destination []byte, row *query.Row, column Include) []byte {
 		return appendMetadata(destination, row.Metadata)
 	case includeDistances:
 		return jsoncodec.AppendFloat32(destination, float32(clampDistance(float64(row.Distance))))
+	case includeVersions:
+		return strconv.AppendUint(destination, uint64(row.Version), 10)
 	default:
 		return jsoncodec.AppendString(destination, row.ID)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/query"
+	"github.com/nerola/logvec/internal/query/mutation"
 )
 
 // Include is a set of response columns. Bit i stands for includeNames[i].
@@ -20,9 +21,10 @@ const (
 	includeURIs
 	includeMetadatas
 	includeDistances
+	includeVersions
 )
 
-var includeNames = [...]string{"embeddings", "documents", "uris", "metadatas", "distances"}
+var includeNames = [...]string{"embeddings", "documents", "uris", "metadatas", "distances", "versions"}
 
 // GetStoredColumns returns the columns that the query service must read.
 func (i Include) GetStoredColumns() query.Include {
@@ -32,8 +34,13 @@ func (i Include) GetStoredColumns() query.Include {
 			columns |= column
 		}
 	}
+	if i.hasVersions() {
+		columns |= query.IncludeVersion
+	}
 	return columns
 }
+
+func (i Include) hasVersions() bool { return i&includeVersions != 0 }
 
 // Selection is the body of a get, query or delete.
 type Selection struct {
@@ -49,6 +56,8 @@ type Selection struct {
 	OrderKeys []table.OrderKey
 	// Cursor is nil if the request has none, and empty for the first page.
 	Cursor []byte
+	// Token is the read_token of a transaction's get, or 0.
+	Token mutation.ReadToken
 }
 
 // defaultResultCount is the n_results of a query that has none.
@@ -57,14 +66,16 @@ const defaultResultCount = 10
 var (
 	getFieldNames    = []string{"ids", "where", "where_document", "include", "limit", "offset", "order_by", "cursor"}
 	queryFieldNames  = []string{"query_embeddings", "n_results", "ids", "where", "where_document", "include"}
-	deleteFieldNames = []string{"ids", "where", "where_document", "limit"}
+	deleteFieldNames = []string{"ids", "where", "where_document", "limit", ifVersionsName}
 )
 
 // ParseGet decodes the body of a get.
-func (p *Parser) ParseGet(body []byte) (Selection, error) {
+func (p *Parser) ParseGet(body []byte) (Selection, error) { return p.parseGet(body, getFieldNames) }
+
+func (p *Parser) parseGet(body []byte, validNames []string) (Selection, error) {
 	selection := Selection{Include: includeDocuments | includeMetadatas, Limit: query.NoLimit}
 	hasOffset := false
-	err := p.parseSelection(body, &selection, getFieldNames, func(name []byte) bool {
+	err := p.parseSelection(body, &selection, validNames, func(name []byte) bool {
 		switch string(name) {
 		case "include":
 			selection.Include = p.readInclude()
@@ -72,6 +83,11 @@ func (p *Parser) ParseGet(body []byte) (Selection, error) {
 			selection.Limit = p.readRowCount()
 		case "offset":
 			selection.Offset, hasOffset = p.readRowCount(), true
+		case readTokenName:
+			if !slices.Contains(validNames, readTokenName) {
+				return false
+			}
+			selection.Token = p.readToken()
 		case "order_by":
 			selection.OrderKeys = p.readOrderKeys()
 		case "cursor":
@@ -116,14 +132,14 @@ func (p *Parser) ParseQuery(body []byte) (Selection, error) {
 	return selection, err
 }
 
-// ParseDelete decodes the body of a delete.
+// ParseDelete decodes the body of a delete. It sets the result of GetPreconditions.
 func (p *Parser) ParseDelete(body []byte) (Selection, error) {
 	selection := Selection{Limit: query.NoLimit}
 	err := p.parseSelection(body, &selection, deleteFieldNames, func(name []byte) bool {
 		if string(name) == "limit" {
 			selection.Limit = p.readRowCount()
 		}
-		return string(name) == "limit"
+		return string(name) == "limit" || p.readVersionsField(name)
 	})
 	switch {
 	case err != nil:
@@ -131,6 +147,10 @@ func (p *Parser) ParseDelete(body []byte) (Selection, error) {
 		err = newInvalidError("limit: %d requires where or where_document", selection.Limit)
 	case len(selection.Filter) == 0 && selection.IDs != nil && selection.SentIDCount == 0:
 		err = newInvalidError("ids: the array is empty")
+	case p.preconditions != nil && (len(selection.Filter) > 0 || len(selection.IDs) != max(1, selection.SentIDCount)):
+		err = newInvalidError("%s: requires ids that are not empty, and neither where nor where_document", ifVersionsName)
+	default:
+		err = p.bindPreconditions(len(selection.IDs), func(index int) []byte { return selection.IDs[index] })
 	}
 	return selection, err
 }
@@ -207,6 +227,9 @@ func (p *Parser) readInclude() Include {
 		} else {
 			p.decoder.Failf("expected one of %v, got %.40q", includeNames, name)
 		}
+	}
+	if include.hasVersions() {
+		p.requireVersion(version.ConditionalWrites, "the column versions")
 	}
 	return include
 }

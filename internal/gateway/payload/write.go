@@ -20,43 +20,81 @@ const (
 
 var columnNames = [...]string{"ids", "embeddings", "documents", "uris", "metadatas"}
 
+var versionedColumnNames = append(columnNames[:], ifVersionsName)
+
 // ParseWrite decodes the body of an add, upsert or update into a record batch, followed by
-// spareCapacity bytes of capacity. It returns nil for a request without records.
+// spareCapacity bytes of capacity. It returns nil for a request without records. It sets the result of GetPreconditions.
 func (p *Parser) ParseWrite(body []byte, operation record.Operation, spareCapacity int) ([]byte, error) {
-	const absent = -1
-	lengths := [len(columnNames)]int{absent, absent, absent, absent, absent}
+	columns, validNames := newColumnReader(p, operation, 0), versionedColumnNames
+	if operation == record.OperationAdd {
+		validNames = columnNames[:]
+	}
 	dimension := 0
-	err := p.parseBody(body, columnNames[:], func(name []byte) bool {
-		column := slices.Index(columnNames[:], string(name))
-		if column >= 0 {
-			lengths[column] = p.readColumn(writeColumn(column), operation, &dimension)
-		}
-		return column >= 0
+	err := p.parseBody(body, validNames, func(name []byte) bool {
+		return columns.readField(name, &dimension) || operation != record.OperationAdd && p.readVersionsField(name)
 	})
+	if err == nil {
+		err = columns.checkLengths()
+	}
+	if err == nil {
+		err = p.bindPreconditions(len(p.records), func(index int) []byte { return p.records[index].ID })
+	}
 	if err != nil {
 		return nil, err
-	}
-	for column, length := range lengths {
-		isRequired := writeColumn(column) == columnIDs || (writeColumn(column) == columnEmbeddings && operation != record.OperationUpdate)
-		if length == absent && isRequired {
-			return nil, newInvalidError("%s: the field is required", columnNames[column])
-		}
-		if length != absent && length != lengths[columnIDs] {
-			return nil, newInvalidError("%s: has %d elements, but ids has %d", columnNames[column], length, lengths[columnIDs])
-		}
 	}
 	return p.encodeBatch(operation, len(p.records), spareCapacity, func(index int) record.Record { return p.records[index] })
 }
 
-// readColumn stores each element of an array in the record at its index, and returns the length.
-func (p *Parser) readColumn(column writeColumn, operation record.Operation, dimension *int) int {
+const absentColumn = -1
+
+// columnReader appends the records of one write to those of its parser.
+type columnReader struct {
+	parser     *Parser
+	operation  record.Operation
+	firstIndex int
+	lengths    [len(columnNames)]int
+}
+
+func newColumnReader(p *Parser, operation record.Operation, firstIndex int) columnReader {
+	columns := columnReader{parser: p, operation: operation, firstIndex: firstIndex}
+	for column := range columns.lengths {
+		columns.lengths[column] = absentColumn
+	}
+	return columns
+}
+
+// readField returns false unless name is that of a column.
+func (r *columnReader) readField(name []byte, dimension *int) bool {
+	column := slices.Index(columnNames[:], string(name))
+	if column >= 0 {
+		r.lengths[column] = r.parser.readColumn(writeColumn(column), r.operation, r.firstIndex, dimension)
+	}
+	return column >= 0
+}
+
+func (r *columnReader) checkLengths() error {
+	needsVectors, idCount := record.GetEffect(r.operation, false) == record.EffectInsert, r.lengths[columnIDs]
+	for column, length := range r.lengths {
+		isRequired := writeColumn(column) == columnIDs || (writeColumn(column) == columnEmbeddings && needsVectors)
+		if length == absentColumn && isRequired {
+			return newInvalidError("%s: the field is required", columnNames[column])
+		}
+		if length != absentColumn && length != idCount {
+			return newInvalidError("%s: has %d elements, but ids has %d", columnNames[column], length, idCount)
+		}
+	}
+	return nil
+}
+
+// readColumn stores each element of an array in the record at firstIndex plus its index, and returns the length.
+func (p *Parser) readColumn(column writeColumn, operation record.Operation, firstIndex int, dimension *int) int {
 	isNullable := column != columnIDs && (column != columnEmbeddings || operation == record.OperationUpdate)
 	length := 0
 	for index := range p.decoder.IterateArray() {
-		if !p.checkRecordIndex(index) {
+		if index += firstIndex; !p.checkRecordIndex(index) {
 			break
 		}
-		if length++; length > len(p.records) {
+		if length++; index == len(p.records) {
 			if len(p.records) == cap(p.records) {
 				// Doubling leaves less garbage than the growth of append.
 				p.records = slices.Grow(p.records, min(length, maxRecordCount-index))

@@ -56,6 +56,10 @@ const (
 	Expired
 	// Moved means that the shard does not own the slot, or has frozen it. No attempt was or will be applied there.
 	Moved
+	// Conflict is a conditional write whose condition does not hold. Nothing was applied (409).
+	Conflict
+	// StaleRead is a transaction whose snapshot is no longer available. Nothing was applied (412).
+	StaleRead
 )
 
 // Error is an error with a Code. Message is safe to show to the client that caused it.

@@ -29,6 +29,9 @@ const (
 	QueryPlans
 	// Search adds sparse vectors in metadata, schemas in the configurations of the catalog, and searches between query nodes.
 	Search
+	// ConditionalWrites adds appends that Apply validates, the table of tracked writes, record batches of format 2, and
+	// write offsets in segments and in results.
+	ConditionalWrites
 
 	// SlotMoves adds shards to a running cluster, and moves hash slots between shards.
 	SlotMoves

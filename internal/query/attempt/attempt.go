@@ -50,7 +50,7 @@ type Request struct {
 // IsAnswer reports whether every working node would return err for the same read.
 func IsAnswer(err error) bool {
 	switch errcode.GetCode(err) {
-	case errcode.OK, errcode.NotFound, errcode.InvalidArgument, errcode.ReservationRequired:
+	case errcode.OK, errcode.NotFound, errcode.InvalidArgument, errcode.ReservationRequired, errcode.StaleRead:
 		return true
 	default:
 		return false

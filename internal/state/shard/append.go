@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -10,19 +11,41 @@ func (m *Machine) applyAppend(command *statemachine.Command) ([]byte, error) {
 	return m.applyBatch(command, nil)
 }
 
-func (m *Machine) applyKeyedAppend(command *statemachine.Command) ([]byte, error) {
-	inner, key, err := shardproto.SplitKeyedAppend(command)
+func (m *Machine) applyConditionalAppend(command *statemachine.Command) ([]byte, error) {
+	inner, condition, err := shardproto.SplitConditionalAppend(command)
 	if err != nil {
 		return nil, err
 	}
-	return m.applyBatch(inner, key)
+	return m.applyBatch(inner, condition)
 }
 
-// applyBatch applies a batch or one of its chunks. key may be nil. Every chunk checks it, and the last one stores it.
-func (m *Machine) applyBatch(command *statemachine.Command, key *shardproto.WriteKey) ([]byte, error) {
+// prepareAppend returns the head offset, from which the collection's writes are then tracked.
+func (m *Machine) prepareAppend(
+	request shardproto.PrepareRequest, command *statemachine.Command,
+) (collection.Offset, error) {
+	c, err := m.registry.RequireCollection(request.Reference)
+	if err != nil {
+		return 0, err
+	}
+	if command.Version >= version.ConditionalWrites {
+		m.trackedWrites.TrackCollection(c, command.Time)
+	}
+	return c.Stored.HeadOffset, nil
+}
+
+// applyBatch applies a batch or one of its chunks. condition may be nil. Every chunk checks it and the idempotency key,
+// which the last one stores.
+func (m *Machine) applyBatch(command *statemachine.Command, condition *shardproto.AppendCondition) ([]byte, error) {
+	command, key, err := shardproto.SplitKeyedAppend(command)
+	if err != nil {
+		return nil, err
+	}
 	decoded, err := m.registry.DecodeAppend(command)
 	if err == nil && key != nil {
 		err = m.writeKeys.CheckKey(decoded.Target, key)
+	}
+	if err == nil && condition != nil {
+		err = m.trackedWrites.CheckCondition(decoded.Target, condition)
 	}
 	if err != nil {
 		return nil, err
@@ -38,15 +61,13 @@ func (m *Machine) applyBatch(command *statemachine.Command, key *shardproto.Writ
 		m.writeKeys.AddKey(decoded.Target, key, command)
 	}
 	c, offsetCount := decoded.Target, decoded.Batch.GetOffsetCount()
-	result := shardproto.AppendOffsets(
-		make([]byte, 0, 8),
-		collection.OffsetRange{Start: c.Stored.HeadOffset, End: c.Stored.HeadOffset + offsetCount},
-	)
+	offsets := collection.OffsetRange{Start: c.Stored.HeadOffset, End: c.Stored.HeadOffset + offsetCount}
+	result := shardproto.AppendOffsets(make([]byte, 0, 8), offsets)
 	if offsetCount == 0 {
 		return result, nil
 	}
 	m.registry.AppendBatch(c, &decoded.Batch, location, command.Time)
-	m.admitter.ObserveAppend(&decoded, command.Time)
+	m.trackedWrites.RecordBatch(&decoded, offsets)
 	m.queues.UpdateTailQueues(c)
 	return result, nil
 }

@@ -16,6 +16,7 @@ func (m *Machine) WriteChanges(writer statemachine.ChangeWriter) {
 	m.slots.WriteChanges(writer)
 	m.uploads.WriteChanges(writer)
 	m.writeKeys.WriteChanges(writer)
+	m.trackedWrites.WriteChanges(writer)
 	var header checkpoint.Header
 	hasJobChanges := m.jobs.WriteChanges(writer, &header)
 	hasBlobChanges := m.blobs.WriteChanges(writer, &header)
@@ -48,6 +49,7 @@ func (m *Machine) MarkAllKeysChanged() {
 	m.slots.MarkAllKeysChanged()
 	m.jobs.MarkAllKeysChanged()
 	m.writeKeys.MarkAllKeysChanged()
+	m.trackedWrites.MarkAllKeysChanged()
 	m.blobs.MarkAllKeysChanged()
 	m.uploads.MarkAllKeysChanged()
 }

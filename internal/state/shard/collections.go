@@ -64,6 +64,7 @@ func (m *Machine) removeCollection(c *registry.Collection, now statemachine.Time
 		m.jobs.RecordDeletion(c.ID, c.GetDeleteTime(now))
 	}
 	m.uploads.RemoveCollection(c.ID)
+	m.trackedWrites.RemoveCollection(c.ID)
 	m.replaceEntries(c, c.GetEntries(), nil, now)
 	m.queues.RemoveCollection(c)
 	m.registry.RemoveCollection(c)

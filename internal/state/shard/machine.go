@@ -1,8 +1,8 @@
 // Package shard is the collections service of a data shard: per-collection logs, manifests, compaction jobs, the
 // deletion queue and admission control. Its machine combines the packages below it:
 //
-//   - slots, registry, jobs, blobs, uploads, feed and idempotency own the replicated state. Each registers its own commands,
-//     reads and checkpoint keys, and tracks its own changes.
+//   - slots, registry, jobs, blobs, uploads, feed, idempotency and tracking own the replicated state. Each registers its own
+//     commands, reads and checkpoint keys, and tracks its own changes.
 //   - planner and admission decide on the leader. They only read the replicated state.
 //   - shardproto, checkpoint, manifest and policy define the messages, the stored formats and the configuration.
 //   - shardclient is the typed client, and shardimage edits a checkpoint for a restore.
@@ -37,6 +37,7 @@ import (
 	"github.com/nerola/logvec/internal/state/shard/registry"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/shard/slots"
+	"github.com/nerola/logvec/internal/state/shard/tracking"
 	"github.com/nerola/logvec/internal/state/shard/uploads"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -77,6 +78,8 @@ type Machine struct {
 	uploads   *uploads.Table
 	feed      *feed.Feed
 	writeKeys *idempotency.Table
+	// trackedWrites validates conditional appends.
+	trackedWrites *tracking.Table
 
 	// These parts are local to the replica.
 	queues       *planner.Queues
@@ -104,7 +107,8 @@ func newMachine(shardID statemachine.ShardID, config *policy.Config, metrics *me
 	m.blobs = blobs.NewTable(shardID, config, m.jobs, m.feed)
 	m.queues = planner.NewQueues(config, m.registry)
 	m.writeKeys = idempotency.NewTable(config, m.registry)
-	m.admitter = admission.New(m.registry, m.writeKeys, config, metrics.admission)
+	m.trackedWrites = tracking.NewTable()
+	m.admitter = admission.New(m.registry, m.writeKeys, m.trackedWrites, config, metrics.admission)
 	m.planner = planner.New(shardID, m.queues, m.jobs, m.blobs, m.admitter.ListBacklogBlocked)
 	m.Registry = &m.handlers.Registry
 	m.registerHandlers(&m.handlers)
@@ -116,6 +120,7 @@ func newMachine(shardID statemachine.ShardID, config *policy.Config, metrics *me
 	m.uploads.Register(&m.handlers)
 	m.feed.Register(&m.handlers)
 	m.writeKeys.Register(&m.handlers)
+	m.trackedWrites.Register(&m.handlers)
 	m.planner.Register(&m.handlers)
 	return m
 }
@@ -179,10 +184,12 @@ func (m *Machine) registerHandlers(table *dispatch.Table) {
 	table.AddCommand(shardproto.CommandAppend, version.Base, m.applyAppend)
 	table.AddCommand(shardproto.CommandAppendChecked, version.Base, m.applyAppend)
 	table.AddCommand(shardproto.CommandAppendChunk, version.Base, m.applyAppend)
-	table.AddCommand(shardproto.CommandAppendConditional, version.Base, rejectConditionalAppend)
-	table.AddCommand(shardproto.CommandAppendConditionalChunk, version.Base, rejectConditionalAppend)
-	table.AddCommand(shardproto.CommandAppendKeyed, version.IdempotencyKeys, m.applyKeyedAppend)
-	table.AddCommand(shardproto.CommandAppendKeyedConditional, version.IdempotencyKeys, rejectConditionalAppend)
+	table.AddCommand(shardproto.CommandAppendAtHead, version.Base, rejectConditionalAppend)
+	table.AddCommand(shardproto.CommandAppendChunkAtHead, version.Base, rejectConditionalAppend)
+	table.AddCommand(shardproto.CommandAppendKeyed, version.IdempotencyKeys, m.applyAppend)
+	table.AddCommand(shardproto.CommandAppendKeyedAtHead, version.IdempotencyKeys, rejectConditionalAppend)
+	table.AddCommand(shardproto.CommandAppendIf, version.ConditionalWrites, m.applyConditionalAppend)
+	table.AddCommand(shardproto.CommandPrepareAppend, version.Base, statemachine.HandleControl(m.prepareAppend))
 	table.AddCommand(shardproto.CommandNoOperation, version.Base, func(*statemachine.Command) ([]byte, error) {
 		return nil, nil
 	})

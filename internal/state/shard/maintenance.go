@@ -36,7 +36,7 @@ func (m *Machine) planMaintenance(_ shardproto.Empty, query *statemachine.Query)
 		Maintenance: work,
 		IsDue: len(work.ExpiredJobs) > 0 || len(work.Removals) > 0 || isKeyExpiryDue ||
 			m.registry.HasExpiredHistory(work.FirstIndex, query.Time) ||
-			m.uploads.HasExpiredUpload(query.Time) ||
+			m.uploads.HasExpiredUpload(query.Time) || m.trackedWrites.HasExpiredHistory(query.Time) ||
 			m.planner.IsClockEntryDue(query),
 		Gauges:         m.readGauges(query.Time),
 		HasMoveWork:    m.slots.GetMovePlan().Move != nil || m.moveOrder.hasOrder(query.Time) || m.blobs.HasGrants(),
@@ -55,6 +55,7 @@ func (m *Machine) applyMaintenance(work shardproto.Maintenance, now statemachine
 		}
 	}
 	m.uploads.RemoveExpiredUploads(now)
+	m.trackedWrites.RemoveExpiredHistories(now)
 	m.writeKeys.ExpireKeys(work.KeyCutoffTime)
 	m.registry.TrimHistory(work.FirstIndex, now, maxMaintenanceTrims)
 	return shardproto.Empty{}, nil

@@ -26,7 +26,7 @@ func TestWaitingReservationsShareOnePacingDelay(t *testing.T) {
 						startTime := time.Now()
 						headOffset, err := f.client.ReserveAppend(f.Context(), reference, token+1, shardproto.MinReservation)
 						if time.Sleep(20 * time.Millisecond); err == nil {
-							err = f.client.AppendIfUnchanged(f.Context(), reference, makeBatch(record.OperationDeleteWhere, 1, 0), shardproto.AppendCondition{Token: token + 1, HeadOffset: headOffset})
+							err = f.appendIf(reference, makeBatch(record.OperationDeleteWhere, 1, 0), shardproto.AppendCondition{Token: token + 1, ReadOffset: headOffset})
 						}
 						if pauseDuration > 0 && (err != nil || time.Since(startTime) > maxWaitDuration) {
 							f.Errorf("delete: error=%v after %v, expected success within %v", err, time.Since(startTime), maxWaitDuration)
@@ -44,4 +44,23 @@ func TestWaitingReservationsShareOnePacingDelay(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestConditionalDeleteDoesNotWaitForAPacedLoad(t *testing.T) {
+	runWithFixture(t, Config{MaxBacklogRecords: 100_000, CompactionRate: 5000}, func(f *fixture) {
+		reference := f.createCollection(1, "tenant")
+		f.appendRecords(reference, 80_000)
+		var loaders sync.WaitGroup
+		defer loaders.Wait()
+		for range 4 {
+			loaders.Go(func() { f.appendRecords(reference, 4900) })
+		}
+		time.Sleep(time.Millisecond)
+		startTime, condition := time.Now(), shardproto.AppendCondition{Keys: []shardproto.ConflictKey{1}}
+		condition.ReadOffset = requireResult(f.client.WaitForEarlierWrites(f.Context(), reference))
+		err := f.appendIf(reference, makeBatch(record.OperationDeleteWhere, 1, 0), condition)
+		if elapsed := time.Since(startTime); err != nil || elapsed > 10*time.Millisecond {
+			f.Errorf("delete: error=%v after %v of virtual time, expected success within 10ms", err, elapsed)
+		}
+	})
 }

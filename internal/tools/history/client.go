@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -74,6 +75,11 @@ func (r *Recorder) sendRequest(endpoint, method, path string, body, answer any) 
 		return outcomeNotFound, failure
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusConflict:
 		return outcomeRejected, failure
+	case http.StatusPreconditionFailed, http.StatusNotImplemented:
+		// A token can expire, and a cluster has no transactions before its upgrade is finalized.
+		if strings.Contains(path, "/conditional/") {
+			return outcomeRejected, failure
+		}
 	case http.StatusGatewayTimeout:
 		return outcomeTimedOut, failure
 	}
@@ -171,7 +177,7 @@ func (r *Recorder) createWriteBody(groupIndex int, op *operation) jsonObject {
 	return body
 }
 
-type rowMetadata struct{ First, Second uint32 }
+type rowMetadata struct{ First, Second, Counter uint32 }
 
 type getAnswer struct {
 	IDs        []string
@@ -206,7 +212,7 @@ func (r *Recorder) convertToRows(a *getAnswer, groupIndex int) (list rowList, er
 		document, _ := a.Documents[index].Int64()
 		list.addRow(row{uint8(member), [fieldCount]uint32{
 			vectorWriter, uint32(document), a.Metadatas[index].First, a.Metadatas[index].Second,
-		}})
+		}, a.Metadatas[index].Counter})
 	}
 	return list, nil
 }

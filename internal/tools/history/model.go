@@ -21,6 +21,11 @@ const (
 	kindUpdate
 	kindDelete
 	kindDeleteWhere
+	// kindPatch increments the counters of the records that its members or the filter of kindDeleteWhere select.
+	kindPatch
+	// kindIfVersions and kindCommit write what they computed from operation.returned, if that is still current.
+	kindIfVersions
+	kindCommit
 	// kindDrop deletes the collection, its database or its tenant.
 	kindDrop
 	// kindCreate and kindLookup belong to the history of a collection name, with kindDrop.
@@ -32,10 +37,13 @@ const (
 )
 
 func (k operationKind) String() string {
-	return [...]string{"add", "upsert", "update", "delete", "delete_where", "drop", "create", "lookup", "get", "query", "count"}[k]
+	return [...]string{
+		"add", "upsert", "update", "delete", "delete_where", "patch", "if_versions", "commit",
+		"drop", "create", "lookup", "get", "query", "count",
+	}[k]
 }
 
-func (k operationKind) isRecordWrite() bool { return k <= kindDeleteWhere }
+func (k operationKind) isRecordWrite() bool { return k <= kindCommit }
 
 type outcome uint8
 
@@ -68,6 +76,7 @@ type row struct {
 	// member is the record's index in its group.
 	member  uint8
 	writers [fieldCount]uint32
+	counter uint32
 }
 
 // rowList holds the present records of a group in insertion order.
@@ -109,8 +118,9 @@ type operation struct {
 	// isIdempotent lets a kindDrop succeed on a deleted collection: a tenant's deletion joins an unfinished one.
 	isIdempotent bool
 
+	// returned is the answer to a read, or what a conditional write has read.
 	returned rowList
-	// count is the answer to a count or a delete by filter, or the incarnation that a lookup found.
+	// count is the answer to a count, a patch or a delete by filter, or the incarnation that a lookup found.
 	count int
 }
 
@@ -164,6 +174,12 @@ func applyOperation(state modelState, op *operation) (bool, modelState) {
 	case kindDeleteWhere:
 		removedCount := state.removeRows(func(candidate row) bool { return isOdd(candidate.writers[fieldFirstKey]) })
 		return isUnknown || removedCount == op.count, state
+	case kindPatch:
+		patchedCount := applyPatch(&state.rowList, op)
+		return isUnknown || patchedCount == op.count, state
+	case kindIfVersions, kindCommit:
+		isApplied := applyConditionalWrite(&state.rowList, op)
+		return isUnknown || isApplied, state
 	default:
 		for member := range uint8(groupSize) {
 			if op.members&(1<<member) != 0 {

@@ -66,6 +66,8 @@ type Result struct {
 	CheckedCount int `json:"checked_operations"`
 	// Outcomes counts all reads and writes by HTTP status, or as "connection".
 	Outcomes map[string]int `json:"outcomes"`
+	// ConditionalWrites counts patches, writes with if_versions and commits by kind and outcome.
+	ConditionalWrites map[string]int `json:"conditional_writes"`
 	// Deletions counts the deletions of collections, databases and tenants by target and outcome.
 	Deletions map[string]int `json:"deletions"`
 	// SlowestAnswer is the highest latency of a request that got an HTTP response.
@@ -112,7 +114,9 @@ func NewRecorder(config Config) *Recorder {
 	if config.Transport == nil {
 		config.Transport = &http.Transport{MaxIdleConnsPerHost: config.ClientCount + 2*config.CollectionCount, IdleConnTimeout: 30 * time.Second}
 	}
-	recorder := &Recorder{config: config, startTime: time.Now(), result: Result{Outcomes: map[string]int{}, Deletions: map[string]int{}}}
+	recorder := &Recorder{config: config, startTime: time.Now(), result: Result{
+		Outcomes: map[string]int{}, Deletions: map[string]int{}, ConditionalWrites: map[string]int{},
+	}}
 	for index := range config.CollectionCount {
 		recorder.addLifecycle("", &collectionName{
 			tenant: "default_tenant", database: "default_database",

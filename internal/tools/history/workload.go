@@ -178,6 +178,9 @@ func (r *Recorder) sendGroupRequest(random *rand.Rand, endpoint string, name *co
 	if random.IntN(100) == 0 && name.log.getLength() < lookupsPerName {
 		return r.lookUpName(endpoint, name)
 	}
+	if random.Float64() < conditionalShare {
+		return r.sendConditionalWrite(random, endpoint, collection.path, groupIndex, group)
+	}
 	op := r.createOperation(random, name.shape)
 	r.recordOperation(group, op, func() error { return r.sendOperation(endpoint, collection.path, groupIndex, op) })
 	return op.outcome <= outcomeNotFound

@@ -17,6 +17,7 @@ import (
 	"github.com/nerola/logvec/internal/state/shard/policy"
 	"github.com/nerola/logvec/internal/state/shard/registry"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/state/shard/tracking"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -68,6 +69,7 @@ type writerState struct {
 type Admitter struct {
 	registry  *registry.Registry
 	writeKeys *idempotency.Table
+	writes    *tracking.Table
 	config    *policy.Config
 	metrics   *Metrics
 
@@ -76,13 +78,15 @@ type Admitter struct {
 	// blockedCount counts the writers with isBlocked.
 	blockedCount int
 	reservations reservationTable
-	watchTable   watchTable
 }
 
 // New returns an admitter for the members of collections.
-func New(collections *registry.Registry, keys *idempotency.Table, config *policy.Config, metrics *Metrics) *Admitter {
+func New(
+	collections *registry.Registry, keys *idempotency.Table, writes *tracking.Table,
+	config *policy.Config, metrics *Metrics,
+) *Admitter {
 	return &Admitter{
-		registry: collections, writeKeys: keys, config: config, metrics: metrics,
+		registry: collections, writeKeys: keys, writes: writes, config: config, metrics: metrics,
 		writers: map[collection.ID]writerState{}, reservations: reservationTable{},
 	}
 }
@@ -165,8 +169,7 @@ func (a *Admitter) Admit(command *statemachine.Command, log statemachine.LogStat
 	switch kind := command.Kind; {
 	case shardproto.IsAppend(kind):
 		return a.admitAppend(command, nil, log)
-	case kind == shardproto.CommandAppendConditional, kind == shardproto.CommandAppendConditionalChunk,
-		kind == shardproto.CommandAppendKeyedConditional:
+	case shardproto.IsConditionalAppend(kind):
 		return a.admitConditionalAppend(command, log)
 	case kind == shardproto.CommandAcquireJob || kind == shardproto.CommandRenewJob || kind == shardproto.CommandCommitJob:
 		// Behind the queued appends, leases would expire while the log most needs their jobs.
@@ -190,7 +193,7 @@ func (a *Admitter) admitAppend(
 	condition *shardproto.AppendCondition,
 	log statemachine.LogStatus,
 ) (result statemachine.Admission, _ error) {
-	decoded, err := a.decodeAppend(command)
+	decoded, err := a.decodeAppend(command, condition)
 	if err != nil {
 		return statemachine.Admission{}, err
 	}
@@ -229,7 +232,11 @@ func (a *Admitter) admitAppend(
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	writer := a.writers[id]
-	copied, admission, err := a.orderAppendLocked(&decoded, &condition, &writer, command.Time)
+	isPacedAlone := false
+	if !a.reservations.needsExclusiveAccess(id, condition) {
+		condition, isPacedAlone = nil, condition != nil && size.Records <= maxPacedAloneRecords
+	}
+	admission, err := a.reservations.checkAppend(decoded.Target, &writer, condition, command.Time)
 	if admission.Retry || err != nil {
 		return admission, err
 	}
@@ -260,7 +267,9 @@ func (a *Admitter) admitAppend(
 	writer.inFlight = writer.inFlight.AddSize(size)
 	tenant.InFlightBytes.Add(int64(size.Bytes))
 	var delay time.Duration
-	if decoded.IsFinal() {
+	if isPacedAlone {
+		delay = a.getPacingDelay(size.Records, limit.getShare())
+	} else if decoded.IsFinal() {
 		delay = a.getPacingDelay(writer.inFlight.Records, limit.getShare())
 	}
 	if delay > 0 {
@@ -272,9 +281,6 @@ func (a *Admitter) admitAppend(
 	}
 	a.storeWriterLocked(id, writer)
 	release := func() { a.releaseAppend(id, tenant, size) }
-	if copied != nil {
-		release = a.holdCopyLocked(a.watchTable.watches[id], copied, release)
-	}
 	return statemachine.Admission{Delay: delay, Release: release}, nil
 }
 
@@ -390,7 +396,4 @@ func (a *Admitter) ResetLeaderTimes() {
 		a.storeWriterLocked(id, writerState{inFlight: writer.inFlight, hasConditionalAppend: writer.hasConditionalAppend})
 	}
 	a.blockedCount = 0
-	for _, watched := range a.watchTable.watches {
-		watched.endTime, watched.resumeTime = 0, 0
-	}
 }

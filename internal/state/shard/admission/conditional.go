@@ -5,18 +5,17 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/registry"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// A conditional append is applied only at the head offset that its sender expects, so the sender can compute a batch
-// from a read. The leader compares the offset while the collection has no append in flight, logs an ordinary append,
-// and admits no other until that is released. Replicas of any release therefore apply it alike.
+// Apply validates a conditional append, so this file only ensures its progress. A sender that has had conflicts
+// reserves the collection: the leader then delays other appends until the conditional one is applied. Losing a
+// reservation costs only a retry. See journal/decisions/conditional-writes.md.
 //
-// For progress, a sender reserves the collection: the leader then delays other appends until the conditional one
-// arrives. Losing a reservation costs only a retry. See journal/decisions/delete-by-filter.md.
+// Below version.ConditionalWrites, replicas know no condition. The leader then checks it while the collection has no
+// append in flight, logs an ordinary append, and admits no other until that is released.
 const (
 	// MaxReservation leaves a delayed write half of statemachine.RequestTimeout.
 	MaxReservation = statemachine.RequestTimeout / 2
@@ -24,36 +23,26 @@ const (
 	// append, because each would otherwise wait for another pacing delay. The series lasts at most as long as that wait,
 	// and at most maxSeriesDuration.
 	maxSeriesDuration = statemachine.Time(time.Second)
+	// A conditional append of up to maxPacedAloneRecords is not paced for the other appends in flight. Waiting behind a
+	// bulk load would outlast the tracked writes, and cause a reservation.
+	maxPacedAloneRecords = 16
 )
 
 func (a *Admitter) admitConditionalAppend(
 	command *statemachine.Command,
 	log statemachine.LogStatus,
 ) (statemachine.Admission, error) {
-	const conditionBytes = 20
-	reader := wire.NewReader(command.Body)
-	ordinary := statemachine.Command{
-		Kind:    shardproto.CommandAppend,
-		Body:    reader.ReadFixed(max(0, len(command.Body)-conditionBytes)),
-		Time:    command.Time,
-		Version: command.Version,
+	inner, condition, err := shardproto.SplitConditionalAppend(command)
+	if err != nil {
+		return statemachine.Admission{}, err
 	}
-	switch command.Kind {
-	case shardproto.CommandAppendConditionalChunk:
-		ordinary.Kind = shardproto.CommandAppendChunk
-	case shardproto.CommandAppendKeyedConditional:
-		ordinary.Kind = shardproto.CommandAppendKeyed
-	}
-	filterIndex := max(0, len(ordinary.Body)-int(reader.ReadUint32()))
-	condition := shardproto.AppendCondition{
-		Token:      reader.ReadUint64(),
-		HeadOffset: collection.Offset(reader.ReadUint64()),
-		Filter:     ordinary.Body[filterIndex:],
-	}
-	ordinary.Body = ordinary.Body[:filterIndex]
-	admission, err := a.admitAppend(&ordinary, &condition, log)
-	if err == nil && !admission.Retry {
-		*command = ordinary
+	admission, err := a.admitAppend(inner, condition, log)
+	switch {
+	case command.Kind == shardproto.CommandAppendIf:
+	case errcode.GetCode(err) == errcode.Conflict:
+		err = errcode.Errorf(errcode.Fenced, "%v", err) // Release 52382ff retries only this code.
+	case err == nil && !admission.Retry:
+		*command = *inner
 	}
 	return admission, err
 }
@@ -81,12 +70,11 @@ func (a *Admitter) admitPreparation(
 	if admission.Retry {
 		return admission, nil
 	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
 	if request.Reservation <= 0 {
-		a.watchTable.startWatch(c, command.Time)
 		return statemachine.Admission{}, nil
 	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	return a.reservations.reserveCollection(&request, a.writers[c.ID].pacingEndTime, command.Time), nil
 }
 
@@ -161,8 +149,14 @@ func (t reservationTable) removeExpiredSample(now statemachine.Time) {
 	}
 }
 
-// checkCondition accepts a conditional append only if it will be applied at condition.HeadOffset.
-func (t reservationTable) checkCondition(
+// needsExclusiveAccess reports whether an append must be the only one in flight: because it has a reservation, or
+// because any other would conflict with it. condition may be nil.
+func (t reservationTable) needsExclusiveAccess(id collection.ID, condition *shardproto.AppendCondition) bool {
+	return condition != nil && (len(condition.Keys) == 0 || condition.Token != 0 && t[id].token == condition.Token)
+}
+
+// checkExclusiveAppend accepts a conditional append only if it will be applied at the current head offset.
+func (t reservationTable) checkExclusiveAppend(
 	c *registry.Collection,
 	writer *writerState,
 	condition *shardproto.AppendCondition,
@@ -170,10 +164,9 @@ func (t reservationTable) checkCondition(
 ) (statemachine.Admission, error) {
 	current, exists := t[c.ID]
 	isHolder, isIdle := exists && current.token == condition.Token, writer.inFlight.Bytes == 0
-	if c.Stored.HeadOffset != condition.HeadOffset ||
-		!isHolder && (!isIdle || now < max(current.endTime, current.resumeTime)) {
-		return statemachine.Admission{}, errcode.Errorf(errcode.Fenced,
-			"append: collection_id=%s has other writes after expected_head_offset=%d", c.ID, condition.HeadOffset)
+	if !isHolder && (!isIdle || now < max(current.endTime, current.resumeTime)) {
+		return statemachine.Admission{}, errcode.Errorf(errcode.Conflict,
+			"append: collection_id=%s has other writes in progress at read_offset=%d", c.ID, condition.ReadOffset)
 	}
 	if !isIdle {
 		return current.getRetryAdmission(now), nil
@@ -181,20 +174,19 @@ func (t reservationTable) checkCondition(
 	return statemachine.Admission{}, nil
 }
 
-// checkAppend delays an append during a reservation, or beside a conditional append with which it does not commute.
-// condition may be nil.
+// checkAppend delays an append during a reservation, or beside an exclusive append. condition is nil unless the
+// append needsExclusiveAccess.
 func (t reservationTable) checkAppend(
 	c *registry.Collection,
 	writer *writerState,
 	condition *shardproto.AppendCondition,
-	isCommuting bool,
 	now statemachine.Time,
 ) (statemachine.Admission, error) {
 	if condition != nil {
-		return t.checkCondition(c, writer, condition, now)
+		return t.checkExclusiveAppend(c, writer, condition, now)
 	}
 	current, exists := t[c.ID]
-	if !current.delaysAppends(now) && !writer.hasConditionalAppend && isCommuting {
+	if !current.delaysAppends(now) && !writer.hasConditionalAppend {
 		return statemachine.Admission{}, nil
 	}
 	if !exists {

@@ -6,20 +6,23 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// decodeAppend also refuses a keyed append that Apply would refuse, so that a repetition uses no log space.
-func (a *Admitter) decodeAppend(command *statemachine.Command) (registry.Append, error) {
-	if command.Kind != shardproto.CommandAppendKeyed {
-		return a.registry.DecodeAppend(command)
-	}
+// decodeAppend also refuses an append that Apply would refuse, so that a repetition or a conflict uses no log space.
+// condition may be nil.
+func (a *Admitter) decodeAppend(
+	command *statemachine.Command, condition *shardproto.AppendCondition,
+) (registry.Append, error) {
 	inner, key, err := shardproto.SplitKeyedAppend(command)
 	if err != nil {
 		return registry.Append{}, err
 	}
 	decoded, err := a.registry.DecodeAppend(inner)
-	if err != nil {
-		return registry.Append{}, err
+	if err == nil && key != nil {
+		err = a.writeKeys.AdmitKey(decoded.Target, key)
 	}
-	return decoded, a.writeKeys.AdmitKey(decoded.Target, key)
+	if err == nil && condition != nil {
+		err = a.writes.CheckCondition(decoded.Target, condition)
+	}
+	return decoded, err
 }
 
 func (a *Admitter) admitKeyRequest(

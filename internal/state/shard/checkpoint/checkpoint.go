@@ -79,10 +79,14 @@ const KeySlots = 40
 // the collections that refer to it.
 const KeyBorrowedObject = 0
 
-// IsBackupKey reports whether a checkpoint key is part of a backup. Holds belong to the running cluster, and
-// idempotency keys would outlive their retention.
+// KeyTrackedWrites is followed by a collection ID. Package tracking specifies its value.
+const KeyTrackedWrites = 31
+
+// IsBackupKey reports whether a checkpoint key is part of a backup. Holds and tracked writes belong to the running
+// cluster, and idempotency keys would outlive their retention.
 func IsBackupKey(key []byte) bool {
-	return !bytes.Equal(key, []byte{KeyHolds}) && !bytes.HasPrefix(key, []byte{KeyIdempotencyPage})
+	return !bytes.Equal(key, []byte{KeyHolds}) && !bytes.HasPrefix(key, []byte{KeyIdempotencyPage}) &&
+		!bytes.HasPrefix(key, []byte{KeyTrackedWrites})
 }
 
 type CommitRecord struct {

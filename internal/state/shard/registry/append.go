@@ -16,14 +16,6 @@ func (r *Registry) RequireCollection(reference collection.Reference) (*Collectio
 	})
 }
 
-func (r *Registry) prepareAppend(request shardproto.PrepareRequest, _ statemachine.Time) (collection.Offset, error) {
-	c, err := r.RequireCollection(request.Reference)
-	if err != nil {
-		return 0, err
-	}
-	return c.Stored.HeadOffset, nil
-}
-
 // AppendBatch adds a batch with at least one offset to the tail of c, and counts it for the tenant.
 func (r *Registry) AppendBatch(
 	c *Collection, batch *record.Batch, location statemachine.PayloadLocation, now statemachine.Time,

@@ -14,7 +14,6 @@ func (r *Registry) Register(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandCreateCollection, version.Base, r.CreateCollection)
 	dispatch.AddCommand(table, shardproto.CommandDeleteDatabase, version.Base, r.deleteDatabase)
 	dispatch.AddCommand(table, shardproto.CommandHideDatabase, version.RecycleBin, r.HideDatabase)
-	dispatch.AddCommand(table, shardproto.CommandPrepareAppend, version.Base, r.prepareAppend)
 	dispatch.AddCommand(table, shardproto.CommandResetUsage, version.Base, r.resetUsage)
 	table.AddCommand(deletelock.CommandLock, version.Base, func(command *statemachine.Command) ([]byte, error) {
 		return nil, r.Locks.ApplyCommand(command)

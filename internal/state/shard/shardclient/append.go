@@ -8,6 +8,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -24,29 +25,29 @@ func (c *Client) Append(
 
 // AppendOptions modifies an append.
 type AppendOptions struct {
-	// IsChecked says that the caller has checked the sizes of the merged records. It excludes Condition.
+	// IsChecked says that the caller has checked the sizes of the merged records.
 	IsChecked bool
-	// Condition, if not nil, is that of AppendIfUnchanged.
+	// Condition may be nil. The append ends its reservation. A batch without offsets only checks the condition.
 	Condition *shardproto.AppendCondition
 	// Key, if not nil, is stored atomically with the batch.
 	Key *shardproto.WriteKey
+	// isConditionLogged is set from version.ConditionalWrites.
+	isConditionLogged bool
 }
 
 // encodeSuffix returns the kind that replaces that of a plain append, and the bytes that follow its body.
 func (o *AppendOptions) encodeSuffix(kind statemachine.Kind) (_ statemachine.Kind, suffix []byte) {
-	conditionalKind := shardproto.CommandAppendConditional
 	if o.Key != nil {
 		suffix = shardproto.AppendKeySuffix(make([]byte, 0, shardproto.KeySuffixBytes), o.Key, kind)
-		kind, conditionalKind = shardproto.CommandAppendKeyed, shardproto.CommandAppendKeyedConditional
-	} else if kind == shardproto.CommandAppendChunk {
-		conditionalKind = shardproto.CommandAppendConditionalChunk
+		kind = shardproto.CommandAppendKeyed
 	}
-	condition := o.Condition
-	if condition == nil {
-		return kind, suffix
+	if o.isConditionLogged {
+		return shardproto.CommandAppendIf, shardproto.AppendConditionSuffix(suffix, o.Condition, kind)
 	}
-	suffix = wire.AppendUint32(append(suffix, condition.Filter...), uint32(len(condition.Filter)))
-	return conditionalKind, wire.AppendUint64(wire.AppendUint64(suffix, condition.Token), uint64(condition.HeadOffset))
+	if o.Condition != nil {
+		suffix, kind = shardproto.AppendHeadConditionSuffix(suffix, o.Condition, kind)
+	}
+	return kind, suffix
 }
 
 // AppendWithOptions is Append with options.
@@ -59,11 +60,20 @@ func (c *Client) AppendWithOptions(
 		}
 	}
 	reply, err := callOwner(ctx, c, reference.ID, func(ctx context.Context, shardID statemachine.ShardID) ([]byte, error) {
+		if options.Condition != nil {
+			err := c.versions.RequireVersion(ctx, c.log, shardID, version.ConditionalWrites, "a conditional write")
+			if options.isConditionLogged = err == nil; err != nil && errcode.GetCode(err) != errcode.VersionNotActive {
+				return nil, err
+			}
+		}
 		if len(batch) > shardproto.MaxChunkBytes {
 			return c.appendInChunks(ctx, shardID, reference, batch, &options)
 		}
 		return c.appendWholeBatch(ctx, shardID, reference, batch, &options)
 	})
+	if options.Condition != nil && errcode.GetCode(err) == errcode.Fenced {
+		err = errcode.Errorf(errcode.Conflict, "%v", err)
+	}
 	if err != nil {
 		return collection.OffsetRange{}, err
 	}
@@ -74,11 +84,12 @@ func (c *Client) AppendWithOptions(
 
 // WaitForEarlierWrites returns a collection's head offset once every earlier write or deletion whose outcome was
 // unknown is either applied or permanently lost. A read barrier does not ensure that: it ignores uncommitted entries.
+// The shard then tracks the collection's writes, so that only those of its keys conflict with a conditional append.
 func (c *Client) WaitForEarlierWrites(ctx context.Context, reference collection.Reference) (collection.Offset, error) {
 	return c.ReserveAppend(ctx, reference, 0, 0)
 }
 
-// ReserveAppend is WaitForEarlierWrites, and also delays other appends until AppendIfUnchanged is called with token,
+// ReserveAppend is WaitForEarlierWrites, and also delays other appends until a conditional one has token,
 // for at most duration.
 func (c *Client) ReserveAppend(
 	ctx context.Context,
@@ -101,15 +112,6 @@ func (c *Client) ReserveAppend(
 			"shard=%d committed nothing before the request's deadline", c.SelectShard(reference.ID))
 	}
 	return headOffset, err
-}
-
-// AppendIfUnchanged is Append that returns errcode.Fenced, and logs nothing, unless the batch starts at
-// condition.HeadOffset. It ends the reservation of condition.Token. A batch without offsets only checks the condition.
-func (c *Client) AppendIfUnchanged(
-	ctx context.Context, reference collection.Reference, batch []byte, condition shardproto.AppendCondition,
-) error {
-	_, err := c.AppendWithOptions(ctx, reference, batch, AppendOptions{Condition: &condition})
-	return err
 }
 
 func (c *Client) appendWholeBatch(

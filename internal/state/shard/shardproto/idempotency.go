@@ -73,8 +73,12 @@ func AppendKeySuffix(destination []byte, key *WriteKey, kind statemachine.Kind) 
 	return append(destination, byte(kind))
 }
 
-// SplitKeyedAppend returns the append that a CommandAppendKeyed contains, and its key.
+// SplitKeyedAppend returns the append that a CommandAppendKeyed contains, and its key. It returns any other command
+// unchanged, with a nil key.
 func SplitKeyedAppend(command *statemachine.Command) (*statemachine.Command, *WriteKey, error) {
+	if command.Kind != CommandAppendKeyed {
+		return command, nil, nil
+	}
 	inner := *command
 	inner.Body = command.Body[:max(0, len(command.Body)-KeySuffixBytes)]
 	reader, key := wire.NewReader(command.Body[len(inner.Body):]), &WriteKey{}

@@ -48,8 +48,8 @@ const (
 	CommandAppendChunk
 	CommandPrepareAppend
 	// Admit turns these two into CommandAppend and CommandAppendChunk, so they are never logged.
-	CommandAppendConditional
-	CommandAppendConditionalChunk
+	CommandAppendAtHead
+	CommandAppendChunkAtHead
 	CommandRequestPurge
 	CommandResetUsage
 	CommandForkCollections
@@ -84,10 +84,13 @@ const (
 const (
 	// CommandAppendKeyed is the body of another append, followed by AppendKeySuffix.
 	CommandAppendKeyed statemachine.Kind = iota + 40
-	// CommandAppendKeyedConditional also ends with an AppendCondition. Admit turns it into CommandAppendKeyed.
-	CommandAppendKeyedConditional
+	// CommandAppendKeyedAtHead also ends with an AppendCondition. Admit turns it into CommandAppendKeyed.
+	CommandAppendKeyedAtHead
 	CommandStoreKey
 )
+
+// CommandAppendIf is the body of another append, followed by AppendConditionSuffix.
+const CommandAppendIf statemachine.Kind = 43
 
 // ReadKeyStatus looks up an idempotency key.
 const ReadKeyStatus statemachine.Kind = 40

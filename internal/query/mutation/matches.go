@@ -1,4 +1,4 @@
-package deletion
+package mutation
 
 import (
 	"cmp"
@@ -220,13 +220,3 @@ func (p *pendingDelete) sumIDBytes() (byteCount int) {
 }
 
 func (p *pendingDelete) estimateMatchBytes() int { return p.sumIDBytes() + matchBytes*len(p.matches) }
-
-// buildKey returns key with the current removedCount, or nil.
-func (p *pendingDelete) buildKey() *shardproto.WriteKey {
-	if p.key == nil {
-		return nil
-	}
-	key := *p.key
-	key.RecordCount = uint64(p.removedCount)
-	return &key
-}

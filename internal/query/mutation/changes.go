@@ -1,10 +1,12 @@
-package deletion
+package mutation
 
 import (
 	"context"
+	"errors"
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
@@ -17,35 +19,56 @@ const sliceHeaderBytes = 24
 // changeSet maps each ID that a range of the log names to whether its last operation there is a write, not a delete.
 type changeSet map[string]bool
 
-// readChanges returns nil if the range is too long or unreadable, or has a logged filter, which may affect any ID.
-func readChanges(ctx context.Context, shards *shardclient.Client, reference collection.Reference, offsets collection.OffsetRange) changeSet {
-	changes := changeSet{}
+// visitBatches passes the batches of offsets to visit, and returns its first error. It returns errcode.StaleRead if
+// the log no longer has them, or if they exceed maxBytes.
+func visitBatches(
+	ctx context.Context, shards *shardclient.Client, reference collection.Reference, offsets collection.OffsetRange,
+	maxBytes int, visit func(*record.Batch) error,
+) error {
 	for readBytes := 0; offsets.Start < offsets.End; {
 		tail, err := shards.ReadTail(ctx, shardproto.TailRequest{
 			Reference: reference, Cursor: offsets.Start, EndOffset: offsets.End, MinHeadOffset: offsets.End,
 			OmitManifest: true, IsHint: true, IsBulk: readBytes > 0, MaxBytes: max(readBytes, 256<<10),
 		})
-		if readBytes += len(tail.Batches); err != nil || tail.IsReset || readBytes > maxChangeBytes || !changes.addBatches(tail.Batches) {
-			return nil
+		if err != nil {
+			return err
+		}
+		if readBytes += len(tail.Batches); tail.IsReset || readBytes > maxBytes {
+			return errcode.Errorf(errcode.StaleRead, "the read token has expired: the log no longer has offset=%d", offsets.Start)
+		}
+		for remaining := tail.Batches; len(remaining) > 0; {
+			var batch record.Batch
+			if batch, remaining, err = record.ReadBatch(remaining); err == nil {
+				err = visit(&batch)
+			}
+			if err != nil {
+				return err
+			}
 		}
 		offsets.Start = tail.Offsets.End
+	}
+	return nil
+}
+
+var errLoggedFilter = errors.New("the range has a logged filter")
+
+// readChanges returns nil if the range is too long or unreadable, or has a logged filter, which may affect any ID.
+func readChanges(ctx context.Context, shards *shardclient.Client, reference collection.Reference, offsets collection.OffsetRange) changeSet {
+	changes := changeSet{}
+	if visitBatches(ctx, shards, reference, offsets, maxChangeBytes, changes.addBatch) != nil {
+		return nil
 	}
 	return changes
 }
 
-func (s changeSet) addBatches(batches []byte) (isListed bool) {
-	for len(batches) > 0 {
-		batch, remaining, err := record.ReadBatch(batches)
-		if err != nil || batch.HasFilter() {
-			return false
-		}
-		isWrite := record.GetEffect(batch.Operation, true) != record.EffectRemove
-		for _, changed := range batch.IterateRecords() {
-			s[string(changed.ID)] = isWrite
-		}
-		batches = remaining
+func (s changeSet) addBatch(batch *record.Batch) error {
+	if batch.HasFilter() {
+		return errLoggedFilter
 	}
-	return true
+	for _, changed := range batch.IterateRecords() {
+		s[string(changed.ID)] = record.GetEffect(batch.GetOperation(&changed), true) != record.EffectRemove
+	}
+	return nil
 }
 
 func (s changeSet) containsID(id []byte) bool {

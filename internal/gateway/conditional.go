@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"strconv"
+
+	"github.com/nerola/logvec/internal/gateway/payload"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/query/mutation"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+)
+
+// These are the names of the routes of Chroma's transactions.
+const snapshotGetRoute, commitRoute = "conditional_get", "conditional_commit"
+
+func (g *Gateway) createTarget(e *exchange) mutation.Target {
+	return mutation.Target{Collection: e.reference, Key: e.writeKey, Append: g.appendRecords}
+}
+
+// writeBatch logs batch, on the conditions of the request's if_versions.
+func (g *Gateway) writeBatch(ctx context.Context, e *exchange, batch []byte) error {
+	preconditions := e.parser.GetPreconditions()
+	if len(preconditions) == 0 {
+		return g.appendBatch(ctx, e.reference, batch, e.writeKey)
+	}
+	return g.config.Queries.GetMutations().WriteIfVersions(ctx, g.createTarget(e), batch, preconditions)
+}
+
+func (g *Gateway) patchRecords(ctx context.Context, e *exchange) error {
+	patchedCount, err := g.writeAtMostOnce(ctx, e, g.applyPatch)
+	e.responseBody = append(strconv.AppendInt(append(e.responseBody, `{"patched":`...), int64(patchedCount), 10), '}')
+	return err
+}
+
+func (g *Gateway) applyPatch(ctx context.Context, e *exchange) (patchedCount int, _ error) {
+	if err := g.config.Tenants.AdmitWrite(e.owner); err != nil {
+		return 0, err
+	}
+	patch, err := decodeBody(ctx, g, e, e.parser.ParsePatch)
+	if err != nil {
+		return 0, err
+	}
+	patchedCount, err = g.config.Queries.GetMutations().PatchMatches(ctx, g.createTarget(e), &patch)
+	if errcode.GetCode(err) == errcode.InvalidArgument {
+		// The stored values of a repetition differ from those that the first request incremented.
+		err = cmp.Or(g.requireUnusedKey(ctx, e), err)
+	}
+	return patchedCount, err
+}
+
+func (g *Gateway) getSnapshotRecords(ctx context.Context, e *exchange) error {
+	selection, err := decodeBody(ctx, g, e, e.parser.ParseSnapshotGet)
+	if err != nil {
+		return err
+	}
+	for isFirstRead := selection.Token == 0; ; {
+		if isFirstRead {
+			if selection.Token, err = g.config.Queries.GetMutations().CreateReadToken(ctx, e.reference); err != nil {
+				return err
+			}
+		}
+		if err = g.answerGet(ctx, e, &selection); !isFirstRead || errcode.GetCode(err) != errcode.StaleRead {
+			return err
+		}
+	}
+}
+
+func (g *Gateway) commitTransaction(ctx context.Context, e *exchange) error {
+	var offsets collection.OffsetRange
+	recordCount, err := g.writeAtMostOnce(ctx, e, func(ctx context.Context, e *exchange) (recordCount int, err error) {
+		offsets, err = g.applyCommit(ctx, e)
+		return int(offsets.End - offsets.Start), err
+	})
+	if err != nil {
+		return err
+	}
+	var firstOffset *collection.Offset
+	if recordCount > 0 && e.writeKey == nil { // A repetition must get the same body, and the shard stores no offset.
+		firstOffset = &offsets.Start
+	}
+	return e.setJSONResponse(map[string]any{"record_count": recordCount, "first_inserted_record_offset": firstOffset})
+}
+
+func (g *Gateway) applyCommit(ctx context.Context, e *exchange) (offsets collection.OffsetRange, _ error) {
+	commit, err := decodeBody(ctx, g, e, func(body []byte) (payload.Commit, error) {
+		return e.parser.ParseCommit(body, e.getAppendOverhead())
+	})
+	if err == nil && commit.AddsData {
+		err = g.config.Tenants.AdmitWrite(e.owner)
+	}
+	if e.writeKey != nil {
+		e.writeKey.RecordCount = uint64(commit.RecordCount)
+	}
+	switch {
+	case err != nil:
+		return offsets, err
+	case commit.RecordCount == 0:
+		return offsets, g.appendBatch(ctx, e.reference, nil, e.writeKey)
+	case commit.Token == 0:
+		return g.appendRecords(ctx, e.reference, commit.Batch, shardclient.AppendOptions{Key: e.writeKey})
+	default:
+		return g.config.Queries.GetMutations().CommitTransaction(ctx, g.createTarget(e), &commit.Transaction)
+	}
+}

@@ -1,0 +1,61 @@
+package query
+
+import (
+	"context"
+
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/query/mutation"
+	"github.com/nerola/logvec/internal/query/view"
+)
+
+// tokenFlag, in the include byte of an encoded operation, says that a uvarint token follows that byte.
+const tokenFlag = 1 << 6
+
+func appendIncludeAndToken(destination []byte, include Include, token mutation.ReadToken) []byte {
+	if token == 0 {
+		return append(destination, byte(include))
+	}
+	return wire.AppendUvarint(append(destination, byte(include|tokenFlag)), uint64(token))
+}
+
+func readIncludeAndToken(reader *wire.Reader) (Include, mutation.ReadToken) {
+	include := Include(reader.ReadUint8())
+	if include&tokenFlag == 0 {
+		return include, 0
+	}
+	return include &^ tokenFlag, mutation.ReadToken(reader.ReadUvarint())
+}
+
+// newEarlierTableLimiter bounds the memory of the tables that no view owns.
+func newEarlierTableLimiter(scheduler *overload.Scheduler) *overload.Limiter {
+	return scheduler.NewLimiter(overload.LimiterConfig{
+		Name: "reads of earlier snapshots", Capacity: 8, MaxQueueLength: maxScanQueueLength, QueueTimeout: scanQueueTimeout,
+	})
+}
+
+// readAtToken is readTables that also serves a token below the history of tables. It then loads the rows again, from
+// the segments and the log up to the token.
+func (e *executor) readAtToken(
+	ctx context.Context, views []*view.View, tables table.Group, op *operation,
+) (answer, error) {
+	answered, err := e.readTables(ctx, views, tables, op)
+	if op.token == 0 || errcode.GetCode(err) != errcode.Truncated {
+		return answered, err
+	}
+	release, err := e.earlierTableLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, 1)
+	if err != nil {
+		return answer{}, err
+	}
+	defer release()
+	earlierTables := make(table.Group, len(views))
+	for index, cached := range views {
+		if earlierTables[index], err = cached.LoadEarlierTable(ctx, op.token.GetOffset()); err != nil {
+			return answer{}, err
+		}
+		defer earlierTables[index].Close()
+	}
+	return e.readTables(ctx, views, earlierTables, op)
+}

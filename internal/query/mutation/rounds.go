@@ -1,0 +1,196 @@
+package mutation
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// round is one attempt of a mutation.
+type round struct {
+	// AppendCondition has no keys.
+	shardproto.AppendCondition
+	// isPrepared says that a command has returned ReadOffset. The shard then tracks the later writes, and no earlier
+	// write with an unknown outcome can take effect.
+	isPrepared, isReserved bool
+}
+
+// conditionalWrite is the result of a round's reads.
+type conditionalWrite struct {
+	batch []byte
+	// conflictKeys is empty if the batch depends on the whole collection.
+	conflictKeys []shardproto.ConflictKey
+	// key may be nil.
+	key *shardproto.WriteKey
+}
+
+// mutation is the part of a request that commitMutation repeats.
+type mutation interface {
+	buildWrite(ctx context.Context, current *round) (conditionalWrite, error)
+	// prepareRetry follows a conflict. It returns the duration of the next round's reservation, or 0 for none.
+	prepareRetry(ctx context.Context, failed *round) (time.Duration, error)
+}
+
+// commitMutation repeats m until its append has no conflict, and returns the offsets of its batch.
+func (c *Coordinator) commitMutation(
+	ctx context.Context, target Target, current round, m mutation,
+) (offsets collection.OffsetRange, err error) {
+	current.Token = rand.Uint64() | 1
+	isReservationHeld := false
+	defer func() {
+		if isReservationHeld && ctx.Err() == nil {
+			c.releaseReservation(ctx, target.Collection, &current)
+		}
+	}()
+	for {
+		write, err := m.buildWrite(ctx, &current)
+		if err != nil {
+			return offsets, err
+		}
+		condition := current.AppendCondition
+		slices.Sort(write.conflictKeys)
+		if keys := slices.Compact(write.conflictKeys); len(keys) <= shardproto.MaxConditionKeyCount {
+			condition.Keys = keys
+		}
+		options := shardclient.AppendOptions{Condition: &condition, Key: write.key}
+		offsets, err = target.Append(ctx, target.Collection, write.batch, options)
+		if code := errcode.GetCode(err); code != errcode.Conflict {
+			isReservationHeld = isReservationHeld && code != errcode.OK && code != errcode.UnknownOutcome
+			return offsets, err
+		}
+		duration, err := m.prepareRetry(ctx, &current)
+		if err != nil {
+			return offsets, err
+		}
+		headOffset, err := c.shards.ReserveAppend(ctx, target.Collection, current.Token, duration)
+		if err != nil {
+			return offsets, err
+		}
+		current.ReadOffset, current.isPrepared, current.isReserved = headOffset, true, duration > 0
+		isReservationHeld = current.isReserved
+	}
+}
+
+func (c *Coordinator) releaseReservation(ctx context.Context, reference collection.Reference, current *round) {
+	options := shardclient.AppendOptions{Condition: &current.AppendCondition}
+	ctx = statemachine.AttachCallerCheck(ctx, func() error { return nil })
+	_, _ = c.shards.AppendWithOptions(ctx, reference, createEmptyBatch(), options) // Otherwise the reservation expires.
+}
+
+// createEmptyBatch returns a batch that takes no offset. Its append checks the condition, and ends the reservation.
+func createEmptyBatch() []byte {
+	builder := record.StartBatch(nil, record.OperationDelete, nil)
+	return builder.FinishBatch()
+}
+
+// singleMutation is a mutation of one request. Its first conflict may only mean that the shard does not track the
+// collection, so it reserves from the second.
+type singleMutation struct {
+	coordinator   *Coordinator
+	reference     collection.Reference
+	computeWrite  func(ctx context.Context, current *round) (conditionalWrite, error)
+	buildDuration time.Duration
+	// leaveQueue is nil until the mutation is the first in its reservationQueue.
+	leaveQueue func()
+}
+
+func (m *singleMutation) buildWrite(ctx context.Context, current *round) (write conditionalWrite, err error) {
+	startTime := time.Now()
+	if current.isReserved {
+		// The writes that wait for the reservation hold memory.
+		overload.GetRequest(ctx).RunWithMemoryPriority(func() { write, err = m.computeWrite(ctx, current) })
+	} else {
+		write, err = m.computeWrite(ctx, current)
+	}
+	m.buildDuration = time.Since(startTime)
+	return write, err
+}
+
+func (m *singleMutation) prepareRetry(ctx context.Context, failed *round) (_ time.Duration, err error) {
+	if !failed.isPrepared {
+		return 0, nil
+	}
+	if m.leaveQueue == nil {
+		m.leaveQueue, err = m.coordinator.enterReservationQueue(ctx, m.reference)
+	}
+	return max(shardproto.MinReservation, 2*m.buildDuration), err
+}
+
+// commitRequest is commitMutation for a singleMutation, whose reads see at least readOffset.
+func (c *Coordinator) commitRequest(
+	ctx context.Context, target Target, readOffset collection.Offset,
+	computeWrite func(ctx context.Context, current *round) (conditionalWrite, error),
+) (collection.OffsetRange, error) {
+	m := &singleMutation{coordinator: c, reference: target.Collection, computeWrite: computeWrite}
+	defer func() {
+		if m.leaveQueue != nil {
+			m.leaveQueue()
+		}
+	}()
+	return c.commitMutation(ctx, target, round{AppendCondition: shardproto.AppendCondition{ReadOffset: readOffset}}, m)
+}
+
+// readHeadOffset returns an offset that every later read sees. With isHint it may be stale, and needs no quorum.
+func (c *Coordinator) readHeadOffset(
+	ctx context.Context, reference collection.Reference, isHint bool,
+) (collection.Offset, error) {
+	request := shardproto.TailRequest{Reference: reference, OmitManifest: true, OmitBatches: true, IsHint: isHint}
+	tail, err := c.shards.ReadTail(ctx, request)
+	return tail.HeadOffset, err
+}
+
+// reservationQueue orders a node's reservations of one collection. The leader only polls, which would starve some.
+type reservationQueue struct {
+	slot *semaphore.Weighted
+	// memberCount is guarded by Coordinator.mutex.
+	memberCount int
+}
+
+// enterReservationQueue waits until the earlier members have left. leave is nil after an error.
+func (c *Coordinator) enterReservationQueue(ctx context.Context, reference collection.Reference) (leave func(), _ error) {
+	c.mutex.Lock()
+	queue := c.reservationQueues[reference]
+	if queue == nil {
+		queue = &reservationQueue{slot: semaphore.NewWeighted(1)}
+		c.reservationQueues[reference] = queue
+	}
+	queue.memberCount++
+	c.mutex.Unlock()
+	removeMember := func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if queue.memberCount--; queue.memberCount == 0 {
+			delete(c.reservationQueues, reference)
+		}
+	}
+	if queue.slot.Acquire(ctx, 1) != nil {
+		removeMember()
+		return nil, errcode.Errorf(errcode.Unavailable,
+			"a write in collection %v waited for earlier conditional writes until its deadline", reference.ID)
+	}
+	return func() {
+		queue.slot.Release(1)
+		removeMember()
+	}, nil
+}
+
+// copyKey returns key with recordCount, or nil if key is nil.
+func copyKey(key *shardproto.WriteKey, recordCount int) *shardproto.WriteKey {
+	if key == nil {
+		return nil
+	}
+	copied := *key
+	copied.RecordCount = uint64(recordCount)
+	return &copied
+}

@@ -1,0 +1,107 @@
+package mutation
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+)
+
+// ReadToken names the snapshot of a collection before an offset. It is that offset plus 1, so 0 is no token.
+type ReadToken uint64
+
+// GetOffset returns the first offset that the snapshot of a token other than 0 lacks.
+func (t ReadToken) GetOffset() collection.Offset { return collection.Offset(t - 1) }
+
+// CheckIssued returns errcode.InvalidArgument if the token is beyond headOffset.
+func (t ReadToken) CheckIssued(headOffset collection.Offset) error {
+	if t.GetOffset() <= headOffset {
+		return nil
+	}
+	return errcode.Errorf(errcode.InvalidArgument, "read_token=%d is above the collection's latest, %d", t, headOffset+1)
+}
+
+// CreateReadToken returns the token of a snapshot that has every acknowledged write.
+func (c *Coordinator) CreateReadToken(ctx context.Context, reference collection.Reference) (ReadToken, error) {
+	headOffset, err := c.readHeadOffset(ctx, reference, false)
+	return ReadToken(headOffset + 1), err
+}
+
+// Transaction is a batch that depends on the records IDs in the snapshot of Token.
+type Transaction struct {
+	Token ReadToken
+	// IDs includes those of Batch.
+	IDs   [][]byte
+	Batch []byte
+}
+
+// errTransactionConflict has the message by which Chroma's clients recognize it.
+var errTransactionConflict = errcode.Errorf(errcode.Conflict, "conditional write conflict")
+
+// CommitTransaction appends the batch. It returns errcode.Conflict if one of the IDs was written after the token, and
+// errcode.StaleRead if the log no longer tells.
+func (c *Coordinator) CommitTransaction(
+	ctx context.Context, target Target, transaction *Transaction,
+) (collection.OffsetRange, error) {
+	validToken := transaction.Token
+	computeWrite := func(ctx context.Context, current *round) (conditionalWrite, error) {
+		err := validToken.CheckIssued(current.ReadOffset)
+		if err == nil {
+			err = c.requireUnchanged(ctx, target.Collection, transaction.IDs, validToken, current.ReadOffset)
+		}
+		validToken = ReadToken(current.ReadOffset + 1)
+		keys := appendIDKeys(nil, transaction.IDs)
+		return conditionalWrite{batch: transaction.Batch, conflictKeys: keys, key: target.Key}, err
+	}
+	return c.commitRequest(ctx, target, validToken.GetOffset(), computeWrite)
+}
+
+// requireUnchanged returns an error if a batch between token and endOffset names or removes one of ids.
+func (c *Coordinator) requireUnchanged(
+	ctx context.Context, reference collection.Reference, ids [][]byte, token ReadToken, endOffset collection.Offset,
+) error {
+	if token.GetOffset() == endOffset {
+		return nil
+	}
+	isWatched, hasFilter := make(map[string]bool, len(ids)), false
+	for _, id := range ids {
+		isWatched[string(id)] = true
+	}
+	offsets := collection.OffsetRange{Start: token.GetOffset(), End: endOffset}
+	err := visitBatches(ctx, c.shards, reference, offsets, math.MaxInt, func(batch *record.Batch) error {
+		hasFilter = hasFilter || batch.HasFilter()
+		for _, operand := range batch.IterateRecords() {
+			if isWatched[string(operand.ID)] {
+				return errTransactionConflict
+			}
+		}
+		return nil
+	})
+	if err != nil || !hasFilter {
+		return err
+	}
+	return c.requireUnremoved(ctx, reference, ids, token)
+}
+
+// requireUnremoved returns an error if one of ids is absent, but was present in the snapshot of token.
+func (c *Coordinator) requireUnremoved(
+	ctx context.Context, reference collection.Reference, ids [][]byte, token ReadToken,
+) error {
+	rows, err := c.reader.ListMatches(ctx, reference, Selector{IDs: ids}, table.NoLimit)
+	isPresent := map[string]bool{}
+	for row := range rows.IterateRows() {
+		isPresent[string(row.ID)] = true
+	}
+	absentIDs := slices.DeleteFunc(slices.Clone(ids), func(id []byte) bool { return isPresent[string(id)] })
+	if err != nil || len(absentIDs) == 0 {
+		return err
+	}
+	if rows, err = c.reader.ListMatches(ctx, reference, Selector{IDs: absentIDs, Token: token}, 1); len(rows) > 0 {
+		return errTransactionConflict
+	}
+	return err
+}
