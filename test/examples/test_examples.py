@@ -42,6 +42,7 @@ EXPECTED_LINES = {
         "example-ann: [['Ann drinks tea']]",
         "example-bob: [['Bob drinks coffee']]",
     ],
+    "two_agents.py": ["recalls: 40", "words: 20 20", "notes: 40 40"],
     "langchain_store.py": [
         "found: Ann drinks green tea (0.75)",
         "diverse: ['ann-drink', 'ann-commute']",
@@ -65,6 +66,7 @@ def run_example(command, server, directory):
     environment = os.environ | {
         "LOGVEC_URL": server.endpoints[0],
         "LOGVEC_TOKEN": server.auth_headers.get("x-chroma-token", ""),
+        "PYTHONPATH": str(EXAMPLES.parent / "clients" / "python"),
         "MEM0_DIR": str(directory),
     }
     result = subprocess.run(
