@@ -46,6 +46,9 @@ type Candidate struct {
 // ObserveLeaderMessage takes each append or heartbeat of a current leader.
 func (e *Election) ObserveLeaderMessage(tick int64) { e.lastLeaderTick = tick }
 
+// ObserveLeaderExit takes the loss of the connection to a leader that also refuses a new one.
+func (e *Election) ObserveLeaderExit() { e.lastLeaderTick = 0 }
+
 // ObserveSentPreVote takes each pre-vote request of the replica.
 func (e *Election) ObserveSentPreVote(tick int64) { e.lastPreVoteTick = tick }
 

@@ -118,8 +118,9 @@ func Open(config Config) (*Host, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock directory=%q: %w", config.Directory, err)
 	}
-	client := rpc.NewClient(config.Network, rpc.ClientOptions{})
-	h := &Host{
+	var h *Host
+	client := rpc.NewClient(config.Network, rpc.ClientOptions{OnPeerLoss: func(target string) { h.handlePeerLoss(target) }})
+	h = &Host{
 		config: config, metrics: newMetrics(config.Registerer), directoryLock: directoryLock,
 		client:         client,
 		largeClient:    rpc.NewClient(config.Network, rpc.ClientOptions{Fallback: client}),

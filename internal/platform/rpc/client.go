@@ -33,6 +33,9 @@ type ClientOptions struct {
 	IsPaced bool
 	// Fallback, if not nil, carries the calls and messages to a peer that it is connected to and this client cannot dial.
 	Fallback *Client
+	// OnPeerLoss, if not nil, makes the client dial again as soon as an established connection fails. It is called if
+	// that dial fails too, as after the exit of the peer's process. It must not block.
+	OnPeerLoss func(address string)
 }
 
 // Client keeps one connection per address. It is safe for concurrent use.
@@ -41,6 +44,7 @@ type Client struct {
 	silenceTimeout time.Duration
 	isPaced        bool
 	fallback       *Client
+	onPeerLoss     func(address string)
 	ctx            context.Context
 	cancel         context.CancelFunc
 	goroutines     sync.WaitGroup
@@ -57,7 +61,7 @@ func NewClient(network Network, options ClientOptions) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Client{
 		network: network, silenceTimeout: options.SilenceTimeout, isPaced: options.IsPaced, ctx: ctx, cancel: cancel,
-		fallback: options.Fallback, connections: map[string]*clientConnection{},
+		fallback: options.Fallback, onPeerLoss: options.OnPeerLoss, connections: map[string]*clientConnection{},
 	}
 }
 

@@ -131,6 +131,8 @@ func (c *clientConnection) runConnection() {
 	socket, err := c.connectToPeer()
 	c.hasDialFailed.Store(err != nil)
 	c.isEstablished.Store(err == nil)
+	isFirstRedial := !c.failedAt.IsZero() && c.failedAt.Equal(c.outageStartTime)
+	defer c.checkPeerLoss(isFirstRedial)
 	if err == nil {
 		class, c.outageStartTime = ErrNoReply, time.Time{}
 		c.isSuspect.Store(false)
@@ -153,6 +155,17 @@ func (c *clientConnection) runConnection() {
 		results <- callResult{err: wrapTransportError(class, c.address, err)}
 	}
 	clear(c.pending)
+}
+
+// checkPeerLoss implements ClientOptions.OnPeerLoss for a connection that has ended.
+func (c *clientConnection) checkPeerLoss(isFirstRedial bool) {
+	switch {
+	case c.client.onPeerLoss == nil || c.isRetired.Load():
+	case !c.hasDialFailed.Load():
+		c.client.getConnection(c.address)
+	case isFirstRedial:
+		c.client.onPeerLoss(c.address)
+	}
 }
 
 // waitForRedial returns false if the connection ends first.
