@@ -20,6 +20,8 @@ type scenario struct {
 	FinalizationDelay time.Duration
 	// With HasSlotMoves, the shard count changes during the faults.
 	HasSlotMoves bool
+	// LongOutage, if not 0, stops one log node for that long when the faults start.
+	LongOutage time.Duration
 
 	WALBytes, EntryCacheBytes                                            int64
 	CheckpointInterval, RetentionPeriod, ReplacementDelay, BatchInterval time.Duration

@@ -104,6 +104,10 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 		moveRandom := deriveRandom(random)
 		clients.Go(func() { c.runSlotMoves(faultContext, moveRandom) })
 	}
+	if c.LongOutage > 0 {
+		outageRandom := deriveRandom(random)
+		clients.Go(func() { c.runLongOutage(faultContext, outageRandom) })
+	}
 	c.injectFaults(faultContext, deriveRandom(random))
 	time.Sleep(c.FaultPeriod / 7)
 	stopClients()
