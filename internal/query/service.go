@@ -112,7 +112,7 @@ func NewService(config Config) *Service {
 	s := &Service{
 		config: config,
 		router: routing.NewRouter(routing.Config{
-			LocalAddress: config.Address, GetMap: config.GetMap, IsReachable: config.Peers.IsReachable,
+			LocalAddress: config.Address, GetMap: config.GetMap, IsReachable: config.Peers.IsResponsive,
 			HotReadRate: cmp.Or(config.HotReadRate, 2000), IsSaturated: scheduler.IsSaturated,
 		}),
 		searcher:  index.NewSearcher(index.SearcherConfig{}),

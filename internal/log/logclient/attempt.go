@@ -14,10 +14,11 @@ import (
 )
 
 const (
-	// successorProbeInterval is how long an attempt waits before the other replicas are asked for a later leader, and the
-	// least time between two such rounds of one shard.
-	successorProbeInterval = 500 * time.Millisecond
-	attemptCheckInterval   = 100 * time.Millisecond
+	// successorProbeDelay is how long an attempt waits before the other replicas are asked for a later leader.
+	successorProbeDelay = 200 * time.Millisecond
+	// successorProbeInterval separates two such rounds of one shard.
+	successorProbeInterval = 100 * time.Millisecond
+	attemptCheckInterval   = 50 * time.Millisecond
 	relayProgressInterval  = time.Second
 )
 
@@ -36,7 +37,7 @@ type attempt struct {
 func (c *Client) callLeader(ctx context.Context, sent attempt, method rpc.Method, header, body []byte) ([]byte, error) {
 	call := &leaderCall{Context: lazy.Context{Parent: ctx}, client: c, sent: sent, method: method}
 	defer call.Cancel()
-	c.sweeper.StartTimer(&call.probeTimer, successorProbeInterval, call)
+	c.sweeper.StartTimer(&call.probeTimer, successorProbeDelay, call)
 	defer call.probeTimer.Stop()
 	if sent.onProgress != nil && sent.leader.relayAddress != "" {
 		defer time.AfterFunc(relayProgressInterval, func() { c.monitorRelayProgress(call, call.sent) }).Stop()

@@ -140,6 +140,12 @@ func (c *Client) IsReachable(address string) bool {
 	return connection != nil && !connection.isSuspect.Load()
 }
 
+// IsResponsive is IsReachable that is also false while the peer leaves a ping unanswered, from 40% of the SilenceTimeout.
+func (c *Client) IsResponsive(address string) bool {
+	connection := c.getConnection(address)
+	return connection != nil && !connection.isSuspect.Load() && !connection.isUnresponsive.Load()
+}
+
 // GetLargeReplyBytes returns a counter that grows while replies of at least MinLargeMessageBytes arrive from address. It
 // shows progress for a call that receives such a reply or waits behind one. A new connection resets it.
 func (c *Client) GetLargeReplyBytes(address string) (byteCount int64) {

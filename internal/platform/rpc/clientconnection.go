@@ -18,6 +18,9 @@ import (
 // checks, not elapsed time, keeps a pause of this process from being blamed on the peer.
 const silentCheckLimit = 5
 
+// unresponsiveCheckCount such checks leave a ping unanswered for one interval.
+const unresponsiveCheckCount = 2
+
 // A connection with busyCallCount unanswered calls writes once per busyWriteInterval. Each write costs about
 // 25 µs of CPU in the two kernels and schedulers, whatever it carries (journal/decisions/hot-path.md).
 const (
@@ -43,7 +46,9 @@ type clientConnection struct {
 	// isReaderBusy is set between two reads, as while a large body is allocated. That time is not the peer's silence.
 	isReaderBusy atomic.Bool
 	isSuspect    atomic.Bool
-	isRetired    atomic.Bool
+	// isUnresponsive is set from unresponsiveCheckCount until a check finds progress.
+	isUnresponsive atomic.Bool
+	isRetired      atomic.Bool
 	// isEstablished is set after the handshake. hasDialFailed is the previous connection's until this one's dial ends.
 	isEstablished, hasDialFailed atomic.Bool
 	// completeReplyBytes is largeReplyBytes at the end of the latest frame.
@@ -210,7 +215,9 @@ func (c *clientConnection) monitorSilence() error {
 			if !clock.SleepFor(c.ctx, c.client.silenceTimeout/silentCheckLimit) {
 				return context.Cause(c.ctx)
 			}
-			if c.hasProgress.Swap(false) || c.isReaderBusy.Load() {
+			hasProgress := c.hasProgress.Swap(false) || c.isReaderBusy.Load()
+			c.isUnresponsive.Store(!hasProgress && checkCount >= unresponsiveCheckCount)
+			if hasProgress {
 				break
 			}
 			if checkCount == silentCheckLimit {
