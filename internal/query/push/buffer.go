@@ -21,7 +21,7 @@ const (
 	retention = statemachine.RequestTimeout
 	// maxBufferBytes holds retention of a quarter of 30,000 records per second.
 	maxBufferBytes = 192 << 20
-	// maxEntryCount bounds the search of one collection's batches.
+	// maxEntryCount bounds the indexes of one collection's batches.
 	maxEntryCount = 4096
 )
 
@@ -41,9 +41,17 @@ type entry struct {
 	arrivalTime time.Time
 }
 
+type entryKey struct {
+	token  uint64
+	hashes collection.HashRange
+}
+
 // stream holds the recent batches of one collection, by arrival time.
 type stream struct {
-	entries []*entry
+	entries        []*entry
+	entriesByToken map[entryKey]*entry
+	// entriesByOffset holds the entries that have offsets, by their start.
+	entriesByOffset map[collection.Offset][]*entry
 	// changed is closed by the next message.
 	changed chan struct{}
 }
@@ -73,28 +81,49 @@ func (b *Buffer) AddMessage(message Message) {
 		if b.streams == nil {
 			b.streams = map[collection.Reference]*stream{}
 		}
-		received = &stream{changed: make(chan struct{})}
+		received = &stream{
+			changed: make(chan struct{}), entriesByToken: map[entryKey]*entry{}, entriesByOffset: map[collection.Offset][]*entry{},
+		}
 		b.streams[message.Collection] = received
 	}
-	switch index := slices.IndexFunc(received.entries, func(e *entry) bool { return e.Token == message.Token && e.Hashes == message.Hashes }); {
-	case index < 0:
+	key := entryKey{message.Token, message.Hashes}
+	switch paired := received.entriesByToken[key]; {
+	case paired == nil:
 		if len(received.entries) == maxEntryCount {
 			b.removeOldestLocked(received)
 		}
-		received.entries = append(received.entries, &entry{message, time.Now()})
+		added := &entry{message, time.Now()}
+		received.entries, received.entriesByToken[key] = append(received.entries, added), added
+		received.setOffsets(added, message.Offsets)
 	case len(message.Batch) == 0:
-		received.entries[index].Offsets = message.Offsets
+		received.setOffsets(paired, message.Offsets)
 	default:
-		b.sizeBytes.Add(-int64(len(received.entries[index].Batch)))
-		received.entries[index].Batch = message.Batch
+		b.sizeBytes.Add(-int64(len(paired.Batch)))
+		paired.Batch = message.Batch
 	}
 	b.sizeBytes.Add(int64(len(message.Batch)))
 	close(received.changed)
 	received.changed = make(chan struct{})
 }
 
+// setOffsets keeps entriesByOffset consistent. Empty offsets remove e from it.
+func (s *stream) setOffsets(e *entry, offsets collection.OffsetRange) {
+	start := e.Offsets.Start
+	if others := slices.DeleteFunc(s.entriesByOffset[start], func(other *entry) bool { return other == e }); len(others) > 0 {
+		s.entriesByOffset[start] = others
+	} else {
+		delete(s.entriesByOffset, start)
+	}
+	if e.Offsets = offsets; offsets.End != offsets.Start {
+		s.entriesByOffset[offsets.Start] = append(s.entriesByOffset[offsets.Start], e)
+	}
+}
+
 func (b *Buffer) removeOldestLocked(received *stream) {
-	b.sizeBytes.Add(-int64(len(received.entries[0].Batch)))
+	oldest := received.entries[0]
+	b.sizeBytes.Add(-int64(len(oldest.Batch)))
+	received.setOffsets(oldest, collection.OffsetRange{})
+	delete(received.entriesByToken, entryKey{oldest.Token, oldest.Hashes})
 	received.entries[0], received.entries = nil, received.entries[1:]
 }
 
@@ -156,14 +185,19 @@ func (b *Buffer) findBatch(reference collection.Reference, hashes collection.Has
 	if received == nil {
 		return nil, nil
 	}
-	for _, e := range slices.Backward(received.entries) {
-		switch {
-		case e.Offsets.End == e.Offsets.Start || !e.Hashes.ContainsRange(hashes) || e.Offsets.Start > offset:
-		case e.Offsets.Start == offset && len(e.Batch) > 0:
-			return e.Batch, nil
-		default:
-			changed = received.changed
+	var newest *entry
+	for _, e := range received.entriesByOffset[offset] {
+		if e.Hashes.ContainsRange(hashes) && len(e.Batch) > 0 && (newest == nil || !e.arrivalTime.Before(newest.arrivalTime)) {
+			newest = e
 		}
 	}
-	return nil, changed
+	if newest != nil {
+		return newest.Batch, nil
+	}
+	for _, e := range received.entries {
+		if e.Offsets.End != e.Offsets.Start && e.Offsets.Start <= offset && e.Hashes.ContainsRange(hashes) {
+			return nil, received.changed
+		}
+	}
+	return nil, nil
 }
