@@ -65,6 +65,8 @@ the key of its largest input, or else the one with most values. A wrong choice c
 
 ### Codes and IDs on the disk (6 to 9)
 
+**[The disk tier](disk-tier.md) was built without these sections**, as a version of the vector index. The design was:
+
 Types 7 and 9 replace the vector index together. List radii are stored, because format 1 derives them from all 4-bit codes. Pinned bytes per row are then 52 of sign blocks, 2 of centroids, 4 of rows and 2 of the ID filter.
 With the filter, an insert reads nothing, and an overwrite reads a page of the index and the ID. A lookup can then fail or wait, so it must move into the fold's read phase, beside `readReplacedRows`.
 IDs need value checksums for that, as a further required type.

@@ -1,5 +1,7 @@
 # Sign planes: a full scan that reads a third of the bits
 
+[The disk tier](disk-tier.md) has replaced this design.
+
 All figures are for uniform unit vectors of 384 dimensions and a top 10. A time in ns per row is also one in ms per million rows. "Busy" is a
 Zen 5 VM that ran other work; compare its figures only within a table.
 

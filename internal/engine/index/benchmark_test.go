@@ -101,19 +101,19 @@ func BenchmarkSearch(b *testing.B) {
 	for _, name := range benchmarkDistributionNames {
 		b.Run(name, func(b *testing.B) {
 			data := loadBenchmarkDataset(b, name, 512)
-			part := data.buildIndexPart(b, collection.SpaceCosine)
+			part, records := data.openWithRecordFile(b, data.serializeIndex(b, collection.SpaceCosine))
 			for _, clientCount := range []int{1, 4, 16} {
-				b.Run(fmt.Sprintf("clients=%d", clientCount), func(b *testing.B) { measureSearch(b, data, part, clientCount) })
+				b.Run(fmt.Sprintf("clients=%d", clientCount), func(b *testing.B) { measureSearch(b, data, part, records, clientCount) })
 			}
 			for _, share := range []float64{0.5, 0.05, 0.001} {
 				part.AllowedBitmap = convertToBitmap(data.chooseRows(share))
-				b.Run(fmt.Sprintf("allowed=%g", share), func(b *testing.B) { measureSearch(b, data, part, 1) })
+				b.Run(fmt.Sprintf("allowed=%g", share), func(b *testing.B) { measureSearch(b, data, part, records, 1) })
 			}
 		})
 	}
 }
 
-func measureSearch(b *testing.B, data *dataset, part Part, clientCount int) {
+func measureSearch(b *testing.B, data *dataset, part Part, records *countingFile, clientCount int) {
 	searcher := NewSearcher(SearcherConfig{WorkerCount: 4})
 	defer searcher.Close()
 	var queryCount, fetchedRowCount atomic.Int64
@@ -133,6 +133,7 @@ func measureSearch(b *testing.B, data *dataset, part Part, clientCount int) {
 	clients.Wait()
 	b.ReportMetric(float64((getProcessCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-us/query")
 	b.ReportMetric(float64(fetchedRowCount.Load())/float64(b.N), "fetched/query")
+	b.ReportMetric(float64(records.readCount.Swap(0))/float64(b.N), "records/query")
 }
 
 // mapHugePages returns memory like that of a query node's codes.

@@ -45,6 +45,10 @@ type BuildInput struct {
 	Fetch FetchFunc
 	// Trials may be nil.
 	Trials *TrialHistory
+	// UsesFirstFormat selects format version 1, which every release reads.
+	UsesFirstFormat bool
+	// The CRC-32C of a record continues from ChecksumSeed plus the record's offset in the output.
+	ChecksumSeed uint32
 }
 
 // builder holds the state of one Build.
@@ -53,10 +57,12 @@ type builder struct {
 	random  *rand.Rand
 	encoder *rowEncoder
 	fetched []float32
+	// twoBitScales has an element per row of an index without lists.
+	twoBitScales []float32
 }
 
 // Build writes a serialized index to output and returns its size. It runs on the calling goroutine, and
-// its output depends only on the input and the CPU's instruction set. Its memory is 1.2 times the
+// its output depends only on the input and the CPU's instruction set. Its memory is at most that of the
 // output plus about 50 MiB; it never holds all float32 vectors.
 func Build(ctx context.Context, input BuildInput, output io.Writer) (sizeBytes int64, err error) {
 	if input.Dimension < 1 || input.Dimension > maxDimension || input.RowCount < 1 || input.RowCount > math.MaxInt32 {
@@ -65,26 +71,34 @@ func Build(ctx context.Context, input BuildInput, output io.Writer) (sizeBytes i
 	}
 	b := &builder{BuildInput: input, random: rand.New(rand.NewPCG(formatMagic, uint64(input.RowCount)))}
 	var sample [][]float32
-	if err = b.visitRows(ctx, b.chooseSampleRows(quantizerSampleRowCount), func(_ int, values []float32) {
+	sampleRows := b.chooseSampleRows(quantizerSampleRowCount)
+	if err = b.visitRows(ctx, sampleRows, func(_ int, values []float32) {
 		sample = append(sample, slices.Clone(values))
 	}); err != nil {
 		return 0, err
 	}
 	b.encoder = newRowEncoder(trainQuantizer(input.Space, sample))
-	data, err := b.buildPartitioned(ctx)
-	if data == nil && err == nil {
-		data, err = b.buildUnpartitioned(ctx)
+	x, err := b.buildPartitioned(ctx)
+	if x == nil && err == nil {
+		x, err = b.buildUnpartitioned(ctx)
 	}
 	if err != nil {
 		return 0, err
 	}
-	parts, err := b.convertToPlanes(data)
-	for index := 0; index < len(parts) && err == nil; index++ {
-		var writtenBytes int
-		writtenBytes, err = output.Write(parts[index])
-		sizeBytes += int64(writtenBytes)
+	header, writer := b.makeHeader(x.listCount), indexWriter{output: output}
+	header.ProbeRowCounts = x.probeRowCounts
+	if b.UsesFirstFormat {
+		_, writer.err = binary.Encode(x.storage.Data, binary.LittleEndian, &header)
+		writer.writeBytes(x.storage.Data)
+		return writer.sizeBytes, writer.err
 	}
-	return sizeBytes, err
+	if !x.HasLists() {
+		if header.HasDistinctRows, err = b.hasDistinctRows(ctx, x, sampleRows, sample); err != nil {
+			return 0, err
+		}
+	}
+	writer.writePagedIndex(header, x, b.twoBitScales, b.ChecksumSeed)
+	return writer.sizeBytes, writer.err
 }
 
 // chooseSampleRows returns one random row from each of min(count, RowCount) equal ranges.
@@ -130,36 +144,39 @@ func (b *builder) visitAllRows(ctx context.Context, visit func(row int, values [
 	return nil
 }
 
-// allocateIndex returns a zeroed index, and a function that completes and returns its serialized bytes.
-func (b *builder) allocateIndex(listCount int) (*Index, func() ([]byte, error)) {
-	header := indexHeader{
+func (b *builder) makeHeader(listCount int) indexHeader {
+	return indexHeader{
 		Magic: formatMagic, Version: blockFormatVersion, Space: uint32(b.Space), Dimension: uint32(b.Dimension),
 		RowCount: uint32(b.RowCount), ListCount: uint32(listCount), InputScale: b.encoder.inputScale, RowNorm: b.encoder.rowNorm,
 		ProbeRowCounts: [...]uint32{uint32(b.RowCount), uint32(b.RowCount)},
 	}
+}
+
+// allocateIndex returns a zeroed index of version 1, whose Storage lacks the header.
+func (b *builder) allocateIndex(listCount int) *Index {
+	header := b.makeHeader(listCount)
 	data := make([]byte, header.getSectionOffsets()[sectionCount])
 	x := mapIndex(&header, data)
 	copy(x.center, b.encoder.center)
-	x.quantizer = b.encoder.quantizer
-	return x, func() ([]byte, error) {
-		header.ProbeRowCounts = x.probeRowCounts
-		_, err := binary.Encode(data, binary.LittleEndian, &header)
-		return data, err
-	}
+	x.quantizer, x.storage.Data = b.encoder.quantizer, data
+	return x
 }
 
-func (b *builder) buildUnpartitioned(ctx context.Context) ([]byte, error) {
-	x, serialize := b.allocateIndex(1)
-	b.encoder = newRowEncoder(x.quantizer) // This discards the ranges of an attempt with lists.
+func (b *builder) buildUnpartitioned(ctx context.Context) (*Index, error) {
+	x := b.allocateIndex(1)
 	x.listEnds[0] = uint32(b.RowCount)
-	if err := b.visitAllRows(ctx, func(row int, values []float32) { b.encoder.encodeRow(x.codeArray, row, values, x.centroids) }); err != nil {
+	b.twoBitScales = make([]float32, b.RowCount)
+	if err := b.visitAllRows(ctx, func(row int, values []float32) {
+		b.encoder.encodeRow(x.codeArray, row, values, x.centroids)
+		b.twoBitScales[row] = vector.ComputeTwoBitScale(b.encoder.transformed)
+	}); err != nil {
 		return nil, err
 	}
-	return serialize()
+	return x, nil
 }
 
 // buildPartitioned returns an index with IVF lists, or nil if lists would not prune.
-func (b *builder) buildPartitioned(ctx context.Context) ([]byte, error) {
+func (b *builder) buildPartitioned(ctx context.Context) (*Index, error) {
 	if b.RowCount < minPartitionedRowCount || b.Trials.shouldSkipTrial(b.RowCount) {
 		return nil, nil
 	}
@@ -167,15 +184,15 @@ func (b *builder) buildPartitioned(ctx context.Context) ([]byte, error) {
 	if lists == nil || err != nil {
 		return nil, err
 	}
-	x, serialize := b.allocateIndex(len(lists.spreads))
+	x := b.allocateIndex(len(lists.spreads))
 	copy(x.centroids, lists.centroids)
 	copy(x.spreads, lists.spreads)
 	x.encodeCentroids(x.quantizer)
-	// positions holds each row's list until the row is encoded.
-	if err = b.assignLists(ctx, lists.centroids, x.positions); err != nil {
+	rowLists := make([]uint32, b.RowCount)
+	if err = b.assignLists(ctx, lists.centroids, rowLists); err != nil {
 		return nil, err
 	}
-	for _, listIndex := range x.positions {
+	for _, listIndex := range rowLists {
 		x.listEnds[listIndex]++
 	}
 	var start uint32
@@ -183,10 +200,11 @@ func (b *builder) buildPartitioned(ctx context.Context) ([]byte, error) {
 		x.listEnds[listIndex], start = start, start+rowCount
 	}
 	if err = b.visitAllRows(ctx, func(row int, values []float32) {
-		listIndex := x.positions[row]
+		listIndex := rowLists[row]
 		position := x.listEnds[listIndex]
 		x.listEnds[listIndex]++
-		x.positions[row], x.rows[position] = position, uint32(row)
+		x.positions.setValue(uint32(row), position)
+		x.rows.setValue(position, uint32(row))
 		b.encoder.encodeRow(x.codeArray, int(position), values, x.getCentroid(int(listIndex)))
 	}); err != nil {
 		return nil, err
@@ -195,7 +213,7 @@ func (b *builder) buildPartitioned(ctx context.Context) ([]byte, error) {
 	if x.probeRowCounts, err = calibrateProbes(ctx, x, queries); err != nil || float64(x.probeRowCounts[0]) > maxProbedShare*float64(b.RowCount) {
 		return nil, err
 	}
-	return serialize()
+	return x, nil
 }
 
 // trainCentroids runs k-means on a sample. It also returns rows outside that sample, as calibration

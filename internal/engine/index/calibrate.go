@@ -13,8 +13,8 @@ const (
 	calibrationQueryCount = 256
 	// calibratedListRecall is the share of true neighbours that must lie in the probed lists.
 	calibratedListRecall = 0.985
-	// maxProbedShare: an index whose queries scan more of its rows has one list, because concurrent
-	// queries share a full scan but not a probe.
+	// maxProbedShare: an index whose neighbours are spread over more of its rows has one list, and second bits
+	// instead: without structure, too many rows are within the 1-bit error of the last result.
 	maxProbedShare = 0.4
 	// maxSampleProbedShare is the same bound for the estimate from the training sample, which saves the
 	// assignment of all rows. Neighbours within a sample are farther apart, so it is looser.
@@ -104,11 +104,14 @@ func calibrateProbes(ctx context.Context, x *Index, queries []calibrationQuery) 
 		if err := state.collectCandidates(ctx, nil, Query{Space: x.space, Vector: query.values, Count: slices.Max(calibratedCounts[:])}, parts, infinity); err != nil {
 			return probeRowCounts, err
 		}
+		if err := state.refinePendingRows(ctx, &state.estimates); err != nil {
+			return probeRowCounts, err
+		}
 		neighbors, precedingRowCounts := state.candidates.upperBounds.rows, countPrecedingRows(&prepared, &x.listCentroids, listRowCounts)
 		slices.SortFunc(neighbors, compareDistances)
 		for index, count := range calibratedCounts {
 			for _, neighbor := range neighbors[:min(count, len(neighbors))] {
-				depths[index] = append(depths[index], precedingRowCounts[x.findList(x.positions[neighbor.row])]+1)
+				depths[index] = append(depths[index], precedingRowCounts[x.findList(x.getPosition(neighbor.row))]+1)
 			}
 		}
 	}
@@ -123,7 +126,7 @@ func allowDistinctRows(allowed []uint64, x *Index, encoder *rowEncoder, query ca
 	for index := range allowed {
 		allowed[index] = math.MaxUint64
 	}
-	list, residual := x.getList(x.findList(x.positions[query.row])), encoder.transformed
+	list, residual := x.getList(x.findList(x.getPosition(query.row))), encoder.transformed
 	encoder.transformRow(residual, query.values)
 	vector.ScaleAndSubtract(residual, residual, 1, list.centroid)
 	codes := make([]int8, len(residual))
@@ -138,8 +141,8 @@ func allowDistinctRows(allowed []uint64, x *Index, encoder *rowEncoder, query ca
 		positions[index] = uint32(list.start + index)
 	}
 	vector.ComputeNibbleProducts(products, codes, x.records, x.getRecordSize(), positions)
-	for index, row := range x.rows[list.start:list.end] {
-		if float64(products[index]) >= minProduct || row == query.row {
+	for index, position := range positions {
+		if row := x.getRow(position); float64(products[index]) >= minProduct || row == query.row {
 			allowed[row/64] &^= 1 << (row % 64)
 		}
 	}

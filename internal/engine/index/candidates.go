@@ -91,7 +91,7 @@ func (c *candidateSet) pruneRowsLocked() {
 	threshold := c.getThreshold()
 	c.rows = slices.DeleteFunc(c.rows, func(row scoredRow) bool { return row.distance > threshold })
 	if keptCount := maxCandidateCount + 4*c.upperBounds.capacity; len(c.rows) > keptCount {
-		slices.SortFunc(c.rows, compareDistances)
+		selectNearestRows(c.rows, keptCount)
 		for _, row := range c.rows[keptCount:] {
 			c.deferRowLocked(row)
 		}

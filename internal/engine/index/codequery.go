@@ -8,9 +8,10 @@ import (
 )
 
 // The error model. For a Gaussian residual, the standard deviation of the estimated score is the row's
-// scale times |query - centroid| times one of the first two constants. See journal/decisions/search-cascade.md.
+// scale times |query - centroid| times one of the first three constants. See journal/decisions/search-cascade.md.
 const (
 	signErrorFactor   = 0.603
+	twoBitErrorFactor = 0.322
 	nibbleErrorFactor = 0.323
 	// nibbleMagnitude is the root mean square of a decoded 4-bit code.
 	nibbleMagnitude = 2.97
@@ -38,8 +39,10 @@ type codeQuery struct {
 	// transformError bounds the norm of the error of query - row in the code space, for a row near the query.
 	transformError float64
 
-	tables vector.SignTables
-	bytes  []int8
+	tables     vector.SignTables
+	secondBits vector.SecondBitQuery
+	bytes      []int8
+	byteSum    int
 	// The dot product with a decoded 4-bit code is byteStep*(product of bytes and nibbles) - nibbleOffset.
 	byteStep, nibbleOffset, byteErrorDeviation float64
 }
@@ -87,7 +90,7 @@ func (c *codeQuery) prepareQuery(q *quantizer, values []float32, needsTables, is
 		byteSum += int(value)
 	}
 	c.byteStep, c.byteErrorDeviation = float64(step), float64(errorNorm)*nibbleMagnitude
-	c.nibbleOffset = c.byteStep * vector.NibbleMidpoint * float64(byteSum)
+	c.byteSum, c.nibbleOffset = byteSum, c.byteStep*vector.NibbleMidpoint*float64(byteSum)
 	return true
 }
 
@@ -106,12 +109,8 @@ func (c *codeQuery) convertToScore(distance float64) float64 {
 // centroidTerms are the parts of a row's score bounds that depend only on the query and the centroid.
 type centroidTerms struct {
 	base, roundingError float64
-	// The error of the 1-bit estimate and the bound of the 4-bit one, per unit of the row's scale.
-	signDeviation, minSignMargin, nibbleMargin float64
-}
-
-func (t *centroidTerms) getSignMargin() float32 {
-	return float32(max(marginDeviationCount*t.signDeviation, t.minSignMargin))
+	// These bound the errors of the estimates, per unit of the row's scale. Only an Index without lists has twoBitMargin.
+	signMargin, twoBitMargin, nibbleMargin float64
 }
 
 func (c *codeQuery) computeCentroidTerms(centroid []float32) centroidTerms {
@@ -120,21 +119,27 @@ func (c *codeQuery) computeCentroidTerms(centroid []float32) centroidTerms {
 	if c.isInnerProduct {
 		squaredDistance = float64(vector.ComputeSquaredDistance(c.transformed, centroid))
 	}
-	return c.deriveTerms(base, squaredDistance)
-}
-
-// deriveTerms returns the terms of a centroid with the score base, at squaredDistance from the query.
-func (c *codeQuery) deriveTerms(base, squaredDistance float64) centroidTerms {
-	computeDeviation := func(errorFactor, queryDeviation float64) float64 {
-		return math.Sqrt(errorFactor*errorFactor*squaredDistance + queryDeviation*queryDeviation)
-	}
 	return centroidTerms{
 		base:          base,
 		roundingError: c.distanceError + relativeRoundingError*math.Abs(base) + c.transformError*(c.transformError+math.Sqrt(squaredDistance)),
-		signDeviation: computeDeviation(signErrorFactor, c.tables.GetErrorDeviation()),
-		minSignMargin: queryDeviationCount * c.tables.GetErrorDeviation(),
-		nibbleMargin:  max(marginDeviationCount*computeDeviation(nibbleErrorFactor, c.byteErrorDeviation), queryDeviationCount*c.byteErrorDeviation),
+		signMargin:    computeMargin(marginDeviationCount, signErrorFactor, squaredDistance, c.tables.GetErrorDeviation()),
+		nibbleMargin:  computeMargin(marginDeviationCount, nibbleErrorFactor, squaredDistance, c.byteErrorDeviation),
 	}
+}
+
+// computeMargin bounds the error of a code, for a query at squaredDistance from the centroid, and that of the query.
+func computeMargin(deviationCount, errorFactor, squaredDistance, queryDeviation float64) float64 {
+	deviation := math.Sqrt(errorFactor*errorFactor*squaredDistance + queryDeviation*queryDeviation)
+	return max(deviationCount*deviation, queryDeviationCount*queryDeviation)
+}
+
+// computeSecondBitTerms is computeCentroidTerms for an Index without lists, whose centroid is zero.
+func (c *codeQuery) computeSecondBitTerms(x *Index) centroidTerms {
+	terms, norm, tableDeviation := c.computeCentroidTerms(x.getCentroid(0)), vector.ComputeNorm(c.transformed), c.tables.GetErrorDeviation()
+	queryDeviation := math.Hypot(vector.FirstBitLevel*tableDeviation, vector.SecondBitLevel*c.byteErrorDeviation/nibbleMagnitude)
+	terms.signMargin = computeMargin(x.margins.sign, signErrorFactor, norm*norm, tableDeviation)
+	terms.twoBitMargin = computeMargin(x.margins.twoBits, twoBitErrorFactor, norm*norm, queryDeviation)
+	return terms
 }
 
 // getScoreLimit returns the value that bias - scale*(product+margin) does not exceed for a row whose

@@ -2,6 +2,7 @@ package index
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/nerola/logvec/internal/engine/vector"
@@ -17,6 +18,8 @@ const (
 	unitRowCount  = unitTileCount * tileRowCount
 	// gatherCostRatio is the cost of scoring one 4-bit record at a random address, in rows of a 1-bit scan.
 	gatherCostRatio = 40
+	// blockCostRatio is that of scanning a sign block at a random address.
+	blockCostRatio = 100
 	// setupCost is that of transforming a query, and centroidCost that of ranking one list.
 	setupCost, centroidCost = 512, 8
 	// batchRowCount bounds the rows of one gather or fetch.
@@ -25,32 +28,23 @@ const (
 
 // scanScratch holds the buffers of one scanning goroutine.
 type scanScratch struct {
-	pipeline      scanPipeline
-	scanIndexes   []int
-	rows          [batchRowCount]uint32
-	positions     [tileRowCount]uint32
-	products      [tileRowCount]float32
-	bounded       []boundedRow
-	lists         listQueue
-	isListVisited []bool
-	// query serves the scans that have no own query.
-	query       codeQuery
-	listIndexes [batchRowCount]uint32
-	listScores  [batchRowCount]float32
-
-	planeScanner vector.PlaneScanner
-	planeMasks   []uint64
-	planeOffsets []uint32
+	pipeline         scanPipeline
+	members          []batchMember
+	sums             [vector.MaxScanCount][tileRowCount]uint16
+	rows             [batchRowCount]uint32
+	positions        [batchRowCount]uint32
+	products         [tileRowCount]float32
+	bounded          []boundedRow
+	allowedPositions []uint32
+	lists            listQueue
 }
 
 type scanMethod uint8
 
 const (
-	// scanAllTiles scans the 1-bit codes of every row. Concurrent queries can share its pass.
+	// scanAllTiles scans the 1-bit codes of every row that canSkipList does not exclude. Concurrent queries can share its pass.
 	scanAllTiles scanMethod = iota
-	// scanNearestLists scans the 1-bit codes of the IVF lists that may hold a result.
-	scanNearestLists
-	// gatherAllowedRows scores the 4-bit codes of the allowed rows.
+	// gatherAllowedRows reads only the codes of the allowed rows.
 	gatherAllowedRows
 )
 
@@ -58,15 +52,12 @@ const (
 type codeScan struct {
 	scanTarget
 	scanSchedule
-	// ownQuery is the query of a full scan, whose units run on several goroutines.
-	ownQuery codeQuery
+	query codeQuery
 	// terms belong to the only list of an Index.
 	terms centroidTerms
-	// These are set if the scan reads sign planes.
-	planeQuery  vector.PlaneQuery
-	windowQuery vector.WindowQuery
-	queryNorm   float64
-	// bitmap is the storage for an allowed-row list converted to a bitmap.
+	// listScores holds, for a full scan, a lower bound on the score of each list's centroid, or +Inf if the list is done.
+	listScores []float32
+	// bitmap is the storage for a filter that was converted to a bitmap of positions.
 	bitmap []uint64
 }
 
@@ -78,7 +69,6 @@ type scanTarget struct {
 	method    scanMethod
 	// cost is in rows of a 1-bit scan.
 	cost      int
-	query     *codeQuery
 	quantizer *quantizer
 	// Either index or tiles is set.
 	index *Index
@@ -87,13 +77,14 @@ type scanTarget struct {
 
 // chooseMethod selects the cheapest method, and sets its cost.
 func (c *codeScan) chooseMethod() {
-	filter, cost := &c.filter, c.filter.rowCount
-	if c.method = scanAllTiles; c.index != nil && c.index.HasLists() {
-		// The lists that can be skipped are unknown before the scan, and may be none.
-		c.method, cost = scanNearestLists, cost+centroidCost*c.index.listCount
+	filter, cost, gatherCost := &c.filter, c.filter.rowCount, gatherCostRatio*c.filter.allowedCount
+	if c.index != nil && !c.index.hasMappedCodes {
+		gatherCost = blockCostRatio * filter.allowedCount
 	}
-	if gatherCost := gatherCostRatio * filter.allowedCount; gatherCost <= cost {
+	if c.method = scanAllTiles; gatherCost <= cost {
 		c.method, cost = gatherAllowedRows, gatherCost
+	} else if c.hasLists() && filter.allowedCount < filter.rowCount {
+		c.convertFilterToPositions()
 	} else if filter.rows != nil {
 		c.bitmap = resizeSlice(c.bitmap, (filter.rowCount+63)/64)
 		clear(c.bitmap)
@@ -103,6 +94,33 @@ func (c *codeScan) chooseMethod() {
 	c.cost = setupCost + cost
 }
 
+// convertFilterToPositions replaces the filter with a bitmap of the allowed positions of an Index with lists. It visits
+// the allowed rows or the others, whichever are fewer.
+func (c *codeScan) convertFilterToPositions() {
+	filter, positions := &c.filter, c.index.positions
+	bitmap := resizeSlice(c.bitmap, (filter.rowCount+63)/64)
+	var initialWord uint64
+	if filter.rows == nil && 2*filter.allowedCount > filter.rowCount {
+		initialWord = math.MaxUint64
+	}
+	for index := range bitmap {
+		bitmap[index] = initialWord
+	}
+	invertRow := func(row uint32) {
+		position := positions.getValue(row)
+		bitmap[position/64] ^= 1 << (position % 64)
+	}
+	for _, row := range filter.rows {
+		invertRow(row)
+	}
+	for index := 0; filter.rows == nil && index < len(bitmap); index++ {
+		for word := (filter.getWord(index) ^ initialWord) & getLowBits(filter.rowCount-64*index); word != 0; word &= word - 1 {
+			invertRow(uint32(64*index + bits.TrailingZeros64(word)))
+		}
+	}
+	c.bitmap, filter.bitmap, filter.rows = bitmap, bitmap, nil
+}
+
 func sumCosts(scans []*codeScan) (cost int) {
 	for _, scan := range scans {
 		cost += scan.cost
@@ -110,27 +128,23 @@ func sumCosts(scans []*codeScan) (cost int) {
 	return cost
 }
 
-// prepareQuery transforms the query into destination. It returns false if the codes cannot represent it.
-func (c *codeScan) prepareQuery(destination *codeQuery) bool {
-	c.query = destination
-	query, needsTables := &c.search.query, c.method != gatherAllowedRows && !c.scansPlanes()
-	if !destination.prepareQuery(c.quantizer, query.Vector, needsTables, query.IsCopyLookup()) {
+func (c *codeScan) hasLists() bool { return c.index != nil && c.index.HasLists() }
+
+// prepareQuery transforms the query. It returns false if the codes cannot represent it.
+func (c *codeScan) prepareQuery() bool {
+	query, needsTables := &c.search.query, c.method == scanAllTiles || c.index != nil
+	if !c.query.prepareQuery(c.quantizer, query.Vector, needsTables, query.IsCopyLookup()) {
 		return false
 	}
 	if c.index != nil && !c.index.HasLists() {
-		c.terms = destination.computeCentroidTerms(c.index.getCentroid(0))
-	}
-	if c.scansPlanes() {
-		c.preparePlaneQuery()
+		c.terms = c.query.computeSecondBitTerms(c.index)
+		c.query.secondBits.SetCodes(c.query.bytes)
 	}
 	return true
 }
 
 // getUnitCount returns the number of independent work units of the scan.
 func (c *codeScan) getUnitCount() int {
-	if c.scansPlanes() {
-		return (c.filter.rowCount + planeUnitRowCount - 1) / planeUnitRowCount
-	}
 	if c.method == scanAllTiles {
 		return (c.filter.rowCount + unitRowCount - 1) / unitRowCount
 	}
@@ -144,14 +158,8 @@ func runWholeScan(scans []*codeScan, scratch *scanScratch) {
 		for unit := range c.getUnitCount() {
 			scanUnit(scans, unit, scratch)
 		}
-	case !c.prepareQuery(&scratch.query):
-		c.search.addUnboundedRows(c.partIndex, &c.filter, scratch)
-	case c.method == scanNearestLists:
-		c.scanNearestLists(scratch)
 	case c.index == nil:
 		c.gatherSetRows(scratch)
-	case c.index.HasLists():
-		c.gatherListRows(scratch)
 	default:
 		c.gatherIndexRows(scratch)
 	}
@@ -159,22 +167,23 @@ func runWholeScan(scans []*codeScan, scratch *scanScratch) {
 
 // codeList is a range of positions in a code array that share a centroid.
 type codeList struct {
-	codeArray
+	*codeArray
 	centroid   []float32
 	start, end int
-	// The row at a position is rows[position], or firstRow+position if rows is nil.
-	rows     []uint32
+	// firstRow is the row at position 0 of a tile of a Set.
 	firstRow int
+	// blockMask, if not 0, holds the allowed positions of the only scanned block.
+	blockMask uint64
 }
 
 func (c *codeScan) getTile(tileIndex int) codeList {
 	start := tileIndex * tileRowCount
 	end := min(start+tileRowCount, c.filter.rowCount)
 	if c.index != nil {
-		return codeList{codeArray: c.index.codeArray, centroid: c.index.getCentroid(0), start: start, end: end}
+		return codeList{codeArray: &c.index.codeArray, centroid: c.index.getCentroid(0), start: start, end: end}
 	}
 	tile := &c.tiles[tileIndex]
-	return codeList{codeArray: tile.codeArray, centroid: tile.centroid, end: end - start, firstRow: start}
+	return codeList{codeArray: &tile.codeArray, centroid: tile.centroid, end: end - start, firstRow: start}
 }
 
 var fullMasks = slices.Repeat([]uint64{math.MaxUint64}, tileBlockCount)
@@ -183,44 +192,30 @@ var fullMasks = slices.Repeat([]uint64{math.MaxUint64}, tileBlockCount)
 func (c *codeScan) fillAllowedMasks(masks []uint64, list *codeList, firstBlock int) {
 	start, bitmap := firstBlock*vector.BlockRowCount, c.filter.bitmap
 	switch {
+	case list.blockMask != 0:
+		masks[0] = list.blockMask
 	case bitmap == nil:
 		copy(masks, fullMasks)
-	case list.rows == nil:
-		clear(masks[copy(masks, bitmap[min((list.firstRow+start)/64, len(bitmap)):]):])
 	default:
-		for index := range masks {
-			var mask uint64
-			for bit, row := range list.rows[start+64*index : min(start+64*index+64, list.end)] {
-				if wordIndex := int(row / 64); wordIndex < len(bitmap) {
-					mask |= (bitmap[wordIndex] >> (row % 64) & 1) << (bit & 63)
-				}
-			}
-			masks[index] = mask
-		}
+		clear(masks[copy(masks, bitmap[min((list.firstRow+start)/64, len(bitmap)):]):])
 	}
 	masks[0] &^= getLowBits(list.start - start)
 	masks[len(masks)-1] &= getLowBits(list.end - start - 64*(len(masks)-1))
 }
 
-// refinePositions bounds the distances at the positions firstPosition+offsets[i] of list with the 4-bit codes.
+// refinePositions bounds the distances at the positions firstPosition+offsets[i] of a tile of a Set with the 4-bit codes.
 func (c *codeScan) refinePositions(list *codeList, terms *centroidTerms, firstPosition int, offsets []uint32, scratch *scanScratch) {
 	products, recordSize := scratch.products[:len(offsets)], c.quantizer.getRecordSize()
 	records := list.records[firstPosition*recordSize:]
 	vector.ComputeNibbleProducts(products, c.query.bytes, records, recordSize, offsets)
-	defer c.index.verifyRecords(records, offsets)
-	bounded, threshold := scratch.bounded[:0], c.search.candidates.getThreshold()
+	bounded, threshold := scratch.bounded[:0], c.search.getScanThreshold()
 	limit := float64(c.query.getScoreLimit(terms, threshold))
 	step, productOffset := c.query.byteStep, terms.nibbleMargin-c.query.nibbleOffset
 	for index, offset := range offsets {
 		factors := getRecordFactors(records, recordSize, offset)
 		if readFloat(factors[4:])-readFloat(factors)*(step*float64(products[index])+productOffset) <= limit {
 			lower, upper := c.query.boundDistance(terms, factors, products[index])
-			position := firstPosition + int(offset)
-			row := uint32(list.firstRow + position)
-			if list.rows != nil {
-				row = list.rows[position]
-			}
-			if c.filter.isExcluded == nil || !c.filter.isExcluded(row) {
+			if row := uint32(list.firstRow+firstPosition) + offset; c.filter.isExcluded == nil || !c.filter.isExcluded(row) {
 				bounded = append(bounded, boundedRow{lower, upper, row})
 			}
 		}

@@ -44,7 +44,7 @@ func TestCopyLookupReturnsExactlyTheFirstCopies(t *testing.T) {
 	}{
 		{"unnormalized", 300, 48}, {"unnormalized", MinIndexedRowCount, 48}, {"drifting", MinIndexedRowCount, 48},
 		{"sparse", MinIndexedRowCount, 48}, {"unit_cube", MinIndexedRowCount, 3},
-		{"clustered", minPartitionedRowCount, 48}, {"uniform", minPlaneRowCount, minPlaneDimension},
+		{"clustered", minPartitionedRowCount, 48}, {"uniform", minPartitionedRowCount, 128},
 	} {
 		distinct := newDataset(test.distribution, test.rowCount/2, test.dimension, 1)
 		if test.distribution == "sparse" {

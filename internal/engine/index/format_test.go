@@ -22,7 +22,7 @@ func TestBuildIsDeterministicAndOpenChecksTheSize(t *testing.T) {
 		t.Errorf("Open at an odd address: error=%v", err)
 	}
 	futureVersion := bytes.Clone(serialized)
-	futureVersion[4] = planeFormatVersion + 1
+	futureVersion[4] = pagedFormatVersion + 1
 	if _, err := Open(futureVersion); errcode.GetCode(err) != errcode.NewerFormat {
 		t.Errorf("Open of a future version: error=%v, expected NewerFormat", err)
 	}
@@ -33,11 +33,11 @@ func TestBuildIsDeterministicAndOpenChecksTheSize(t *testing.T) {
 	}
 }
 
-// The fixture was built with a lower minPlaneRowCount. It is never rewritten.
+// The fixture was built by a release that wrote sign planes. It is never rewritten.
 func TestPlaneFixture(t *testing.T) {
 	serialized, readError := os.ReadFile("testdata/v2-planes.index")
 	x, err := Open(serialized)
-	if err != nil || x.planes == nil {
+	if err != nil || serialized[4] != planeFormatVersion {
 		t.Fatalf("no index with sign planes: read_error=%v open_error=%v", readError, err)
 	}
 	data := newDataset("uniform", x.rowCount, x.dimension, 20)
@@ -50,14 +50,16 @@ func TestPlaneFixture(t *testing.T) {
 // FuzzOpen checks that a search of any index that opens stays within bounds.
 func FuzzOpen(f *testing.F) {
 	f.Add(newDataset("uniform", 70, 3, 0).serializeIndex(f, collection.SpaceInnerProduct))
-	header := indexHeader{formatMagic, blockFormatVersion, 0, 3, 70, 2, [...]uint32{1, 2}, 1, 1, planeBounds{}}
-	partitioned := make([]byte, header.getSectionOffsets()[sectionCount])
-	copy(mapIndex(&header, partitioned).listEnds, []uint32{30, 70})
-	if _, err := binary.Encode(partitioned, binary.LittleEndian, &header); err != nil {
-		f.Fatal(err)
+	header := indexHeader{formatMagic, blockFormatVersion, 0, 3, 70, 2, [...]uint32{1, 2}, 1, 1, false}
+	for _, header.Version = range []uint32{blockFormatVersion, pagedFormatVersion} {
+		partitioned := make([]byte, header.getSectionOffsets()[sectionCount])
+		copy(mapIndex(&header, partitioned).listEnds, []uint32{30, 70})
+		if _, err := binary.Encode(partitioned, binary.LittleEndian, &header); err != nil {
+			f.Fatal(err)
+		}
+		f.Add(partitioned)
 	}
-	f.Add(partitioned)
-	header.Version, header.ListCount, header.PlaneBounds = planeFormatVersion, 1, planeBounds{0.5, 1}
+	header.Version, header.ListCount = planeFormatVersion, 1
 	withPlanes := make([]byte, header.getSectionOffsets()[sectionCount])
 	mapIndex(&header, withPlanes).listEnds[0] = header.RowCount
 	if _, err := binary.Encode(withPlanes, binary.LittleEndian, &header); err != nil {

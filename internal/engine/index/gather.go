@@ -1,9 +1,10 @@
 package index
 
-import "github.com/nerola/logvec/internal/engine/vector"
+import (
+	"slices"
 
-// maxUnpublishedRowCount bounds the rows that a gather over lists accepts before it updates the threshold.
-const maxUnpublishedRowCount = 16
+	"github.com/nerola/logvec/internal/engine/vector"
+)
 
 func (c *codeScan) gatherSetRows(scratch *scanScratch) {
 	cursor := 0
@@ -19,46 +20,48 @@ func (c *codeScan) gatherSetRows(scratch *scanScratch) {
 	}
 }
 
+// gatherIndexRows scans the sign block of each allowed row. That costs about as much as reading the row's record from the
+// page cache, and saves most of those reads.
 func (c *codeScan) gatherIndexRows(scratch *scanScratch) {
-	list, cursor := c.index.getList(0), 0
-	for rows := c.filter.readBatch(&cursor, scratch.rows[:]); len(rows) > 0; rows = c.filter.readBatch(&cursor, scratch.rows[:]) {
-		c.refinePositions(&list, &c.terms, 0, rows, scratch)
+	x, positions, cursor := c.index, scratch.allowedPositions[:0], 0
+	for rows := c.filter.readAllowedBatch(&cursor, scratch.rows[:]); len(rows) > 0; rows = c.filter.readAllowedBatch(&cursor, scratch.rows[:]) {
+		for _, row := range rows {
+			positions = append(positions, x.getPosition(row))
+		}
 	}
-}
-
-// gatherListRows gathers across lists, because a selective filter leaves too few rows per list to prefetch.
-// It reads a centroid only if its codes do not exclude the row.
-func (c *codeScan) gatherListRows(scratch *scanScratch) {
-	x, recordSize, cursor, candidates := c.index, c.quantizer.getRecordSize(), 0, &c.search.candidates
-	bounds := newCentroidBounds(c.query, &x.listCentroids)
-	widestTerms := c.query.deriveTerms(0, bounds.maxSquaredDistance)
-	for rows := c.filter.readBatch(&cursor, scratch.rows[:]); len(rows) > 0; rows = c.filter.readBatch(&cursor, scratch.rows[:]) {
-		positions, products := scratch.positions[:len(rows)], scratch.products[:len(rows)]
-		listIndexes, listScores := scratch.listIndexes[:len(rows)], scratch.listScores[:len(rows)]
-		for index, row := range rows {
-			positions[index] = x.positions[row]
+	if scratch.allowedPositions = positions; x.hasMappedCodes { // A block then costs more than a record.
+		scratch.bounded = scratch.bounded[:0]
+		for _, position := range positions {
+			scratch.bounded = append(scratch.bounded, boundedRow{-infinity, infinity, position})
 		}
-		for index, position := range positions {
-			listIndexes[index] = uint32(x.findList(position))
+		c.search.pending.addRows(c.partIndex, scratch.bounded)
+		return
+	}
+	list, terms := x.getList(0), c.terms
+	if x.HasLists() {
+		slices.Sort(positions)
+		list.end = 0
+	}
+	for len(positions) > 0 {
+		if int(positions[0]) >= list.end {
+			list = x.getList(x.findList(positions[0]))
+			terms = c.query.computeCentroidTerms(list.centroid)
 		}
-		vector.ComputeNibbleProducts(products, c.query.bytes, x.records, recordSize, positions)
-		bounds.boundScores(listScores, listIndexes)
-		bounded := scratch.bounded[:0]
-		for index, position := range positions {
-			factors := getRecordFactors(x.records, recordSize, position)
-			widestTerms.base = float64(listScores[index])
-			if lower, _ := c.query.boundDistance(&widestTerms, factors, products[index]); lower > candidates.getThreshold() {
-				continue
-			}
-			terms := c.query.computeCentroidTerms(x.getCentroid(int(listIndexes[index])))
-			lower, upper := c.query.boundDistance(&terms, factors, products[index])
-			if bounded = append(bounded, boundedRow{lower, upper, rows[index]}); len(bounded) == maxUnpublishedRowCount {
-				candidates.addRows(c.partIndex, bounded)
-				bounded = bounded[:0]
+		block := int(positions[0] / vector.BlockRowCount)
+		end := uint32(min(list.end, (block+1)*vector.BlockRowCount))
+		for list.blockMask = 0; len(positions) > 0 && positions[0] < end; positions = positions[1:] {
+			list.blockMask |= 1 << (positions[0] % vector.BlockRowCount)
+		}
+		nextBlock := block
+		if len(positions) > 0 {
+			if nextBlock = int(positions[0] / vector.BlockRowCount); int(positions[0]) >= list.end {
+				vector.Prefetch(x.getCentroid(x.findList(positions[0])))
 			}
 		}
-		x.verifyRecords(x.records, positions)
-		candidates.addRows(c.partIndex, bounded)
-		scratch.bounded = bounded
+		batch := scratch.pipeline.getNextBatch()
+		batch.list = list
+		batch.addMember(batchMember{scan: c, terms: terms})
+		scratch.pipeline.runNextBatch(block, 1, list.getBlocks(nextBlock, 1, x.getBlockSize()), scratch)
 	}
+	scratch.pipeline.refinePendingBatch(scratch)
 }

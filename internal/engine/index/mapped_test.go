@@ -16,17 +16,17 @@ func TestSearchOfMappedCodesDependsOnlyOnVerifiedBytes(t *testing.T) {
 		serialized := data.serializeIndex(t, collection.SpaceL2)
 		for _, allowedRows := range [][]uint32{nil, data.chooseRows(0.01)} {
 			mapped, isVerified, verifiedBytes := bytes.Clone(serialized), make([]bool, len(serialized)), 0
-			x, err := OpenMapped(mapped, func(position int, used []byte) {
+			x, err := OpenStorage(Storage{Data: mapped, Verify: func(position int, used []byte) {
 				if !bytes.Equal(used, serialized[position:][:len(used)]) {
 					t.Fatalf("distribution=%s: damage has made the search read position=%d", distribution, position)
 				}
 				verifiedBytes += copy(isVerified[position:], slices.Repeat([]bool{true}, len(used)))
-			})
+			}})
 			if err != nil {
 				t.Fatal(err)
 			}
-			if x.HasLists() != (distribution == "clustered") || (x.planes != nil) != (distribution == "uniform") {
-				t.Fatalf("distribution=%s: has_lists=%t has_planes=%t", distribution, x.HasLists(), x.planes != nil)
+			if x.HasLists() != (distribution == "clustered") {
+				t.Fatalf("distribution=%s: has_lists=%t", distribution, x.HasLists())
 			}
 			clear(isVerified)
 			verifiedBytes = 0

@@ -5,5 +5,20 @@ package index
 // then average out neither over a result nor over a workload. So a miss must be rare for every single row.
 const marginDeviationCount = 3.5
 
-// SmallResultCount is the least result count for which a threshold is predicted. That of fewer rows varies too much.
+// scanMargins are those of the codes that an Index has in memory, in standard deviations.
+type scanMargins struct {
+	sign, twoBits float64
+	// upperShare is the margin of an upper bound, as a share of that of the lower bound. An upper bound that is too low
+	// repeats the scan, and so costs time but no recall.
+	upperShare float64
+}
+
+var (
+	defaultMargins = scanMargins{marginDeviationCount, marginDeviationCount, 2.5 / marginDeviationCount}
+	// distinctMargins apply if Build has found no similar rows. A row that is missed then takes no other with it. They
+	// save three quarters of the disk reads, for 0.0005 of recall (journal/decisions/disk-tier.md).
+	distinctMargins = scanMargins{3, 2.5, 1.5 / 2.5}
+)
+
+// SmallResultCount is the least number of rows from which a threshold is predicted. That of fewer rows varies too much.
 const SmallResultCount = 5

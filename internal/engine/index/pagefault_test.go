@@ -32,7 +32,7 @@ func TestUnreadablePageInAWorkerFailsOnlyItsSearch(t *testing.T) {
 		return searcher.Search(t.Context(), Query{Space: collection.SpaceL2, Vector: data.getVector(uint32(data.rowCount - 1)), Count: 1}, []Part{{Index: opened, Fetch: data.fetchVectors}}, nil)
 	}
 	expected, searchErr := runSearch()
-	if err := errors.Join(searchErr, file.Truncate(int64(len(serialized)/2))); err != nil {
+	if err := errors.Join(searchErr, file.Truncate(int64(len(serialized)/16))); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := runSearch(); !errors.Is(err, pagefault.ErrUnreadable) {

@@ -112,17 +112,6 @@ func (f *rowFilter) getWord(wordIndex int) uint64 {
 	return word & f.bitmap[wordIndex]
 }
 
-// copyWords sets words[i] to getWord(firstIndex+i).
-func (f *rowFilter) copyWords(words []uint64, firstIndex int) {
-	fullWords, copiedCount := words[:max(0, min(len(words), f.rowCount/64-firstIndex))], 0
-	for f.bitmap == nil && copiedCount < len(fullWords) {
-		copiedCount += copy(fullWords[copiedCount:], fullMasks)
-	}
-	for index := copiedCount + copy(fullWords, f.bitmap[min(firstIndex, len(f.bitmap)):]); index < len(words); index++ {
-		words[index] = f.getWord(firstIndex + index)
-	}
-}
-
 // getLowBits returns a word whose lowest count bits are set; count is clamped to [0, 64].
 func getLowBits(count int) uint64 { return 1<<uint(max(count, 0)) - 1 }
 

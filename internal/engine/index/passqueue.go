@@ -14,8 +14,6 @@ const (
 	// down to minCycle, and again for a search that shares no pass.
 	maxCycle, minCycle = 24 * time.Millisecond, 3 * time.Millisecond
 	fullCycleCost      = 3 << 19
-	// A search that mostly scans sign planes is eager, and due within planeCycle.
-	planeCycle = 4 * time.Millisecond
 	// A search that finds fewer other searches in its passes is eager: one worker runs until it ends.
 	minPacedMemberCount = 2
 )
@@ -108,22 +106,16 @@ func (u *workUnit) runScans(scratch *scanScratch) (err error) {
 
 // addSearch schedules at least one scan of state. The shared ones are full scans.
 func (q *passQueue) addSearch(state *search, shared, unshared []*codeScan, now time.Duration) {
-	memberCount, blockCost, cycle := 0, 0, maxCycle
+	memberCount, cycle := 0, maxCycle
 	for _, scan := range shared {
-		if scan.scansPlanes() {
-			continue // Queries read different planes, so waiting for other queries gains little.
-		}
-		blockCost += scan.cost
 		if current := q.sharedPasses[scan.quantizer]; current != nil {
 			memberCount = max(memberCount, len(current.members))
 		}
 	}
-	for cost := blockCost; cost < fullCycleCost && cycle > minCycle; cost *= 2 {
+	for cost := sumCosts(shared); cost < fullCycleCost && cycle > minCycle; cost *= 2 {
 		cycle /= 2
 	}
-	if 2*blockCost < sumCosts(shared) {
-		memberCount, cycle = 0, max(cycle, planeCycle)
-	} else if memberCount == 0 {
+	if memberCount == 0 {
 		cycle /= 2
 	}
 	state.searchSchedule = searchSchedule{done: make(chan struct{}), isEager: len(shared) > 0 && memberCount < minPacedMemberCount}

@@ -1,33 +1,17 @@
 package index
 
-import "math"
+import (
+	"math"
 
-const (
-	// minProbedListCount lists of mean size cost as much as ranking the centroids, and cover calibration noise.
-	minProbedListCount = 4
-	// minRowsPerResult bounds the probed rows from below.
-	minRowsPerResult = 4
-	// The norm of a residual is its record's scale times the product of its direction and its decoded 4-bit code. That
-	// product is at most sqrt(paddedDimension) times the inverse of the code's step, which maxNibbleMagnitude rounds up,
-	// plus a rounding error whose standard deviation is 0.29. maxNibbleRoundingError is 7 of those.
-	maxNibbleMagnitude, maxNibbleRoundingError = 3, 2
+	"github.com/nerola/logvec/internal/engine/vector"
 )
 
-// computeListRadii derives listRadii from the records.
-func (x *Index) computeListRadii() {
-	x.listRadii = make([]float64, x.listCount)
-	recordSize, normPerScale := x.getRecordSize(), maxNibbleMagnitude*math.Sqrt(float64(x.paddedDimension))+maxNibbleRoundingError
-	for listIndex := range x.listRadii {
-		list, radius := x.getList(listIndex), minResidualNorm
-		for position := list.start; position < list.end; position++ {
-			factors := getRecordFactors(x.records, recordSize, uint32(position))
-			if radius = max(radius, readFloat(factors)*normPerScale); math.IsInf(readFloat(factors[4:]), -1) {
-				radius = infinity
-			}
-		}
-		x.listRadii[listIndex] = radius
-	}
-}
+const (
+	// A search first scans the minSeedListCount nearest lists of an Index, to lower the threshold. It continues up to
+	// maxSeedListCount lists until it has seen seedRowsPerResult allowed rows for each result.
+	minSeedListCount, maxSeedListCount = 4, 16
+	seedRowsPerResult                  = 4
+)
 
 // canSkipList reports whether every row within radius of a centroid is farther from the query than threshold.
 // centroidScore may be a lower bound on scoreCentroid. The test is the triangle inequality, or for inner product
@@ -41,41 +25,70 @@ func (c *codeQuery) canSkipList(centroidScore, radius, threshold float64) bool {
 	return minScore-c.distanceError-relativeRoundingError*math.Abs(centroidScore) > c.convertToScore(threshold)
 }
 
-// getProbeRowCount returns how many allowed rows a search for count results visits by ascending centroid score. It
-// extrapolates the two calibrated values as a power of count.
-func (x *Index) getProbeRowCount(count int) int {
-	low, high := float64(x.probeRowCounts[0]), float64(x.probeRowCounts[1])
-	exponent := math.Log(max(high/low, 1.5)) / math.Log(float64(calibratedCounts[1])/float64(calibratedCounts[0]))
-	rowCount := low * math.Pow(max(float64(count)/float64(calibratedCounts[0]), 1), exponent)
-	return max(int(min(rowCount, float64(x.rowCount))), minRowsPerResult*count, minProbedListCount*x.rowCount/x.listCount)
-}
-
-// scanNearestLists scans every list that canSkipList does not exclude. The order affects only the cost: the nearest
-// lists come first, to lower the threshold, and the others follow in storage order, which the CPU prefetches.
+// scanNearestLists scans the first lists of a full scan, and sets listScores. The order affects only the cost.
 func (c *codeScan) scanNearestLists(scratch *scanScratch) {
-	x, queue := c.index, &scratch.lists
-	queue.rankLists(c.query, &x.listCentroids)
-	scratch.isListVisited = resizeSlice(scratch.isListVisited, x.listCount)
-	clear(scratch.isListVisited)
-	for remainingRowCount := x.getProbeRowCount(c.search.query.Count); remainingRowCount > 0 && len(queue.lists) > 0; {
-		listIndex := queue.popNearestList(c.query, &x.listCentroids)
-		scratch.isListVisited[listIndex] = true
-		remainingRowCount -= c.probeList(listIndex, scratch)
-	}
-	for listIndex, isVisited := range scratch.isListVisited {
-		if !isVisited {
-			c.probeList(listIndex, scratch)
+	x, queue, allowedCount := c.index, &scratch.lists, 0
+	queue.rankLists(&c.query, &x.listCentroids)
+	c.listScores = append(c.listScores[:0], queue.scores...)
+	for listCount := range min(maxSeedListCount, x.listCount) {
+		if listCount >= minSeedListCount && allowedCount >= seedRowsPerResult*c.search.query.Count {
+			break
+		}
+		listIndex := queue.popNearestList(&c.query, &x.listCentroids)
+		// A longer list is left to the workers.
+		if list := x.getList(listIndex); list.end-list.start <= unitRowCount && c.mayNeedList(listIndex) {
+			allowedCount += c.scanList(&list, scratch)
+			c.listScores[listIndex] = float32(infinity)
 		}
 	}
 }
 
-// probeList scans a list unless it can be skipped, and returns the number of allowed rows that it scanned.
-func (c *codeScan) probeList(listIndex int, scratch *scanScratch) (allowedCount int) {
-	list, radius, threshold := c.index.getList(listIndex), c.index.listRadii[listIndex], c.search.candidates.getThreshold()
-	// The first test uses the bound from rankLists, and so does not read the centroid.
-	if list.start == list.end || c.query.canSkipList(float64(scratch.lists.scores[listIndex]), radius, threshold) ||
-		c.query.canSkipList(c.query.scoreCentroid(list.centroid), radius, threshold) {
-		return 0
+// mayNeedList reports whether a list is unscanned, and not excluded by the bound of its centroid's score.
+func (c *codeScan) mayNeedList(listIndex int) bool {
+	score := float64(c.listScores[listIndex])
+	return score != infinity && !c.query.canSkipList(score, c.index.listRadii[listIndex], c.search.getScanThreshold())
+}
+
+// countNeededRows returns the number of rows in the lists that the scan may need.
+func (c *codeScan) countNeededRows() (rowCount int) {
+	for listIndex := range c.listScores {
+		if c.mayNeedList(listIndex) {
+			start, end := c.index.getListRange(listIndex)
+			rowCount += end - start
+		} else {
+			c.listScores[listIndex] = float32(infinity)
+		}
 	}
-	return c.scanList(&list, scratch)
+	return rowCount
+}
+
+// scanListUnit is scanUnit for an Index with lists. Each list is scanned for the queries that cannot skip it.
+func scanListUnit(scans []*codeScan, unit int, scratch *scanScratch) {
+	x := scans[0].index
+	start, end := unit*unitRowCount, min((unit+1)*unitRowCount, x.rowCount)
+	for listIndex := x.findList(uint32(start)); start < end; listIndex++ {
+		list, members := x.getList(listIndex), scratch.members[:0]
+		list.start, list.end = start, min(list.end, end)
+		if start = list.end; list.start == list.end {
+			continue
+		}
+		if listIndex+1 < x.listCount && scans[0].listScores[listIndex+1] < math.MaxFloat32 {
+			vector.Prefetch(x.getCentroid(listIndex + 1))
+		}
+		for _, c := range scans {
+			if c.mayNeedList(listIndex) {
+				terms := c.query.computeCentroidTerms(list.centroid)
+				if !c.query.canSkipList(terms.base, x.listRadii[listIndex], c.search.getScanThreshold()) {
+					members = append(members, batchMember{scan: c, terms: terms})
+				}
+			}
+		}
+		scratch.members = members
+		for block := list.start / vector.BlockRowCount; block < countBlocks(list.end); block += tileBlockCount {
+			blockCount := min(countBlocks(list.end)-block, tileBlockCount)
+			scanForMembers(&list, block, blockCount, list.getBlocks(block+blockCount, blockCount, x.getBlockSize()), scratch)
+		}
+		clear(members)
+	}
+	scratch.pipeline.refinePendingBatch(scratch)
 }

@@ -70,7 +70,7 @@ func TestNoListIsSkippedAtTheDistanceOfOneOfItsRows(t *testing.T) {
 				var query codeQuery
 				query.prepareQuery(x.quantizer, values, false, false)
 				for row := range uint32(data.rowCount) {
-					listIndex, distance := x.findList(x.positions[row]), vector.ComputeRankingDistance(space, values, data.getVector(row))
+					listIndex, distance := x.findList(x.getPosition(row)), vector.ComputeRankingDistance(space, values, data.getVector(row))
 					if query.canSkipList(query.scoreCentroid(x.getCentroid(listIndex)), x.listRadii[listIndex], distance) {
 						t.Fatalf("space=%s dimension=%d: list_index=%d is skipped at distance=%g of its row=%d", spaceNames[space], dimension, listIndex, distance, row)
 					}

@@ -157,12 +157,10 @@ type codeArray struct {
 type rowEncoder struct {
 	*quantizer
 	transformed, scratch []float32
-	// These cover the residuals of the encoded rows. A bias is that for a centroid of zero.
-	biases, squaredNorms valueRange
 }
 
 func newRowEncoder(q *quantizer) *rowEncoder {
-	return &rowEncoder{q, make([]float32, q.paddedDimension), make([]float32, q.paddedDimension), emptyRange, emptyRange}
+	return &rowEncoder{q, make([]float32, q.paddedDimension), make([]float32, q.paddedDimension)}
 }
 
 // transformRow writes row in the code space to destination, or zeros if it is too large to encode.
@@ -182,7 +180,6 @@ func (e *rowEncoder) encodeRow(codes codeArray, position int, row, centroid []fl
 	if residual := e.transformed; e.transformVector(residual, e.scratch, row, rowScale) {
 		vector.ScaleAndSubtract(residual, residual, 1, centroid)
 		squaredNorm := vector.ComputeDotProduct(residual, residual)
-		e.squaredNorms.addValue(squaredNorm)
 		if norm := float32(math.Sqrt(float64(squaredNorm))); norm >= minResidualNorm {
 			products = vector.EncodeResidual(block, blockRow, record[:e.paddedDimension/2], residual, centroid, norm)
 			signScale, nibbleScale = vector.RoundUpToBfloat16(squaredNorm/products.SignResidual), squaredNorm/products.NibbleResidual
@@ -196,7 +193,6 @@ func (e *rowEncoder) encodeRow(codes codeArray, position int, row, centroid []fl
 			rowTerm = squaredNorm / 2
 		}
 	}
-	e.biases.addValue(rowTerm)
 	vector.SetSignFactors(block, blockRow, signScale, rowTerm+signScale*products.SignCentroid)
 	putFloats(record[e.paddedDimension/2:], nibbleScale, rowTerm+nibbleScale*products.NibbleCentroid)
 }
@@ -212,9 +208,9 @@ func putFloats(destination []byte, values ...float32) {
 	}
 }
 
-func readFloat(data []byte) float64 {
-	return float64(math.Float32frombits(binary.LittleEndian.Uint32(data)))
-}
+func readFloat(data []byte) float64 { return float64(readFloat32(data)) }
+
+func readFloat32(data []byte) float32 { return math.Float32frombits(binary.LittleEndian.Uint32(data)) }
 
 // resizeSlice returns a slice of length elements with undefined contents, reusing buffer if it can.
 func resizeSlice[T any](buffer []T, length int) []T {

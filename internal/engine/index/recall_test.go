@@ -18,6 +18,7 @@ var (
 	rowCountFlag   = flag.Int("index.rows", 100_000, "row count of BenchmarkRecall, BenchmarkBuild and BenchmarkSearch")
 	dimensionFlag  = flag.Int("index.dimension", 384, "dimension of the benchmarks")
 	vectorFileFlag = flag.String("index.vectors", "", "file of little-endian float32 rows, for the benchmarks' distribution named file")
+	queryFileFlag  = flag.String("index.queries", "", "file of queries for -index.vectors (default: its last rows)")
 )
 
 // recallScenario is a result count and a filter.
@@ -93,13 +94,20 @@ func loadBenchmarkDataset(b *testing.B, name string, queryCount int) *dataset {
 	if *vectorFileFlag == "" {
 		b.Skip("-index.vectors is not set")
 	}
-	contents, err := os.ReadFile(*vectorFileFlag)
-	if err != nil {
-		b.Fatal(err)
+	readVectors := func(path string) []float32 {
+		contents, err := os.ReadFile(path)
+		if err != nil {
+			b.Fatal(err)
+		}
+		return wire.CastFromBytes[float32](contents)
 	}
-	vectors := wire.CastFromBytes[float32](contents)
-	rowCount := min(len(vectors)/dimension-queryCount, *rowCountFlag)
-	return &dataset{dimension, rowCount, vectors[:rowCount*dimension], slices.Collect(slices.Chunk(vectors[len(vectors)-queryCount*dimension:], dimension))}
+	vectors := readVectors(*vectorFileFlag)
+	rowCount, queries := min(len(vectors)/dimension-queryCount, *rowCountFlag), vectors
+	if *queryFileFlag != "" {
+		queries = readVectors(*queryFileFlag)
+	}
+	queries = queries[len(queries)-queryCount*dimension:]
+	return &dataset{dimension, rowCount, vectors[:rowCount*dimension], slices.Collect(slices.Chunk(queries, dimension))}
 }
 
 // BenchmarkRecall prints the recall of an Index and of a Set for every distribution, space and

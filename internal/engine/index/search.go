@@ -1,7 +1,8 @@
 // Package index answers nearest-neighbour queries over append-only vector sets and immutable indexes.
 //
-// Every search has two phases. A scan of compact codes gives each allowed row a lower and an upper
-// bound on its distance; the k-th smallest upper bound is a threshold that all parts share. A rerank
+// A search has three phases. A scan of compact codes in memory gives each allowed row a lower and an upper
+// bound on its distance; the k-th smallest upper bound is a threshold that all parts share. A refinement
+// narrows the bounds of the best rows of each Index with their 4-bit codes, which may be on a disk. A rerank
 // then reads float32 vectors by ascending lower bound, until no bound is below the k-th exact distance.
 // Bounds and thresholds are those of vector.ComputeRankingDistance; only results are rounded.
 //
@@ -9,7 +10,7 @@
 //	below 64         none: float32 scan
 //	below 4,096      int8, with strict bounds: the result is exact
 //	more             1-bit scan and 4-bit refinement, with statistical bounds; an Index adds IVF lists
-//	                 if calibration shows that they prune
+//	                 if calibration finds structure, and otherwise a second bit
 //
 // Invariants:
 //   - A search returns exactly min(k, allowed rows) distinct allowed rows, with exact distances, except for those
@@ -70,7 +71,7 @@ type Query struct {
 
 // MergeHints describe which results a caller keeps when it merges them with those of similar parts elsewhere. The zero value keeps all.
 type MergeHints struct {
-	// KeptShare, if positive, is their mean share. The recall of the other results may be lower.
+	// KeptShare, if positive, is their mean share.
 	KeptShare float32
 	// If HasDistanceLimit is set, results whose unrounded distance is at or above DistanceLimit are omitted.
 	DistanceLimit    float32
@@ -98,12 +99,14 @@ type search struct {
 	candidates   candidateSet
 	nearest      nearestRows
 	allowedCount int
-	// resultShare comes from predictResultShare. It is 1 in a repeated scan, which predicts nothing.
-	resultShare float64
-	isRepeated  bool
+	// pending holds the rows of each Index that wait for their refinement. Its row numbers are positions.
+	pending candidateSet
+	refinement
 	// scannedRowCount counts the allowed rows of the first 1-bit scans.
 	scannedRowCount atomic.Int64
 	scans           []*codeScan
+	// partScans holds the element of scans of each part, or nil.
+	partScans []*codeScan
 	searchSchedule
 
 	scratch     scanScratch
@@ -159,14 +162,15 @@ func (s *Searcher) Search(ctx context.Context, query Query, parts []Part, destin
 
 // completeResult reranks the candidates, and verifies the threshold. Upper bounds are statistical, and the
 // smallest of very many can all be too low. The scan has then rejected rows that are nearer than the last
-// result, so it is repeated with that exact distance as its threshold. The same holds for a predicted threshold.
+// result, so it is repeated with that exact distance as its threshold.
 func (s *search) completeResult(ctx context.Context, searcher *Searcher) error {
-	threshold := s.candidates.getThreshold()
-	if err := s.rerankAllRows(ctx); err != nil || s.nearest.limit <= threshold+relativeRoundingError*math.Abs(threshold) && s.matchesPrediction() {
+	if err := s.rerankAllRows(ctx); err != nil || s.query.IsCopyLookup() { // The threshold of a lookup is exact.
 		return err
 	}
+	if threshold := s.getScanThreshold(); s.nearest.limit <= threshold+relativeRoundingError*math.Abs(threshold) {
+		return nil
+	}
 	firstRows := slices.Clone(s.nearest.rows)
-	s.isRepeated = true
 	if err := s.collectCandidates(ctx, searcher, s.query, s.parts, s.nearest.limit); err != nil {
 		return err
 	}
@@ -177,11 +181,21 @@ func (s *search) completeResult(ctx context.Context, searcher *Searcher) error {
 	return nil
 }
 
+// rerankAllRows refines the pending rows up to the estimated distance of the last result, and reranks. It then does the same
+// up to the exact distance, which rarely adds a row. So the vectors, which may be in the object store, take few rounds.
 func (s *search) rerankAllRows(ctx context.Context) error {
-	if err := s.rerankCandidates(ctx); err != nil {
-		return err
+	for _, nearest := range [...]*nearestRows{&s.estimates, &s.nearest} {
+		if err := s.refinePendingRows(ctx, nearest); err != nil {
+			return err
+		}
+		if err := s.rerankCandidates(ctx); err != nil {
+			return err
+		}
+		if err := s.rerankDeferredRows(ctx); err != nil {
+			return err
+		}
 	}
-	return s.rerankDeferredRows(ctx)
+	return nil
 }
 
 func (s *search) clearPlan() {
@@ -189,7 +203,7 @@ func (s *search) clearPlan() {
 		scan.scanTarget = scanTarget{}
 	}
 	clear(s.filters)
-	s.scans, s.filters = s.scans[:0], s.filters[:0]
+	s.scans, s.partScans, s.filters = s.scans[:0], s.partScans[:0], s.filters[:0]
 }
 
 // release drops the references to the caller's memory, and returns the state to the pool.
@@ -197,8 +211,8 @@ func (s *search) release() {
 	s.clearPlan()
 	clear(s.parts)
 	s.ranking = vector.RankingQuery{}
-	s.query, s.meter, s.done, s.candidates.deferred, s.isRepeated = Query{}, nil, nil, nil, false
-	if max(cap(s.candidates.rows), cap(s.nearest.rows)) <= maxPooledRowCount {
+	s.query, s.meter, s.done, s.candidates.deferred, s.pending.deferred = Query{}, nil, nil, nil, nil
+	if max(cap(s.candidates.rows), cap(s.pending.rows)/2, cap(s.nearest.rows)) <= maxPooledRowCount {
 		searchPool.Put(s)
 	}
 }
@@ -210,7 +224,7 @@ func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, quer
 	minDistance := getMinDistance(query.Space, queryNorm)
 	if query.IsCopyLookup() {
 		minDistance = vector.ComputeRankingDistance(query.Space, query.Vector, query.Vector)
-		exactThreshold, s.isRepeated = minDistance, true
+		exactThreshold = minDistance
 	}
 	// No search has 2^31 rows; the bound keeps arithmetic on the count from overflowing.
 	query.Count = min(query.Count, math.MaxInt32)
@@ -222,14 +236,15 @@ func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, quer
 	}
 	s.candidates.reset(query.Count, minDistance, exactThreshold)
 	s.candidates.isCopyLookup = query.IsCopyLookup()
+	s.candidates.lowerThresholdLocked(s.nearest.limit)
+	s.pending.reset(max(query.Count, SmallResultCount), minDistance, exactThreshold)
+	s.pending.lowerThresholdLocked(s.nearest.limit)
+	s.estimates.reset(query.Count)
 	s.scannedRowCount.Store(0)
-	s.allowedCount, s.resultShare = 0, 1
+	s.allowedCount = 0
 	for partIndex := range parts {
-		s.filters = append(s.filters, newRowFilter(&parts[partIndex]))
+		s.filters, s.partScans = append(s.filters, newRowFilter(&parts[partIndex])), append(s.partScans, nil)
 		s.allowedCount += s.filters[partIndex].allowedCount
-	}
-	if !s.isRepeated {
-		s.resultShare = predictResultShare(&query, s.allowedCount)
 	}
 	for partIndex := range parts {
 		if err := s.planPart(ctx, partIndex, queryNorm); err != nil {
@@ -237,7 +252,7 @@ func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, quer
 		}
 	}
 	if err := s.runScans(ctx, searcher); err != nil {
-		return err // Pruning can sort for milliseconds, and a failed search has no processor slot.
+		return err // Pruning can take milliseconds, and a failed search has no processor slot.
 	}
 	s.candidates.pruneRowsLocked()
 	return nil
@@ -245,14 +260,17 @@ func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, quer
 
 // runScans divides the scans between the calling goroutine and the workers of searcher.
 func (s *search) runScans(ctx context.Context, searcher *Searcher) error {
-	fullScanCount, allowedCount := 0, 0
+	fullScanCount := 0
 	for index, scan := range s.scans {
 		if scan.method == scanAllTiles {
 			s.scans[index], s.scans[fullScanCount] = s.scans[fullScanCount], scan
-			fullScanCount, allowedCount = fullScanCount+1, allowedCount+scan.filter.allowedCount
+			fullScanCount++
 		}
 	}
 	shared, unshared := s.scans[:fullScanCount], s.scans[fullScanCount:]
+	if err := s.scanNearestLists(ctx, shared); err != nil {
+		return err
+	}
 	if sumCosts(shared) < minSharedCost {
 		shared, unshared = nil, s.scans
 	}
@@ -266,6 +284,33 @@ func (s *search) runScans(ctx context.Context, searcher *Searcher) error {
 		return searcher.waitForScans(ctx, s)
 	}
 	return s.runInlineScans(ctx, s.scans[:len(shared)+len(unshared)])
+}
+
+// scanNearestLists begins the full scans that have lists, and sets their costs to those of the remaining lists.
+func (s *search) scanNearestLists(ctx context.Context, scans []*codeScan) error {
+	rowCount := 0
+	for _, scan := range scans {
+		if scan.hasLists() {
+			x := scan.index
+			if err := s.chargeWork(ctx, centroidCost*x.listCount+minSeedListCount*x.rowCount/x.listCount); err != nil {
+				return err
+			}
+			scan.scanNearestLists(&s.scratch)
+			rowCount += x.rowCount
+		}
+	}
+	// The 4-bit bounds of a few rows give a much lower threshold than the 1-bit bounds of all.
+	if rowCount >= minSharedCost {
+		if err := s.refineNearestRows(ctx, s.candidates.getThreshold(), s.getFirstRoundLength()); err != nil {
+			return err
+		}
+	}
+	for _, scan := range scans {
+		if scan.hasLists() {
+			scan.cost = setupCost + scan.countNeededRows()
+		}
+	}
+	return nil
 }
 
 // chargeWork charges cost to the caller's meter, and returns an error if the search must end.
@@ -294,7 +339,7 @@ func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64)
 		return s.scanExactly(ctx, partIndex, &target.filter)
 	}
 	if part.Index != nil && s.allowedCount <= maxExactCount {
-		s.addUnboundedRows(partIndex, &target.filter, &s.scratch)
+		s.addUnboundedRows(partIndex, &target.filter)
 		return nil
 	}
 	if part.Index != nil {
@@ -312,7 +357,10 @@ func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64)
 	}
 	if target.quantizer != nil {
 		scan := s.addScan(target)
-		if scan.chooseMethod(); scan.method != scanAllTiles || scan.prepareQuery(&scan.ownQuery) {
+		if scan.chooseMethod(); scan.prepareQuery() {
+			if s.partScans[partIndex] = scan; scan.hasLists() {
+				return s.chargeWork(ctx, min(target.filter.allowedCount, target.filter.rowCount-target.filter.allowedCount))
+			}
 			return nil
 		}
 		scan.scanTarget, s.scans = scanTarget{}, s.scans[:len(s.scans)-1]
@@ -332,10 +380,8 @@ func (s *search) addScan(target scanTarget) *codeScan {
 }
 
 // addUnboundedRows leaves the allowed rows to the rerank.
-func (s *search) addUnboundedRows(partIndex int, filter *rowFilter, scratch *scanScratch) {
-	s.candidates.mutex.Lock()
-	defer s.candidates.mutex.Unlock()
-	cursor := 0
+func (s *search) addUnboundedRows(partIndex int, filter *rowFilter) {
+	cursor, scratch := 0, &s.scratch
 	for rows := filter.readBatch(&cursor, scratch.rows[:]); len(rows) > 0; rows = filter.readBatch(&cursor, scratch.rows[:]) {
 		for _, row := range rows {
 			s.candidates.addRowLocked(partIndex, boundedRow{-infinity, infinity, row})
@@ -367,16 +413,14 @@ func (s *search) scanExactly(ctx context.Context, partIndex int, filter *rowFilt
 			return err
 		}
 	}
-	// matchesPrediction needs a threshold that does not come from MergeHints.DistanceLimit.
-	if len(s.nearest.rows) == s.query.Count {
-		s.candidates.lowerThresholdLocked(s.nearest.limit)
-	}
+	s.candidates.lowerThresholdLocked(s.nearest.limit)
 	return nil
 }
 
 // rerankCandidates computes exact distances by ascending lower bound, while a candidate can improve the result.
 func (s *search) rerankCandidates(ctx context.Context) error {
 	candidates := s.candidates.rows
+	s.candidates.rows = candidates[:0]
 	slices.SortFunc(candidates, compareDistances)
 	// The first batch holds most of the result, and its last distance excludes most other candidates.
 	maxBatchLength := min(s.query.Count+s.query.Count/4+1, batchRowCount)

@@ -138,7 +138,7 @@ func TestUnsharedScansFormFewUnitsInArrivalOrder(t *testing.T) {
 	for index := range searches {
 		state := &searches[index]
 		for range scanCount {
-			state.addScan(scanTarget{search: state, method: scanNearestLists, cost: maxUnsharedCost / scansPerUnit})
+			state.addScan(scanTarget{search: state, method: gatherAllowedRows, cost: maxUnsharedCost / scansPerUnit})
 		}
 		queue.addSearch(state, nil, state.scans, time.Duration(index))
 	}

@@ -16,6 +16,8 @@ type signBatch struct {
 	members       []batchMember
 	// offsets lists the rows that passed, relative to firstPosition, for one member after another.
 	offsets []uint32
+	// products is parallel to offsets, for an Index.
+	products []float32
 	// allowedCount is the number of rows that the filter allowed, if there is one member.
 	allowedCount int
 
@@ -36,32 +38,43 @@ func (b *signBatch) addMember(member batchMember) {
 
 // scanBlocks lists the rows of b.list that pass for each member, in blockCount blocks from firstBlock on. It
 // prefetches nextBlocks and the listed records of pending.
-func (b *signBatch) scanBlocks(firstBlock, blockCount int, nextBlocks []byte, pending *signBatch) {
+func (b *signBatch) scanBlocks(firstBlock, blockCount int, nextBlocks []byte, pending *signBatch, scratch *scanScratch) {
 	var scans [vector.MaxScanCount]vector.SignScan
 	for index := range b.members {
 		c, terms, masks := b.members[index].scan, &b.members[index].terms, b.masks[index][:blockCount]
 		c.fillAllowedMasks(masks, &b.list, firstBlock)
 		scans[index] = vector.SignScan{
-			Tables: &c.query.tables, Masks: masks, Margin: terms.getSignMargin(),
-			Limit: c.query.getScoreLimit(terms, c.search.candidates.getThreshold()),
+			Tables: &c.query.tables, Masks: masks, Sums: scratch.sums[index][:blockCount*vector.BlockRowCount],
+			Margin: float32(terms.signMargin), Limit: c.query.getScoreLimit(terms, c.search.getScanThreshold()),
 		}
 	}
 	if len(b.members) == 1 {
 		b.allowedCount = countSetBits(scans[0].Masks)
 	}
-	q := b.members[0].scan.quantizer
+	q, x := b.members[0].scan.quantizer, b.members[0].scan.index
 	prefetch := vector.ScanPrefetch{Blocks: nextBlocks, Stride: q.getRecordSize(), Rows: pending.offsets}
-	if len(pending.offsets) > 0 {
+	switch {
+	case len(pending.offsets) == 0 || x != nil && x.HasLists():
+		prefetch.Rows = nil
+	case x == nil:
 		prefetch.Records = pending.list.records[pending.firstPosition*prefetch.Stride:]
+	default:
+		prefetch.Stride = vector.GetSecondBitSize(q.paddedDimension)
+		prefetch.Records = x.secondBits[pending.firstPosition*prefetch.Stride:]
 	}
 	blocks := b.list.getBlocks(firstBlock, blockCount, q.getBlockSize())
 	vector.ScanBlocks(scans[:len(b.members)], blocks, &prefetch)
-	b.members[0].scan.index.verifyCodes(blocks)
+	x.verifyCodes(blocks)
 	b.firstPosition = firstBlock * vector.BlockRowCount
 	for index := range b.members {
 		b.offsets = slices.Grow(b.offsets, blockCount*vector.BlockRowCount)
-		b.members[index].endIndex = len(b.offsets) + len(vector.ListPositions(b.offsets[len(b.offsets):], scans[index].Masks))
-		b.offsets = b.offsets[:b.members[index].endIndex]
+		startIndex := len(b.offsets)
+		endIndex := startIndex + len(vector.ListPositions(b.offsets[startIndex:], scans[index].Masks))
+		b.offsets, b.members[index].endIndex = b.offsets[:endIndex], endIndex
+		if x != nil {
+			b.products = slices.Grow(b.products[:startIndex], endIndex-startIndex)[:endIndex]
+			scans[index].GetProducts(b.products[startIndex:], b.offsets[startIndex:])
+		}
 	}
 }
 
@@ -70,16 +83,16 @@ func (b *signBatch) refineRows(scratch *scanScratch) {
 	startIndex := 0
 	for index := range b.members {
 		member := &b.members[index]
-		if member.endIndex > startIndex {
-			member.scan.refinePositions(&b.list, &member.terms, b.firstPosition, b.offsets[startIndex:member.endIndex], scratch)
+		switch offsets := b.offsets[startIndex:member.endIndex]; {
+		case len(offsets) == 0:
+		case member.scan.index == nil:
+			member.scan.refinePositions(&b.list, &member.terms, b.firstPosition, offsets, scratch)
+		default:
+			member.scan.addPendingRows(&member.terms, b.firstPosition, offsets, b.products[startIndex:], scratch)
 		}
 		startIndex, member.scan = member.endIndex, nil
 	}
 	b.list, b.members, b.offsets = codeList{}, nil, b.offsets[:0]
-}
-
-func (l *codeList) getEndBlock() int {
-	return (l.end + vector.BlockRowCount - 1) / vector.BlockRowCount
 }
 
 // getBlocks returns up to blockCount sign blocks from firstBlock on.
@@ -97,7 +110,7 @@ type scanPipeline struct {
 func (p *scanPipeline) getNextBatch() *signBatch { return &p.batches[p.nextIndex] }
 
 func (p *scanPipeline) runNextBatch(firstBlock, blockCount int, nextBlocks []byte, scratch *scanScratch) {
-	p.getNextBatch().scanBlocks(firstBlock, blockCount, nextBlocks, &p.batches[1-p.nextIndex])
+	p.getNextBatch().scanBlocks(firstBlock, blockCount, nextBlocks, &p.batches[1-p.nextIndex], scratch)
 	p.refinePendingBatch(scratch)
 	p.nextIndex = 1 - p.nextIndex
 }
@@ -108,8 +121,11 @@ func (p *scanPipeline) refinePendingBatch(scratch *scanScratch) {
 
 // scanList scans list for one query, refines the rows that pass, and returns the number of allowed rows.
 func (c *codeScan) scanList(list *codeList, scratch *scanScratch) (allowedCount int) {
-	pipeline, terms := &scratch.pipeline, c.query.computeCentroidTerms(list.centroid)
-	endBlock := list.getEndBlock()
+	pipeline, terms := &scratch.pipeline, c.terms
+	if c.index == nil || c.index.HasLists() {
+		terms = c.query.computeCentroidTerms(list.centroid)
+	}
+	endBlock := countBlocks(list.end)
 	for blockIndex := list.start / vector.BlockRowCount; blockIndex < endBlock; {
 		scannedCount := int(c.search.scannedRowCount.Load())
 		blockCount := min(endBlock-blockIndex, 1+scannedCount/(2*vector.BlockRowCount), tileBlockCount)
@@ -126,53 +142,57 @@ func (c *codeScan) scanList(list *codeList, scratch *scanScratch) (allowedCount 
 	return allowedCount
 }
 
-// scanUnit runs one work unit of full scans of one part. Units may run concurrently and in any order. Each call of the kernel serves a
-// group of queries and prefetches its share of the next tile, so that memory is read throughout.
+// scanUnit runs one work unit of full scans of one part. Units may run concurrently and in any order.
 func scanUnit(scans []*codeScan, unit int, scratch *scanScratch) {
-	if scans[0].scansPlanes() {
-		for _, c := range scans {
-			c.scanPlaneUnit(unit, scratch)
-		}
+	if scans[0].hasLists() {
+		scanListUnit(scans, unit, scratch)
 		return
 	}
 	firstTile, endTile := unit*unitTileCount, (unit+1)*unitTileCount
 	for tileIndex := firstTile; tileIndex < endTile; tileIndex++ {
-		scanIndexes := scratch.scanIndexes[:0]
-		for scanIndex, c := range scans {
+		members := scratch.members[:0]
+		for _, c := range scans {
 			// A partial tile of a Set has a different length in each snapshot.
 			switch remainingRowCount := c.filter.rowCount - tileIndex*tileRowCount; {
 			case remainingRowCount >= tileRowCount && c.search.scannedRowCount.Load() >= warmUpRowCount:
-				scanIndexes = append(scanIndexes, scanIndex)
+				terms := c.terms
+				if c.index == nil {
+					terms = c.query.computeCentroidTerms(c.tiles[tileIndex].centroid)
+				}
+				members = append(members, batchMember{scan: c, terms: terms})
 			case remainingRowCount > 0:
 				list := c.getTile(tileIndex)
 				c.scanList(&list, scratch)
 			}
 		}
-		if scratch.scanIndexes = scanIndexes; len(scanIndexes) == 0 {
+		if scratch.members = members; len(members) == 0 {
 			continue
 		}
-		first, groupCount := scans[scanIndexes[0]], (len(scanIndexes)+vector.MaxScanCount-1)/vector.MaxScanCount
+		first := members[0].scan
 		list := first.getTile(tileIndex)
 		var nextBlocks []byte
-		if groupCount > 1 && tileIndex+1 < endTile && (tileIndex+1)*tileRowCount < first.filter.rowCount {
+		if tileIndex+1 < endTile && (tileIndex+1)*tileRowCount < first.filter.rowCount {
 			next := first.getTile(tileIndex + 1)
 			nextBlocks = next.getBlocks(next.start/vector.BlockRowCount, tileBlockCount, first.quantizer.getBlockSize())
 		}
-		for group := range groupCount {
-			batch := scratch.pipeline.getNextBatch()
-			batch.list = list
-			for _, scanIndex := range getShare(scanIndexes, group, groupCount) {
-				c := scans[scanIndex]
-				terms := c.terms
-				if c.index == nil {
-					terms = c.query.computeCentroidTerms(list.centroid)
-				}
-				batch.addMember(batchMember{scan: c, terms: terms})
-			}
-			scratch.pipeline.runNextBatch(list.start/vector.BlockRowCount, tileBlockCount, getShare(nextBlocks, group, groupCount), scratch)
-		}
+		scanForMembers(&list, list.start/vector.BlockRowCount, tileBlockCount, nextBlocks, scratch)
+		clear(members)
 	}
 	scratch.pipeline.refinePendingBatch(scratch)
+}
+
+// scanForMembers scans blockCount blocks of list from firstBlock on, for scratch.members. Each call of the kernel serves a
+// group of them and prefetches its share of nextBlocks, so that memory is read throughout.
+func scanForMembers(list *codeList, firstBlock, blockCount int, nextBlocks []byte, scratch *scanScratch) {
+	groupCount := (len(scratch.members) + vector.MaxScanCount - 1) / vector.MaxScanCount
+	if groupCount == 1 {
+		nextBlocks = nil
+	}
+	for group := range groupCount {
+		batch := scratch.pipeline.getNextBatch()
+		batch.list, batch.members = *list, append(batch.memberBuffer[:0], getShare(scratch.members, group, groupCount)...)
+		scratch.pipeline.runNextBatch(firstBlock, blockCount, getShare(nextBlocks, group, groupCount), scratch)
+	}
 }
 
 // getShare returns part index of count nearly equal parts of values.

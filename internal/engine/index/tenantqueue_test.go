@@ -14,7 +14,7 @@ func TestTenantsWithDueUnitsGetEqualWorkerCounts(t *testing.T) {
 		state := &search{meter: new(overload.Meter)}
 		state.meter.Start(t.Context(), overload.NewScheduler(overload.Config{}, nil), tenant)
 		for range unitCount {
-			state.addScan(scanTarget{search: state, method: scanNearestLists, cost: maxUnsharedCost})
+			state.addScan(scanTarget{search: state, method: gatherAllowedRows, cost: maxUnsharedCost})
 		}
 		queue.addSearch(state, nil, state.scans, dueTime)
 	}

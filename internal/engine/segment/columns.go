@@ -24,6 +24,9 @@ const (
 const (
 	// ColumnInsertionOffset is not a field of a record, but a Reader reads it like one.
 	ColumnInsertionOffset = columnCount + iota
+	// These are the 4-bit records of a vector index, with and without their own checksums. See recordFile.
+	columnChecksummedRecord
+	columnPlainRecord
 	// ReadableColumnCount exceeds every Column.
 	ReadableColumnCount
 )

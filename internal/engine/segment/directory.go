@@ -93,7 +93,7 @@ func (d *directory) readTypedSections(reader *wire.Reader, bodySize int) {
 
 // getChecksumSize returns the size of the checksum after each present value of column.
 func (d *directory) getChecksumSize(column Column) int {
-	if d.hasValueChecksums && column < ColumnID {
+	if d.hasValueChecksums && column < ColumnID || column == columnChecksummedRecord {
 		return checksumSize
 	}
 	return 0

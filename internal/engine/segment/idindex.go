@@ -29,6 +29,8 @@ type idIndex struct {
 	// bucketStarts[(hash - first hash) >> bucketShift] is the first entry of a bucket of 4 to 16 entries.
 	bucketStarts []uint32
 	bucketShift  int
+	// filter is set if entries are mapped.
+	filter idFilter
 	// overflowEntries holds the rows of the buckets above maxScannedBucketLength, sorted by their hash with overflowSeed.
 	overflowEntries []uint64
 }
@@ -51,6 +53,9 @@ func (x *idIndex) openIndex(entries numberArray[uint64]) bool {
 		x.bucketShift = max(0, bits.Len64(hashSpan)-bits.Len(uint(entryCount/8)))
 		x.bucketStarts = make([]uint32, hashSpan>>x.bucketShift+2)
 	}
+	if entries.mappedFile != nil {
+		x.filter = newIDFilter(entryCount, x.firstEntry, x.lastEntry)
+	}
 	var previous uint64
 	for startIndex, values := range x.entries.iterateRanges(0, entryCount) {
 		for index, entry := range values {
@@ -58,6 +63,9 @@ func (x *idIndex) openIndex(entries numberArray[uint64]) bool {
 				return false
 			}
 			previous = entry
+			if x.filter.words != nil {
+				x.filter.addHash(entry)
+			}
 			if x.bucketStarts != nil {
 				x.bucketStarts[x.findBucket(entry)+1]++
 			}
@@ -127,7 +135,7 @@ func (x *idIndex) findEntries(window *entryWindow, hash uint64) (entries []uint6
 		start, _ = slices.BinarySearch(entries, firstEntry)
 	} else {
 		bucket := x.findBucket(hash)
-		if bucket >= uint64(len(x.bucketStarts)-1) {
+		if bucket >= uint64(len(x.bucketStarts)-1) || !x.filter.mayContainHash(hash) {
 			return nil, false
 		}
 		bucketStart, bucketEnd := int(x.bucketStarts[bucket]), int(x.bucketStarts[bucket+1])
@@ -206,11 +214,13 @@ func (s *Indexed) prefetchBuckets(hashes []uint64) {
 	if x.bucketStarts == nil {
 		return
 	}
-	var starts [maxPreloadCount]uint32
-	for index, hash := range hashes {
-		starts[index] = x.bucketStarts[min(x.findBucket(hash), uint64(len(x.bucketStarts)-2))]
+	starts := make([]uint32, 0, maxPreloadCount)
+	for _, hash := range hashes {
+		if x.filter.mayContainHash(hash) {
+			starts = append(starts, x.bucketStarts[min(x.findBucket(hash), uint64(len(x.bucketStarts)-2))])
+		}
 	}
-	for _, start := range starts[:len(hashes)] {
+	for _, start := range starts {
 		chunk := s.file.alignExtent(extent{x.entries.position + 8*int(start), 8}, chunkSize)
 		vector.Prefetch(s.file.getUnverifiedBytes(chunk))
 	}

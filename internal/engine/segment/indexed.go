@@ -19,6 +19,8 @@ type Indexed struct {
 	// fields is parallel to directory.fields. An element is nil until it is fetched.
 	fields           []atomic.Pointer[fieldIndex]
 	fieldMemoryBytes atomic.Int64
+	// scanBytes is the size of the codes that OpenVectors has loaded.
+	scanBytes        atomic.Int64
 	rankColumnCount  atomic.Int32
 	insertionOffsets numberArray[collection.Offset]
 	ids              idIndex
@@ -144,8 +146,8 @@ func (s *Indexed) IsInInsertionOrder() bool { return true }
 // segment on the heap.
 func (s *Indexed) GetMemoryBytes() int64 {
 	size := len(s.file.body)
-	if d := &s.directory; s.file.source != nil {
-		size = d.vectorIndex.length + d.idIndex.length + d.insertionOffsets.length + len(s.file.trailer)
+	if s.file.source != nil {
+		size = int(s.scanBytes.Load()) + 8*len(s.ids.filter.words) + len(s.file.trailer)
 		size += 8*len(s.file.derivedChecksums) + chunkChecksumsSize*int(s.file.derivedBlockCount.Load())
 	}
 	return int64(size+4*len(s.ids.bucketStarts)+8*cap(s.ids.overflowEntries)) + s.fieldMemoryBytes.Load()

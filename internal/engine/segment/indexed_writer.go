@@ -195,6 +195,8 @@ func (w *indexedWriter) writeVectorIndex(ctx context.Context) error {
 	position, reader := w.output.bodySize, w.contents.Rows
 	_, err := index.Build(ctx, index.BuildInput{
 		Space: w.directory.space, Dimension: w.directory.dimension, RowCount: w.directory.rowCount, Trials: w.contents.Trials,
+		UsesFirstFormat: w.contents.ClusterVersion < version.PagedIndexes,
+		ChecksumSeed:    getInitialChecksum(w.directory.checksumSalt, position),
 		Fetch: func(_ context.Context, rows []uint32, destination []float32) error {
 			output := wire.CastToBytes(destination)
 			for _, row := range rows {

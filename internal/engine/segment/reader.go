@@ -163,7 +163,7 @@ func (r *Reader) getBytes(request *ValueRequest) []byte {
 	return source.data[e.position-source.position:][:e.length:e.length]
 }
 
-// columnReader is the state of visitColumn.
+// columnReader is a pooled Reader with its requests.
 type columnReader struct {
 	Reader
 	requests []ValueRequest
@@ -171,15 +171,22 @@ type columnReader struct {
 
 var columnReaderPool = sync.Pool{New: func() any { return new(columnReader) }}
 
+func acquireColumnReader(isPrefetched bool) *columnReader {
+	r := columnReaderPool.Get().(*columnReader)
+	r.requests, r.isPrefetched = r.requests[:0], isPrefetched
+	return r
+}
+
+func (r *columnReader) releaseReader() {
+	r.Reset()
+	clear(r.requests)
+	columnReaderPool.Put(r)
+}
+
 // visitColumn passes the index and the value of each of rows to visit, which must not retain the value.
 func (s *Indexed) visitColumn(ctx context.Context, rows []uint32, column Column, visit func(int, []byte)) error {
-	r := columnReaderPool.Get().(*columnReader)
-	defer func() {
-		r.Reset()
-		clear(r.requests)
-		columnReaderPool.Put(r)
-	}()
-	r.requests, r.isPrefetched = r.requests[:0], column == ColumnVector // See index.Query.Prefetch.
+	r := acquireColumnReader(column == ColumnVector) // See index.Query.Prefetch.
+	defer r.releaseReader()
 	for _, row := range rows {
 		r.requests = append(r.requests, ValueRequest{Segment: s, Row: row, Column: column})
 	}

@@ -37,6 +37,8 @@ func (s *Indexed) OpenVectors(ctx context.Context) (part index.Part, memoryBytes
 	return index.Part{Index: vectorIndex, Fetch: s.copyVectors, Insertions: s}, vectorIndex.GetMemorySize(), nil
 }
 
+// openVectorIndex fetches the whole index, because a search would otherwise send thousands of requests for its records.
+// It loads only the sections that precede them.
 func (s *Indexed) openVectorIndex(ctx context.Context) (*index.Index, error) {
 	file, section := &s.file, s.directory.vectorIndex
 	// With the positions of the values, a result of a segment that is not on the disk takes one round of fetches.
@@ -44,30 +46,55 @@ func (s *Indexed) openVectorIndex(ctx context.Context) (*index.Index, error) {
 	if err := file.fetchExtents(ctx, section, documentEnds, metadataEnds); err != nil {
 		return nil, err
 	}
-	if err := file.loadSections(ctx, documentEnds, metadataEnds); err != nil {
+	header := extent{section.position, min(section.length, index.HeaderSize)}
+	if err := file.loadSections(ctx, header, documentEnds, metadataEnds); err != nil {
 		return nil, err
 	}
-	if err := file.verifySections(ctx, nil, section); err != nil {
+	layout, err := index.ReadLayout(file.readLoaded(nil, header), section.length)
+	if err != nil {
+		return nil, s.wrapIndexError(err)
+	}
+	storage, err := s.loadIndexStorage(ctx, layout)
+	if err != nil {
 		return nil, err
 	}
-	codes := file.getUnverifiedBytes(section)
-	if loader, isLoader := file.source.(PageLoader); isLoader {
-		codes = loader.PinRange(int64(section.position), int64(section.length))
-	}
-	var verify index.VerifyFunc
-	if file.isMapped && &codes[0] == &file.body[section.position] {
-		if err := file.loadSections(ctx, section); err != nil {
-			return nil, err
-		}
-		verify = func(position int, used []byte) { file.requireIntact(section.position+position, used) }
-	} else {
-		file.requireIntact(section.position, codes)
-	}
-	vectorIndex, err := index.OpenMapped(codes, verify)
+	vectorIndex, err := index.OpenStorage(storage)
+	s.scanBytes.Store(int64(layout.ScanBytes))
+	return vectorIndex, s.wrapIndexError(err)
+}
+
+func (s *Indexed) wrapIndexError(err error) error {
 	if errcode.GetCode(err) == errcode.Corruption {
-		err = newCorruptionError(&file.entry, "%v", err)
+		return newCorruptionError(&s.file.entry, "%v", err)
 	}
-	return vectorIndex, err
+	return err
+}
+
+func (s *Indexed) loadIndexStorage(ctx context.Context, layout index.Layout) (index.Storage, error) {
+	file, section := &s.file, s.directory.vectorIndex
+	storage, scanned := index.Storage{Data: file.getUnverifiedBytes(section)}, extent{section.position, layout.ScanBytes}
+	if !file.isMapped {
+		return storage, file.verifySections(ctx, nil, section)
+	}
+	storage.Records = s.newRecordFile(layout)
+	storage.Verify = func(position int, used []byte) { file.requireIntact(section.position+position, used) }
+	var err error
+	if layout.HasChecksums {
+		err = file.verifySections(ctx, nil, scanned)
+	} else {
+		err = file.loadSections(ctx, section)
+	}
+	if err != nil {
+		return storage, err
+	}
+	if loader, isLoader := file.source.(PageLoader); isLoader {
+		if pinned := loader.PinRange(int64(scanned.position), int64(scanned.length)); &pinned[0] != &storage.Data[0] {
+			storage.ScanCodes = pinned
+			storage.Verify(0, pinned)
+			return storage, nil
+		}
+	}
+	return storage, file.loadSections(ctx, scanned)
 }
 
 // readAllVectors returns the vector column. That of a mapped file is copied, because a search does not verify what it

@@ -253,8 +253,8 @@ func TestReopenedTableKeepsItsFoldedRows(t *testing.T) {
 
 func TestSearchDetectsDamageInMappedCodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// The codes have more than 1 MiB, and the cache has no memory to pin them.
-		c := newMappedCollection(t, 4200, 512, 4)
+		// The scanned codes have more than 1 MiB, and the cache has no memory to pin them.
+		c := newMappedCollection(t, 4200, 2048, 4)
 		loaded, request := c.loadTable(t), &table.SearchRequest{Vectors: [][]float32{c.records[0].Vector}, ResultCount: 1}
 		requireNoError(t, loaded.Prefetch(t.Context()))
 		_, err := loaded.Search(t.Context(), request)

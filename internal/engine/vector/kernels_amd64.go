@@ -24,9 +24,6 @@ func computeByteBoundsAVX2(bounds *float32, query *int16, weights *float32, dime
 func searchPanelAVX2(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
 
 //go:noescape
-func addPlaneGroupAVX2(masks *uint64, counters *uint64, source *uint64, counterStride int, sourceStride int, levelCount int, lineCount int, planes *byte, terms *byte, prefetched uintptr, prefetchedTerms *byte)
-
-//go:noescape
 func computeDotProductAVX512(a *float32, b *float32, count int) (product float32)
 
 //go:noescape
@@ -46,9 +43,6 @@ func computeByteBoundsAVX512(bounds *float32, query *int16, weights *float32, di
 
 //go:noescape
 func searchPanelAVX512(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
-
-//go:noescape
-func addPlaneGroupAVX512(masks *uint64, counters *uint64, source *uint64, counterStride int, sourceStride int, levelCount int, lineCount int, planes *byte, terms *byte, prefetched uintptr, prefetchedTerms *byte)
 
 //go:noescape
 func fillSignTablesAVX2(tables *byte, terms *float32, tableCount int, inverseStep float32)
@@ -102,7 +96,10 @@ func encodeResidualAVX2(signs *byte, nibbles *byte, residual *float32, centroid 
 func computeNibbleProductsAVX2(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
 
 //go:noescape
-func filterWindowsAVX2(rows *uint32, rowCount int, records *byte, stride int, lowWeights *int8, highWeights *int8, windowBytes int, limits *int64) (keptCount int)
+func sumMaskedBytesAVX512(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+
+//go:noescape
+func sumMaskedBytesAVX2(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
 
 //go:noescape
 func markInterval16AVX2(bitmap *uint64, values *uint16, wordCount int, offset uint64, limit uint64)

@@ -684,354 +684,6 @@ component64_end:
 	VZEROUPPER
 	RET
 
-// func addPlaneGroupAVX2(masks *uint64, counters *uint64, source *uint64, counterStride int, sourceStride int, levelCount int, lineCount int, planes *byte, terms *byte, prefetched uintptr, prefetchedTerms *byte)
-// Requires: AVX, AVX2, MMX+
-TEXT ·addPlaneGroupAVX2(SB), NOSPLIT, $0-88
-	MOVQ masks+0(FP), AX
-	MOVQ counters+8(FP), CX
-	MOVQ source+16(FP), DX
-	MOVQ planes+56(FP), BX
-	MOVQ terms+64(FP), SI
-	MOVQ prefetched+72(FP), DI
-	MOVQ prefetchedTerms+80(FP), R8
-	MOVQ levelCount+40(FP), R9
-	SHLQ $0x06, R9
-	MOVQ lineCount+48(FP), R10
-	CMPQ R10, $0x00000001
-	JL   line_end
-
-line:
-	VMOVUPS      (DX), Y0
-	VMOVUPS      64(DX), Y1
-	VMOVUPS      128(DX), Y2
-	VMOVUPS      192(DX), Y3
-	MOVQ         (R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 8(SI), Y4
-	MOVQ         (SI), R11
-	VXORPS       (BX)(R11*1), Y4, Y4
-	VBROADCASTSS 24(SI), Y5
-	MOVQ         16(SI), R11
-	VXORPS       (BX)(R11*1), Y5, Y5
-	VPXOR        Y4, Y5, Y6
-	VPAND        Y5, Y4, Y4
-	VPAND        Y6, Y0, Y5
-	VPXOR        Y6, Y0, Y0
-	VPOR         Y5, Y4, Y4
-	MOVQ         32(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 40(SI), Y5
-	MOVQ         32(SI), R11
-	VXORPS       (BX)(R11*1), Y5, Y5
-	VBROADCASTSS 56(SI), Y6
-	MOVQ         48(SI), R11
-	VXORPS       (BX)(R11*1), Y6, Y6
-	VPXOR        Y5, Y6, Y7
-	VPAND        Y6, Y5, Y5
-	VPAND        Y7, Y0, Y6
-	VPXOR        Y7, Y0, Y0
-	VPOR         Y6, Y5, Y5
-	VPXOR        Y4, Y5, Y6
-	VPAND        Y5, Y4, Y4
-	VPAND        Y6, Y1, Y5
-	VPXOR        Y6, Y1, Y1
-	VPOR         Y5, Y4, Y4
-	MOVQ         64(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 72(SI), Y5
-	MOVQ         64(SI), R11
-	VXORPS       (BX)(R11*1), Y5, Y5
-	VBROADCASTSS 88(SI), Y6
-	MOVQ         80(SI), R11
-	VXORPS       (BX)(R11*1), Y6, Y6
-	VPXOR        Y5, Y6, Y7
-	VPAND        Y6, Y5, Y5
-	VPAND        Y7, Y0, Y6
-	VPXOR        Y7, Y0, Y0
-	VPOR         Y6, Y5, Y5
-	MOVQ         96(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 104(SI), Y6
-	MOVQ         96(SI), R11
-	VXORPS       (BX)(R11*1), Y6, Y6
-	VBROADCASTSS 120(SI), Y7
-	MOVQ         112(SI), R11
-	VXORPS       (BX)(R11*1), Y7, Y7
-	VPXOR        Y6, Y7, Y8
-	VPAND        Y7, Y6, Y6
-	VPAND        Y8, Y0, Y7
-	VPXOR        Y8, Y0, Y0
-	VPOR         Y7, Y6, Y6
-	VPXOR        Y5, Y6, Y7
-	VPAND        Y6, Y5, Y5
-	VPAND        Y7, Y1, Y6
-	VPXOR        Y7, Y1, Y1
-	VPOR         Y6, Y5, Y5
-	VPXOR        Y4, Y5, Y6
-	VPAND        Y5, Y4, Y4
-	VPAND        Y6, Y2, Y5
-	VPXOR        Y6, Y2, Y2
-	VPOR         Y5, Y4, Y4
-	MOVQ         128(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 136(SI), Y5
-	MOVQ         128(SI), R11
-	VXORPS       (BX)(R11*1), Y5, Y5
-	VBROADCASTSS 152(SI), Y6
-	MOVQ         144(SI), R11
-	VXORPS       (BX)(R11*1), Y6, Y6
-	VPXOR        Y5, Y6, Y7
-	VPAND        Y6, Y5, Y5
-	VPAND        Y7, Y0, Y6
-	VPXOR        Y7, Y0, Y0
-	VPOR         Y6, Y5, Y5
-	MOVQ         160(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 168(SI), Y6
-	MOVQ         160(SI), R11
-	VXORPS       (BX)(R11*1), Y6, Y6
-	VBROADCASTSS 184(SI), Y7
-	MOVQ         176(SI), R11
-	VXORPS       (BX)(R11*1), Y7, Y7
-	VPXOR        Y6, Y7, Y8
-	VPAND        Y7, Y6, Y6
-	VPAND        Y8, Y0, Y7
-	VPXOR        Y8, Y0, Y0
-	VPOR         Y7, Y6, Y6
-	VPXOR        Y5, Y6, Y7
-	VPAND        Y6, Y5, Y5
-	VPAND        Y7, Y1, Y6
-	VPXOR        Y7, Y1, Y1
-	VPOR         Y6, Y5, Y5
-	MOVQ         192(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 200(SI), Y6
-	MOVQ         192(SI), R11
-	VXORPS       (BX)(R11*1), Y6, Y6
-	VBROADCASTSS 216(SI), Y7
-	MOVQ         208(SI), R11
-	VXORPS       (BX)(R11*1), Y7, Y7
-	VPXOR        Y6, Y7, Y8
-	VPAND        Y7, Y6, Y6
-	VPAND        Y8, Y0, Y7
-	VPXOR        Y8, Y0, Y0
-	VPOR         Y7, Y6, Y6
-	MOVQ         224(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 232(SI), Y7
-	MOVQ         224(SI), R11
-	VXORPS       (BX)(R11*1), Y7, Y7
-	VBROADCASTSS 248(SI), Y8
-	MOVQ         240(SI), R11
-	VXORPS       (BX)(R11*1), Y8, Y8
-	VPXOR        Y7, Y8, Y9
-	VPAND        Y8, Y7, Y7
-	VPAND        Y9, Y0, Y8
-	VPXOR        Y9, Y0, Y0
-	VPOR         Y8, Y7, Y7
-	VPXOR        Y6, Y7, Y8
-	VPAND        Y7, Y6, Y6
-	VPAND        Y8, Y1, Y7
-	VPXOR        Y8, Y1, Y1
-	VPOR         Y7, Y6, Y6
-	VPXOR        Y5, Y6, Y7
-	VPAND        Y6, Y5, Y5
-	VPAND        Y7, Y2, Y6
-	VPXOR        Y7, Y2, Y2
-	VPOR         Y6, Y5, Y5
-	VPXOR        Y4, Y5, Y6
-	VPAND        Y5, Y4, Y4
-	VPAND        Y6, Y3, Y5
-	VPXOR        Y6, Y3, Y3
-	VPOR         Y5, Y4, Y4
-	VMOVUPS      Y0, (CX)
-	VMOVUPS      Y1, 64(CX)
-	VMOVUPS      Y2, 128(CX)
-	VMOVUPS      Y3, 192(CX)
-	MOVQ         $0x00000100, R11
-
-level_0:
-	VMOVUPS      (DX)(R11*1), Y0
-	VXORPS       Y0, Y4, Y1
-	VANDPS       Y0, Y4, Y4
-	VMOVUPS      Y1, (CX)(R11*1)
-	ADDQ         $0x00000040, R11
-	CMPQ         R11, R9
-	JB           level_0
-	VANDNPS      (AX), Y4, Y4
-	VMOVUPS      Y4, (AX)
-	VMOVUPS      32(DX), Y0
-	VMOVUPS      96(DX), Y1
-	VMOVUPS      160(DX), Y2
-	VMOVUPS      224(DX), Y3
-	VBROADCASTSS 8(SI), Y4
-	MOVQ         (SI), R11
-	VXORPS       32(BX)(R11*1), Y4, Y4
-	MOVQ         16(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 24(SI), Y5
-	MOVQ         16(SI), R11
-	VXORPS       32(BX)(R11*1), Y5, Y5
-	VPXOR        Y4, Y5, Y6
-	VPAND        Y5, Y4, Y4
-	VPAND        Y6, Y0, Y5
-	VPXOR        Y6, Y0, Y0
-	VPOR         Y5, Y4, Y4
-	VBROADCASTSS 40(SI), Y5
-	MOVQ         32(SI), R11
-	VXORPS       32(BX)(R11*1), Y5, Y5
-	MOVQ         48(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 56(SI), Y6
-	MOVQ         48(SI), R11
-	VXORPS       32(BX)(R11*1), Y6, Y6
-	VPXOR        Y5, Y6, Y7
-	VPAND        Y6, Y5, Y5
-	VPAND        Y7, Y0, Y6
-	VPXOR        Y7, Y0, Y0
-	VPOR         Y6, Y5, Y5
-	VPXOR        Y4, Y5, Y6
-	VPAND        Y5, Y4, Y4
-	VPAND        Y6, Y1, Y5
-	VPXOR        Y6, Y1, Y1
-	VPOR         Y5, Y4, Y4
-	VBROADCASTSS 72(SI), Y5
-	MOVQ         64(SI), R11
-	VXORPS       32(BX)(R11*1), Y5, Y5
-	MOVQ         80(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 88(SI), Y6
-	MOVQ         80(SI), R11
-	VXORPS       32(BX)(R11*1), Y6, Y6
-	VPXOR        Y5, Y6, Y7
-	VPAND        Y6, Y5, Y5
-	VPAND        Y7, Y0, Y6
-	VPXOR        Y7, Y0, Y0
-	VPOR         Y6, Y5, Y5
-	VBROADCASTSS 104(SI), Y6
-	MOVQ         96(SI), R11
-	VXORPS       32(BX)(R11*1), Y6, Y6
-	MOVQ         112(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 120(SI), Y7
-	MOVQ         112(SI), R11
-	VXORPS       32(BX)(R11*1), Y7, Y7
-	VPXOR        Y6, Y7, Y8
-	VPAND        Y7, Y6, Y6
-	VPAND        Y8, Y0, Y7
-	VPXOR        Y8, Y0, Y0
-	VPOR         Y7, Y6, Y6
-	VPXOR        Y5, Y6, Y7
-	VPAND        Y6, Y5, Y5
-	VPAND        Y7, Y1, Y6
-	VPXOR        Y7, Y1, Y1
-	VPOR         Y6, Y5, Y5
-	VPXOR        Y4, Y5, Y6
-	VPAND        Y5, Y4, Y4
-	VPAND        Y6, Y2, Y5
-	VPXOR        Y6, Y2, Y2
-	VPOR         Y5, Y4, Y4
-	VBROADCASTSS 136(SI), Y5
-	MOVQ         128(SI), R11
-	VXORPS       32(BX)(R11*1), Y5, Y5
-	MOVQ         144(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 152(SI), Y6
-	MOVQ         144(SI), R11
-	VXORPS       32(BX)(R11*1), Y6, Y6
-	VPXOR        Y5, Y6, Y7
-	VPAND        Y6, Y5, Y5
-	VPAND        Y7, Y0, Y6
-	VPXOR        Y7, Y0, Y0
-	VPOR         Y6, Y5, Y5
-	VBROADCASTSS 168(SI), Y6
-	MOVQ         160(SI), R11
-	VXORPS       32(BX)(R11*1), Y6, Y6
-	MOVQ         176(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 184(SI), Y7
-	MOVQ         176(SI), R11
-	VXORPS       32(BX)(R11*1), Y7, Y7
-	VPXOR        Y6, Y7, Y8
-	VPAND        Y7, Y6, Y6
-	VPAND        Y8, Y0, Y7
-	VPXOR        Y8, Y0, Y0
-	VPOR         Y7, Y6, Y6
-	VPXOR        Y5, Y6, Y7
-	VPAND        Y6, Y5, Y5
-	VPAND        Y7, Y1, Y6
-	VPXOR        Y7, Y1, Y1
-	VPOR         Y6, Y5, Y5
-	VBROADCASTSS 200(SI), Y6
-	MOVQ         192(SI), R11
-	VXORPS       32(BX)(R11*1), Y6, Y6
-	MOVQ         208(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 216(SI), Y7
-	MOVQ         208(SI), R11
-	VXORPS       32(BX)(R11*1), Y7, Y7
-	VPXOR        Y6, Y7, Y8
-	VPAND        Y7, Y6, Y6
-	VPAND        Y8, Y0, Y7
-	VPXOR        Y8, Y0, Y0
-	VPOR         Y7, Y6, Y6
-	VBROADCASTSS 232(SI), Y7
-	MOVQ         224(SI), R11
-	VXORPS       32(BX)(R11*1), Y7, Y7
-	MOVQ         240(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 248(SI), Y8
-	MOVQ         240(SI), R11
-	VXORPS       32(BX)(R11*1), Y8, Y8
-	VPXOR        Y7, Y8, Y9
-	VPAND        Y8, Y7, Y7
-	VPAND        Y9, Y0, Y8
-	VPXOR        Y9, Y0, Y0
-	VPOR         Y8, Y7, Y7
-	VPXOR        Y6, Y7, Y8
-	VPAND        Y7, Y6, Y6
-	VPAND        Y8, Y1, Y7
-	VPXOR        Y8, Y1, Y1
-	VPOR         Y7, Y6, Y6
-	VPXOR        Y5, Y6, Y7
-	VPAND        Y6, Y5, Y5
-	VPAND        Y7, Y2, Y6
-	VPXOR        Y7, Y2, Y2
-	VPOR         Y6, Y5, Y5
-	VPXOR        Y4, Y5, Y6
-	VPAND        Y5, Y4, Y4
-	VPAND        Y6, Y3, Y5
-	VPXOR        Y6, Y3, Y3
-	VPOR         Y5, Y4, Y4
-	VMOVUPS      Y0, 32(CX)
-	VMOVUPS      Y1, 96(CX)
-	VMOVUPS      Y2, 160(CX)
-	VMOVUPS      Y3, 224(CX)
-	MOVQ         $0x00000100, R11
-
-level_32:
-	VMOVUPS 32(DX)(R11*1), Y0
-	VXORPS  Y0, Y4, Y1
-	VANDPS  Y0, Y4, Y4
-	VMOVUPS Y1, 32(CX)(R11*1)
-	ADDQ    $0x00000040, R11
-	CMPQ    R11, R9
-	JB      level_32
-	VANDNPS 32(AX), Y4, Y4
-	VMOVUPS Y4, 32(AX)
-	ADDQ    $0x00000040, AX
-	ADDQ    $0x00000040, BX
-	ADDQ    $0x00000040, DI
-	ADDQ    counterStride+24(FP), CX
-	ADDQ    sourceStride+32(FP), DX
-	SUBQ    $0x00000001, R10
-	CMPQ    R10, $0x00000001
-	JGE     line
-
-line_end:
-	VZEROUPPER
-	RET
-
 // func computeDotProductAVX512(a *float32, b *float32, count int) (product float32)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512VL
 TEXT ·computeDotProductAVX512(SB), NOSPLIT, $0-28
@@ -1486,166 +1138,6 @@ component0_end:
 	VZEROUPPER
 	RET
 
-// func addPlaneGroupAVX512(masks *uint64, counters *uint64, source *uint64, counterStride int, sourceStride int, levelCount int, lineCount int, planes *byte, terms *byte, prefetched uintptr, prefetchedTerms *byte)
-// Requires: AVX, AVX512DQ, AVX512F, MMX+
-TEXT ·addPlaneGroupAVX512(SB), NOSPLIT, $0-88
-	MOVQ masks+0(FP), AX
-	MOVQ counters+8(FP), CX
-	MOVQ source+16(FP), DX
-	MOVQ planes+56(FP), BX
-	MOVQ terms+64(FP), SI
-	MOVQ prefetched+72(FP), DI
-	MOVQ prefetchedTerms+80(FP), R8
-	MOVQ levelCount+40(FP), R9
-	SHLQ $0x06, R9
-	MOVQ lineCount+48(FP), R10
-	CMPQ R10, $0x00000001
-	JL   line_end
-
-line:
-	VMOVUPS      (DX), Z0
-	VMOVUPS      64(DX), Z1
-	VMOVUPS      128(DX), Z2
-	VMOVUPS      192(DX), Z3
-	MOVQ         (R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 8(SI), Z4
-	MOVQ         (SI), R11
-	VXORPS       (BX)(R11*1), Z4, Z4
-	MOVQ         16(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 24(SI), Z5
-	MOVQ         16(SI), R11
-	VXORPS       (BX)(R11*1), Z5, Z5
-	VPTERNLOGD   $0x96, Z5, Z4, Z0
-	VPTERNLOGD   $0xb2, Z5, Z0, Z4
-	MOVQ         32(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 40(SI), Z5
-	MOVQ         32(SI), R11
-	VXORPS       (BX)(R11*1), Z5, Z5
-	MOVQ         48(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 56(SI), Z6
-	MOVQ         48(SI), R11
-	VXORPS       (BX)(R11*1), Z6, Z6
-	VPTERNLOGD   $0x96, Z6, Z5, Z0
-	VPTERNLOGD   $0xb2, Z6, Z0, Z5
-	VPTERNLOGD   $0x96, Z5, Z4, Z1
-	VPTERNLOGD   $0xb2, Z5, Z1, Z4
-	MOVQ         64(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 72(SI), Z5
-	MOVQ         64(SI), R11
-	VXORPS       (BX)(R11*1), Z5, Z5
-	MOVQ         80(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 88(SI), Z6
-	MOVQ         80(SI), R11
-	VXORPS       (BX)(R11*1), Z6, Z6
-	VPTERNLOGD   $0x96, Z6, Z5, Z0
-	VPTERNLOGD   $0xb2, Z6, Z0, Z5
-	MOVQ         96(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 104(SI), Z6
-	MOVQ         96(SI), R11
-	VXORPS       (BX)(R11*1), Z6, Z6
-	MOVQ         112(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 120(SI), Z7
-	MOVQ         112(SI), R11
-	VXORPS       (BX)(R11*1), Z7, Z7
-	VPTERNLOGD   $0x96, Z7, Z6, Z0
-	VPTERNLOGD   $0xb2, Z7, Z0, Z6
-	VPTERNLOGD   $0x96, Z6, Z5, Z1
-	VPTERNLOGD   $0xb2, Z6, Z1, Z5
-	VPTERNLOGD   $0x96, Z5, Z4, Z2
-	VPTERNLOGD   $0xb2, Z5, Z2, Z4
-	MOVQ         128(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 136(SI), Z5
-	MOVQ         128(SI), R11
-	VXORPS       (BX)(R11*1), Z5, Z5
-	MOVQ         144(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 152(SI), Z6
-	MOVQ         144(SI), R11
-	VXORPS       (BX)(R11*1), Z6, Z6
-	VPTERNLOGD   $0x96, Z6, Z5, Z0
-	VPTERNLOGD   $0xb2, Z6, Z0, Z5
-	MOVQ         160(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 168(SI), Z6
-	MOVQ         160(SI), R11
-	VXORPS       (BX)(R11*1), Z6, Z6
-	MOVQ         176(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 184(SI), Z7
-	MOVQ         176(SI), R11
-	VXORPS       (BX)(R11*1), Z7, Z7
-	VPTERNLOGD   $0x96, Z7, Z6, Z0
-	VPTERNLOGD   $0xb2, Z7, Z0, Z6
-	VPTERNLOGD   $0x96, Z6, Z5, Z1
-	VPTERNLOGD   $0xb2, Z6, Z1, Z5
-	MOVQ         192(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 200(SI), Z6
-	MOVQ         192(SI), R11
-	VXORPS       (BX)(R11*1), Z6, Z6
-	MOVQ         208(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 216(SI), Z7
-	MOVQ         208(SI), R11
-	VXORPS       (BX)(R11*1), Z7, Z7
-	VPTERNLOGD   $0x96, Z7, Z6, Z0
-	VPTERNLOGD   $0xb2, Z7, Z0, Z6
-	MOVQ         224(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 232(SI), Z7
-	MOVQ         224(SI), R11
-	VXORPS       (BX)(R11*1), Z7, Z7
-	MOVQ         240(R8), R11
-	PREFETCHT0   (DI)(R11*1)
-	VBROADCASTSS 248(SI), Z8
-	MOVQ         240(SI), R11
-	VXORPS       (BX)(R11*1), Z8, Z8
-	VPTERNLOGD   $0x96, Z8, Z7, Z0
-	VPTERNLOGD   $0xb2, Z8, Z0, Z7
-	VPTERNLOGD   $0x96, Z7, Z6, Z1
-	VPTERNLOGD   $0xb2, Z7, Z1, Z6
-	VPTERNLOGD   $0x96, Z6, Z5, Z2
-	VPTERNLOGD   $0xb2, Z6, Z2, Z5
-	VPTERNLOGD   $0x96, Z5, Z4, Z3
-	VPTERNLOGD   $0xb2, Z5, Z3, Z4
-	VMOVUPS      Z0, (CX)
-	VMOVUPS      Z1, 64(CX)
-	VMOVUPS      Z2, 128(CX)
-	VMOVUPS      Z3, 192(CX)
-	MOVQ         $0x00000100, R11
-
-level_0:
-	VMOVUPS (DX)(R11*1), Z0
-	VXORPS  Z0, Z4, Z1
-	VANDPS  Z0, Z4, Z4
-	VMOVUPS Z1, (CX)(R11*1)
-	ADDQ    $0x00000040, R11
-	CMPQ    R11, R9
-	JB      level_0
-	VANDNPS (AX), Z4, Z4
-	VMOVUPS Z4, (AX)
-	ADDQ    $0x00000040, AX
-	ADDQ    $0x00000040, BX
-	ADDQ    $0x00000040, DI
-	ADDQ    counterStride+24(FP), CX
-	ADDQ    sourceStride+32(FP), DX
-	SUBQ    $0x00000001, R10
-	CMPQ    R10, $0x00000001
-	JGE     line
-
-line_end:
-	VZEROUPPER
-	RET
-
 // func fillSignTablesAVX2(tables *byte, terms *float32, tableCount int, inverseStep float32)
 // Requires: AVX, AVX2, FMA3
 TEXT ·fillSignTablesAVX2(SB), NOSPLIT, $0-28
@@ -1951,9 +1443,13 @@ dimensions_end:
 	VMOVDQU      32(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 16(AX), Y11
-	VBROADCASTSS 20(AX), Y12
-	VBROADCASTSS 24(AX), Y13
+	MOVQ         16(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 24(AX), Y11
+	VBROADCASTSS 28(AX), Y12
+	VBROADCASTSS 32(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -2007,9 +1503,13 @@ dimensions_end:
 	VMOVDQU      128(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 16(AX), Y11
-	VBROADCASTSS 20(AX), Y12
-	VBROADCASTSS 24(AX), Y13
+	MOVQ         16(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 24(AX), Y11
+	VBROADCASTSS 28(AX), Y12
+	VBROADCASTSS 32(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -2217,9 +1717,13 @@ dimensions_end:
 	VPSLLD       $0x10, Z11, Z11
 	VPSLLW       $0x08, Z3, Z13
 	VPSUBW       Z13, Z2, Z2
-	VBROADCASTSS 16(AX), Z13
-	VBROADCASTSS 20(AX), Z14
-	VBROADCASTSS 24(AX), Z15
+	MOVQ         16(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z2, (CX)(SI*8)
+	VMOVUPS      Z3, 64(CX)(SI*8)
+	VBROADCASTSS 24(AX), Z13
+	VBROADCASTSS 28(AX), Z14
+	VBROADCASTSS 32(AX), Z15
 	XORQ         CX, CX
 	VANDPS       Z4, Z2, Z16
 	VCVTDQ2PS    Z16, Z16
@@ -2323,7 +1827,7 @@ record_end:
 	XORQ  R11, R11
 	MOVQ  8(AX), R12
 	ORQ   (R12)(SI*1), R11
-	MOVQ  40(AX), R12
+	MOVQ  48(AX), R12
 	ORQ   (R12)(SI*1), R11
 	JNZ   scan_block
 	MOVQ  dimension+24(FP), CX
@@ -2340,7 +1844,7 @@ scan_block:
 	VMOVDQU      Y0, 32(DI)
 	VMOVDQU      Y0, 96(DI)
 	VMOVDQU      Y0, 128(DI)
-	MOVQ         32(AX), R12
+	MOVQ         40(AX), R12
 	VMOVDQU      Y0, 192(DI)
 	VMOVDQU      Y0, 224(DI)
 	VMOVDQU      Y0, 288(DI)
@@ -2636,9 +2140,13 @@ dimensions_end:
 	VMOVDQU      32(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 16(AX), Y11
-	VBROADCASTSS 20(AX), Y12
-	VBROADCASTSS 24(AX), Y13
+	MOVQ         16(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 24(AX), Y11
+	VBROADCASTSS 28(AX), Y12
+	VBROADCASTSS 32(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -2679,9 +2187,13 @@ dimensions_end:
 	VMOVDQU      224(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 48(AX), Y11
-	VBROADCASTSS 52(AX), Y12
-	VBROADCASTSS 56(AX), Y13
+	MOVQ         56(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 64(AX), Y11
+	VBROADCASTSS 68(AX), Y12
+	VBROADCASTSS 72(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -2716,7 +2228,7 @@ dimensions_end:
 	SHLQ         $0x30, R11
 	ORQ          R11, CX
 	NOTQ         CX
-	MOVQ         40(AX), R11
+	MOVQ         48(AX), R11
 	ANDQ         CX, (R11)(SI*1)
 	VPBROADCASTD lowHalfMask<>+0(SB), Y0
 	VMOVUPS      32(R10), Y1
@@ -2735,9 +2247,13 @@ dimensions_end:
 	VMOVDQU      128(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 16(AX), Y11
-	VBROADCASTSS 20(AX), Y12
-	VBROADCASTSS 24(AX), Y13
+	MOVQ         16(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 24(AX), Y11
+	VBROADCASTSS 28(AX), Y12
+	VBROADCASTSS 32(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -2778,9 +2294,13 @@ dimensions_end:
 	VMOVDQU      320(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 48(AX), Y11
-	VBROADCASTSS 52(AX), Y12
-	VBROADCASTSS 56(AX), Y13
+	MOVQ         56(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 64(AX), Y11
+	VBROADCASTSS 68(AX), Y12
+	VBROADCASTSS 72(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -2815,7 +2335,7 @@ dimensions_end:
 	SHLQ         $0x38, R11
 	ORQ          R11, CX
 	NOTQ         CX
-	MOVQ         40(AX), R11
+	MOVQ         48(AX), R11
 	ANDQ         CX, (R11)(SI*1)
 	PREFETCHT0   (DX)
 	ADDQ         BX, DX
@@ -2888,7 +2408,7 @@ record_end:
 	XORQ  R10, R10
 	MOVQ  8(AX), R11
 	ORQ   (R11)(SI*1), R10
-	MOVQ  40(AX), R11
+	MOVQ  48(AX), R11
 	ORQ   (R11)(SI*1), R10
 	JNZ   scan_block
 	MOVQ  dimension+24(FP), CX
@@ -2902,7 +2422,7 @@ scan_block:
 	MOVQ   (AX), R10
 	VXORPS Z2, Z2, Z2
 	VXORPS Z3, Z3, Z3
-	MOVQ   32(AX), R11
+	MOVQ   40(AX), R11
 	VXORPS Z4, Z4, Z4
 	VXORPS Z5, Z5, Z5
 	MOVQ   dimension+24(FP), R12
@@ -3018,9 +2538,13 @@ dimensions_end:
 	VPSLLD       $0x10, Z13, Z13
 	VPSLLW       $0x08, Z3, Z15
 	VPSUBW       Z15, Z2, Z2
-	VBROADCASTSS 16(AX), Z15
-	VBROADCASTSS 20(AX), Z16
-	VBROADCASTSS 24(AX), Z17
+	MOVQ         16(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z2, (CX)(SI*8)
+	VMOVUPS      Z3, 64(CX)(SI*8)
+	VBROADCASTSS 24(AX), Z15
+	VBROADCASTSS 28(AX), Z16
+	VBROADCASTSS 32(AX), Z17
 	XORQ         CX, CX
 	VANDPS       Z6, Z2, Z18
 	VCVTDQ2PS    Z18, Z18
@@ -3059,9 +2583,13 @@ dimensions_end:
 	ANDQ         CX, (R10)(SI*1)
 	VPSLLW       $0x08, Z5, Z2
 	VPSUBW       Z2, Z4, Z4
-	VBROADCASTSS 48(AX), Z2
-	VBROADCASTSS 52(AX), Z3
-	VBROADCASTSS 56(AX), Z15
+	MOVQ         56(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z4, (CX)(SI*8)
+	VMOVUPS      Z5, 64(CX)(SI*8)
+	VBROADCASTSS 64(AX), Z2
+	VBROADCASTSS 68(AX), Z3
+	VBROADCASTSS 72(AX), Z15
 	XORQ         CX, CX
 	VANDPS       Z6, Z4, Z16
 	VCVTDQ2PS    Z16, Z16
@@ -3096,7 +2624,7 @@ dimensions_end:
 	SHLQ         $0x30, R10
 	ORQ          R10, CX
 	NOTQ         CX
-	MOVQ         40(AX), R10
+	MOVQ         48(AX), R10
 	ANDQ         CX, (R10)(SI*1)
 	PREFETCHT0   (DX)
 	ADDQ         BX, DX
@@ -3165,9 +2693,9 @@ record_end:
 	XORQ  R11, R11
 	MOVQ  8(AX), R12
 	ORQ   (R12)(SI*1), R11
-	MOVQ  40(AX), R12
+	MOVQ  48(AX), R12
 	ORQ   (R12)(SI*1), R11
-	MOVQ  72(AX), R12
+	MOVQ  88(AX), R12
 	ORQ   (R12)(SI*1), R11
 	JNZ   scan_block
 	MOVQ  dimension+24(FP), CX
@@ -3184,12 +2712,12 @@ scan_block:
 	VMOVDQU      Y0, 32(DI)
 	VMOVDQU      Y0, 96(DI)
 	VMOVDQU      Y0, 128(DI)
-	MOVQ         32(AX), R12
+	MOVQ         40(AX), R12
 	VMOVDQU      Y0, 192(DI)
 	VMOVDQU      Y0, 224(DI)
 	VMOVDQU      Y0, 288(DI)
 	VMOVDQU      Y0, 320(DI)
-	MOVQ         64(AX), R13
+	MOVQ         80(AX), R13
 	VMOVDQU      Y0, 384(DI)
 	VMOVDQU      Y0, 416(DI)
 	VMOVDQU      Y0, 480(DI)
@@ -3576,9 +3104,13 @@ dimensions_end:
 	VMOVDQU      32(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 16(AX), Y11
-	VBROADCASTSS 20(AX), Y12
-	VBROADCASTSS 24(AX), Y13
+	MOVQ         16(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 24(AX), Y11
+	VBROADCASTSS 28(AX), Y12
+	VBROADCASTSS 32(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -3619,9 +3151,13 @@ dimensions_end:
 	VMOVDQU      224(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 48(AX), Y11
-	VBROADCASTSS 52(AX), Y12
-	VBROADCASTSS 56(AX), Y13
+	MOVQ         56(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 64(AX), Y11
+	VBROADCASTSS 68(AX), Y12
+	VBROADCASTSS 72(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -3656,15 +3192,19 @@ dimensions_end:
 	SHLQ         $0x30, R11
 	ORQ          R11, CX
 	NOTQ         CX
-	MOVQ         40(AX), R11
+	MOVQ         48(AX), R11
 	ANDQ         CX, (R11)(SI*1)
 	VMOVDQU      384(DI), Y9
 	VMOVDQU      416(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 80(AX), Y11
-	VBROADCASTSS 84(AX), Y12
-	VBROADCASTSS 88(AX), Y13
+	MOVQ         96(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 104(AX), Y11
+	VBROADCASTSS 108(AX), Y12
+	VBROADCASTSS 112(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -3699,7 +3239,7 @@ dimensions_end:
 	SHLQ         $0x30, R11
 	ORQ          R11, CX
 	NOTQ         CX
-	MOVQ         72(AX), R11
+	MOVQ         88(AX), R11
 	ANDQ         CX, (R11)(SI*1)
 	VPBROADCASTD lowHalfMask<>+0(SB), Y0
 	VMOVUPS      32(R10), Y1
@@ -3718,9 +3258,13 @@ dimensions_end:
 	VMOVDQU      128(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 16(AX), Y11
-	VBROADCASTSS 20(AX), Y12
-	VBROADCASTSS 24(AX), Y13
+	MOVQ         16(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 24(AX), Y11
+	VBROADCASTSS 28(AX), Y12
+	VBROADCASTSS 32(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -3761,9 +3305,13 @@ dimensions_end:
 	VMOVDQU      320(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 48(AX), Y11
-	VBROADCASTSS 52(AX), Y12
-	VBROADCASTSS 56(AX), Y13
+	MOVQ         56(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 64(AX), Y11
+	VBROADCASTSS 68(AX), Y12
+	VBROADCASTSS 72(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -3798,15 +3346,19 @@ dimensions_end:
 	SHLQ         $0x38, R11
 	ORQ          R11, CX
 	NOTQ         CX
-	MOVQ         40(AX), R11
+	MOVQ         48(AX), R11
 	ANDQ         CX, (R11)(SI*1)
 	VMOVDQU      480(DI), Y9
 	VMOVDQU      512(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 80(AX), Y11
-	VBROADCASTSS 84(AX), Y12
-	VBROADCASTSS 88(AX), Y13
+	MOVQ         96(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 104(AX), Y11
+	VBROADCASTSS 108(AX), Y12
+	VBROADCASTSS 112(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -3841,7 +3393,7 @@ dimensions_end:
 	SHLQ         $0x38, R11
 	ORQ          R11, CX
 	NOTQ         CX
-	MOVQ         72(AX), R11
+	MOVQ         88(AX), R11
 	ANDQ         CX, (R11)(SI*1)
 	PREFETCHT0   (DX)
 	ADDQ         BX, DX
@@ -3914,9 +3466,9 @@ record_end:
 	XORQ  R10, R10
 	MOVQ  8(AX), R11
 	ORQ   (R11)(SI*1), R10
-	MOVQ  40(AX), R11
+	MOVQ  48(AX), R11
 	ORQ   (R11)(SI*1), R10
-	MOVQ  72(AX), R11
+	MOVQ  88(AX), R11
 	ORQ   (R11)(SI*1), R10
 	JNZ   scan_block
 	MOVQ  dimension+24(FP), CX
@@ -3930,10 +3482,10 @@ scan_block:
 	MOVQ   (AX), R10
 	VXORPS Z2, Z2, Z2
 	VXORPS Z3, Z3, Z3
-	MOVQ   32(AX), R11
+	MOVQ   40(AX), R11
 	VXORPS Z4, Z4, Z4
 	VXORPS Z5, Z5, Z5
-	MOVQ   64(AX), R12
+	MOVQ   80(AX), R12
 	VXORPS Z6, Z6, Z6
 	VXORPS Z7, Z7, Z7
 	MOVQ   dimension+24(FP), R13
@@ -4074,9 +3626,13 @@ dimensions_end:
 	VPSLLD       $0x10, Z15, Z15
 	VPSLLW       $0x08, Z3, Z17
 	VPSUBW       Z17, Z2, Z2
-	VBROADCASTSS 16(AX), Z17
-	VBROADCASTSS 20(AX), Z18
-	VBROADCASTSS 24(AX), Z19
+	MOVQ         16(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z2, (CX)(SI*8)
+	VMOVUPS      Z3, 64(CX)(SI*8)
+	VBROADCASTSS 24(AX), Z17
+	VBROADCASTSS 28(AX), Z18
+	VBROADCASTSS 32(AX), Z19
 	XORQ         CX, CX
 	VANDPS       Z8, Z2, Z20
 	VCVTDQ2PS    Z20, Z20
@@ -4115,9 +3671,13 @@ dimensions_end:
 	ANDQ         CX, (R10)(SI*1)
 	VPSLLW       $0x08, Z5, Z2
 	VPSUBW       Z2, Z4, Z4
-	VBROADCASTSS 48(AX), Z2
-	VBROADCASTSS 52(AX), Z3
-	VBROADCASTSS 56(AX), Z17
+	MOVQ         56(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z4, (CX)(SI*8)
+	VMOVUPS      Z5, 64(CX)(SI*8)
+	VBROADCASTSS 64(AX), Z2
+	VBROADCASTSS 68(AX), Z3
+	VBROADCASTSS 72(AX), Z17
 	XORQ         CX, CX
 	VANDPS       Z8, Z4, Z18
 	VCVTDQ2PS    Z18, Z18
@@ -4152,13 +3712,17 @@ dimensions_end:
 	SHLQ         $0x30, R10
 	ORQ          R10, CX
 	NOTQ         CX
-	MOVQ         40(AX), R10
+	MOVQ         48(AX), R10
 	ANDQ         CX, (R10)(SI*1)
 	VPSLLW       $0x08, Z7, Z2
 	VPSUBW       Z2, Z6, Z6
-	VBROADCASTSS 80(AX), Z2
-	VBROADCASTSS 84(AX), Z3
-	VBROADCASTSS 88(AX), Z4
+	MOVQ         96(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z6, (CX)(SI*8)
+	VMOVUPS      Z7, 64(CX)(SI*8)
+	VBROADCASTSS 104(AX), Z2
+	VBROADCASTSS 108(AX), Z3
+	VBROADCASTSS 112(AX), Z4
 	XORQ         CX, CX
 	VANDPS       Z8, Z6, Z5
 	VCVTDQ2PS    Z5, Z5
@@ -4193,7 +3757,7 @@ dimensions_end:
 	SHLQ         $0x30, R10
 	ORQ          R10, CX
 	NOTQ         CX
-	MOVQ         72(AX), R10
+	MOVQ         88(AX), R10
 	ANDQ         CX, (R10)(SI*1)
 	PREFETCHT0   (DX)
 	ADDQ         BX, DX
@@ -4262,11 +3826,11 @@ record_end:
 	XORQ  R11, R11
 	MOVQ  8(AX), R12
 	ORQ   (R12)(SI*1), R11
-	MOVQ  40(AX), R12
+	MOVQ  48(AX), R12
 	ORQ   (R12)(SI*1), R11
-	MOVQ  72(AX), R12
+	MOVQ  88(AX), R12
 	ORQ   (R12)(SI*1), R11
-	MOVQ  104(AX), R12
+	MOVQ  128(AX), R12
 	ORQ   (R12)(SI*1), R11
 	JNZ   scan_block
 	MOVQ  dimension+24(FP), CX
@@ -4283,17 +3847,17 @@ scan_block:
 	VMOVDQU      Y0, 32(DI)
 	VMOVDQU      Y0, 96(DI)
 	VMOVDQU      Y0, 128(DI)
-	MOVQ         32(AX), R12
+	MOVQ         40(AX), R12
 	VMOVDQU      Y0, 192(DI)
 	VMOVDQU      Y0, 224(DI)
 	VMOVDQU      Y0, 288(DI)
 	VMOVDQU      Y0, 320(DI)
-	MOVQ         64(AX), R13
+	MOVQ         80(AX), R13
 	VMOVDQU      Y0, 384(DI)
 	VMOVDQU      Y0, 416(DI)
 	VMOVDQU      Y0, 480(DI)
 	VMOVDQU      Y0, 512(DI)
-	MOVQ         96(AX), R14
+	MOVQ         120(AX), R14
 	VMOVDQU      Y0, 576(DI)
 	VMOVDQU      Y0, 608(DI)
 	VMOVDQU      Y0, 672(DI)
@@ -4771,9 +4335,13 @@ dimensions_end:
 	VMOVDQU      32(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 16(AX), Y11
-	VBROADCASTSS 20(AX), Y12
-	VBROADCASTSS 24(AX), Y13
+	MOVQ         16(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 24(AX), Y11
+	VBROADCASTSS 28(AX), Y12
+	VBROADCASTSS 32(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -4814,9 +4382,13 @@ dimensions_end:
 	VMOVDQU      224(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 48(AX), Y11
-	VBROADCASTSS 52(AX), Y12
-	VBROADCASTSS 56(AX), Y13
+	MOVQ         56(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 64(AX), Y11
+	VBROADCASTSS 68(AX), Y12
+	VBROADCASTSS 72(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -4851,15 +4423,19 @@ dimensions_end:
 	SHLQ         $0x30, R11
 	ORQ          R11, CX
 	NOTQ         CX
-	MOVQ         40(AX), R11
+	MOVQ         48(AX), R11
 	ANDQ         CX, (R11)(SI*1)
 	VMOVDQU      384(DI), Y9
 	VMOVDQU      416(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 80(AX), Y11
-	VBROADCASTSS 84(AX), Y12
-	VBROADCASTSS 88(AX), Y13
+	MOVQ         96(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 104(AX), Y11
+	VBROADCASTSS 108(AX), Y12
+	VBROADCASTSS 112(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -4894,15 +4470,19 @@ dimensions_end:
 	SHLQ         $0x30, R11
 	ORQ          R11, CX
 	NOTQ         CX
-	MOVQ         72(AX), R11
+	MOVQ         88(AX), R11
 	ANDQ         CX, (R11)(SI*1)
 	VMOVDQU      576(DI), Y9
 	VMOVDQU      608(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 112(AX), Y11
-	VBROADCASTSS 116(AX), Y12
-	VBROADCASTSS 120(AX), Y13
+	MOVQ         136(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 144(AX), Y11
+	VBROADCASTSS 148(AX), Y12
+	VBROADCASTSS 152(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -4937,7 +4517,7 @@ dimensions_end:
 	SHLQ         $0x30, R11
 	ORQ          R11, CX
 	NOTQ         CX
-	MOVQ         104(AX), R11
+	MOVQ         128(AX), R11
 	ANDQ         CX, (R11)(SI*1)
 	VPBROADCASTD lowHalfMask<>+0(SB), Y0
 	VMOVUPS      32(R10), Y1
@@ -4956,9 +4536,13 @@ dimensions_end:
 	VMOVDQU      128(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 16(AX), Y11
-	VBROADCASTSS 20(AX), Y12
-	VBROADCASTSS 24(AX), Y13
+	MOVQ         16(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 24(AX), Y11
+	VBROADCASTSS 28(AX), Y12
+	VBROADCASTSS 32(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -4999,9 +4583,13 @@ dimensions_end:
 	VMOVDQU      320(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 48(AX), Y11
-	VBROADCASTSS 52(AX), Y12
-	VBROADCASTSS 56(AX), Y13
+	MOVQ         56(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 64(AX), Y11
+	VBROADCASTSS 68(AX), Y12
+	VBROADCASTSS 72(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -5036,15 +4624,19 @@ dimensions_end:
 	SHLQ         $0x38, R11
 	ORQ          R11, CX
 	NOTQ         CX
-	MOVQ         40(AX), R11
+	MOVQ         48(AX), R11
 	ANDQ         CX, (R11)(SI*1)
 	VMOVDQU      480(DI), Y9
 	VMOVDQU      512(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 80(AX), Y11
-	VBROADCASTSS 84(AX), Y12
-	VBROADCASTSS 88(AX), Y13
+	MOVQ         96(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 104(AX), Y11
+	VBROADCASTSS 108(AX), Y12
+	VBROADCASTSS 112(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -5079,15 +4671,19 @@ dimensions_end:
 	SHLQ         $0x38, R11
 	ORQ          R11, CX
 	NOTQ         CX
-	MOVQ         72(AX), R11
+	MOVQ         88(AX), R11
 	ANDQ         CX, (R11)(SI*1)
 	VMOVDQU      672(DI), Y9
 	VMOVDQU      704(DI), Y10
 	VPSLLW       $0x08, Y10, Y11
 	VPSUBW       Y11, Y9, Y9
-	VBROADCASTSS 112(AX), Y11
-	VBROADCASTSS 116(AX), Y12
-	VBROADCASTSS 120(AX), Y13
+	MOVQ         136(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 144(AX), Y11
+	VBROADCASTSS 148(AX), Y12
+	VBROADCASTSS 152(AX), Y13
 	XORQ         CX, CX
 	VANDPS       Y0, Y9, Y14
 	VCVTDQ2PS    Y14, Y14
@@ -5122,7 +4718,7 @@ dimensions_end:
 	SHLQ         $0x38, R11
 	ORQ          R11, CX
 	NOTQ         CX
-	MOVQ         104(AX), R11
+	MOVQ         128(AX), R11
 	ANDQ         CX, (R11)(SI*1)
 	PREFETCHT0   (DX)
 	ADDQ         BX, DX
@@ -5195,11 +4791,11 @@ record_end:
 	XORQ  R10, R10
 	MOVQ  8(AX), R11
 	ORQ   (R11)(SI*1), R10
-	MOVQ  40(AX), R11
+	MOVQ  48(AX), R11
 	ORQ   (R11)(SI*1), R10
-	MOVQ  72(AX), R11
+	MOVQ  88(AX), R11
 	ORQ   (R11)(SI*1), R10
-	MOVQ  104(AX), R11
+	MOVQ  128(AX), R11
 	ORQ   (R11)(SI*1), R10
 	JNZ   scan_block
 	MOVQ  dimension+24(FP), CX
@@ -5213,13 +4809,13 @@ scan_block:
 	MOVQ   (AX), R10
 	VXORPS Z2, Z2, Z2
 	VXORPS Z3, Z3, Z3
-	MOVQ   32(AX), R11
+	MOVQ   40(AX), R11
 	VXORPS Z4, Z4, Z4
 	VXORPS Z5, Z5, Z5
-	MOVQ   64(AX), R12
+	MOVQ   80(AX), R12
 	VXORPS Z6, Z6, Z6
 	VXORPS Z7, Z7, Z7
-	MOVQ   96(AX), R13
+	MOVQ   120(AX), R13
 	VXORPS Z8, Z8, Z8
 	VXORPS Z9, Z9, Z9
 	MOVQ   dimension+24(FP), R14
@@ -5385,9 +4981,13 @@ dimensions_end:
 	VPSLLD       $0x10, Z17, Z17
 	VPSLLW       $0x08, Z3, Z19
 	VPSUBW       Z19, Z2, Z2
-	VBROADCASTSS 16(AX), Z19
-	VBROADCASTSS 20(AX), Z20
-	VBROADCASTSS 24(AX), Z21
+	MOVQ         16(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z2, (CX)(SI*8)
+	VMOVUPS      Z3, 64(CX)(SI*8)
+	VBROADCASTSS 24(AX), Z19
+	VBROADCASTSS 28(AX), Z20
+	VBROADCASTSS 32(AX), Z21
 	XORQ         CX, CX
 	VANDPS       Z10, Z2, Z22
 	VCVTDQ2PS    Z22, Z22
@@ -5426,9 +5026,13 @@ dimensions_end:
 	ANDQ         CX, (R10)(SI*1)
 	VPSLLW       $0x08, Z5, Z2
 	VPSUBW       Z2, Z4, Z4
-	VBROADCASTSS 48(AX), Z2
-	VBROADCASTSS 52(AX), Z3
-	VBROADCASTSS 56(AX), Z19
+	MOVQ         56(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z4, (CX)(SI*8)
+	VMOVUPS      Z5, 64(CX)(SI*8)
+	VBROADCASTSS 64(AX), Z2
+	VBROADCASTSS 68(AX), Z3
+	VBROADCASTSS 72(AX), Z19
 	XORQ         CX, CX
 	VANDPS       Z10, Z4, Z20
 	VCVTDQ2PS    Z20, Z20
@@ -5463,13 +5067,17 @@ dimensions_end:
 	SHLQ         $0x30, R10
 	ORQ          R10, CX
 	NOTQ         CX
-	MOVQ         40(AX), R10
+	MOVQ         48(AX), R10
 	ANDQ         CX, (R10)(SI*1)
 	VPSLLW       $0x08, Z7, Z2
 	VPSUBW       Z2, Z6, Z6
-	VBROADCASTSS 80(AX), Z2
-	VBROADCASTSS 84(AX), Z3
-	VBROADCASTSS 88(AX), Z4
+	MOVQ         96(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z6, (CX)(SI*8)
+	VMOVUPS      Z7, 64(CX)(SI*8)
+	VBROADCASTSS 104(AX), Z2
+	VBROADCASTSS 108(AX), Z3
+	VBROADCASTSS 112(AX), Z4
 	XORQ         CX, CX
 	VANDPS       Z10, Z6, Z5
 	VCVTDQ2PS    Z5, Z5
@@ -5504,13 +5112,17 @@ dimensions_end:
 	SHLQ         $0x30, R10
 	ORQ          R10, CX
 	NOTQ         CX
-	MOVQ         72(AX), R10
+	MOVQ         88(AX), R10
 	ANDQ         CX, (R10)(SI*1)
 	VPSLLW       $0x08, Z9, Z2
 	VPSUBW       Z2, Z8, Z8
-	VBROADCASTSS 112(AX), Z2
-	VBROADCASTSS 116(AX), Z3
-	VBROADCASTSS 120(AX), Z4
+	MOVQ         136(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z8, (CX)(SI*8)
+	VMOVUPS      Z9, 64(CX)(SI*8)
+	VBROADCASTSS 144(AX), Z2
+	VBROADCASTSS 148(AX), Z3
+	VBROADCASTSS 152(AX), Z4
 	XORQ         CX, CX
 	VANDPS       Z10, Z8, Z5
 	VCVTDQ2PS    Z5, Z5
@@ -5545,7 +5157,7 @@ dimensions_end:
 	SHLQ         $0x30, R10
 	ORQ          R10, CX
 	NOTQ         CX
-	MOVQ         104(AX), R10
+	MOVQ         128(AX), R10
 	ANDQ         CX, (R10)(SI*1)
 	PREFETCHT0   (DX)
 	ADDQ         BX, DX
@@ -6397,129 +6009,239 @@ row_end:
 	VZEROUPPER
 	RET
 
-// func filterWindowsAVX2(rows *uint32, rowCount int, records *byte, stride int, lowWeights *int8, highWeights *int8, windowBytes int, limits *int64) (keptCount int)
-// Requires: AVX, AVX2, CMOV, MMX+
-TEXT ·filterWindowsAVX2(SB), NOSPLIT, $0-72
-	MOVQ rows+0(FP), AX
-	MOVQ records+16(FP), CX
-	MOVQ rows+0(FP), DX
-	MOVQ lowWeights+32(FP), BX
-	MOVQ highWeights+40(FP), SI
-	MOVQ AX, DI
-	MOVQ rowCount+8(FP), R8
-	LEAQ (AX)(R8*4), R8
-	MOVQ $0x00000030, R9
-	CMPQ R9, $0x00000001
+// func sumMaskedBytesAVX512(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+// Requires: AVX, AVX2, AVX512BW, AVX512DQ, AVX512F, AVX512VL, AVX512VNNI, MMX+
+TEXT ·sumMaskedBytesAVX512(SB), NOSPLIT, $0-56
+	MOVQ products+0(FP), AX
+	MOVQ query+8(FP), CX
+	MOVQ dimension+16(FP), DX
+	MOVQ records+24(FP), BX
+	MOVQ stride+32(FP), SI
+	MOVQ rows+40(FP), DI
+	MOVQ rowCount+48(FP), R8
+	MOVQ DI, R9
+	LEAQ (DI)(R8*4), R10
+	MOVQ $0x00000020, R11
+	CMPQ R11, $0x00000001
 	JL   first_rows_end
 
 first_rows:
-	CMPQ  DI, R8
-	JAE   first_rows_end
-	MOVL  (DI), R10
-	IMULQ stride+24(FP), R10
-	ADDQ  CX, R10
-	MOVQ  windowBytes+48(FP), R11
-	MOVQ  R10, R12
-	NEGQ  R12
-	ANDQ  $0x38, R12
-	ADDQ  R12, R11
+	CMPQ       R9, R10
+	JAE        first_rows_end
+	MOVL       (R9), R12
+	IMULQ      SI, R12
+	ADDQ       BX, R12
+	PREFETCHT0 (R12)
+	MOVQ       SI, R13
 
 first_line:
-	SUBQ       $0x40, R11
-	PREFETCHT0 (R10)(R11*1)
-	CMPQ       R11, R12
-	JA         first_line
-	ADDQ       $0x00000004, DI
-	SUBQ       $0x00000001, R9
-	CMPQ       R9, $0x00000001
+	PREFETCHT0 -1(R12)(R13*1)
+	SUBQ       $0x40, R13
+	JG         first_line
+	ADDQ       $0x00000004, R9
+	SUBQ       $0x00000001, R11
+	CMPQ       R11, $0x00000001
 	JGE        first_rows
 
 first_rows_end:
-	MOVL         $0x0f0f0f0f, R9
-	VMOVD        R9, X0
-	VPBROADCASTD X0, Y0
-	MOVL         $0x00010001, R9
-	VMOVD        R9, X1
-	VPBROADCASTD X1, Y1
-	MOVQ         rowCount+8(FP), R9
-	CMPQ         R9, $0x00000001
-	JL           row_end
+	CMPQ R8, $0x00000001
+	JL   row_end
 
 row:
-	CMPQ  DI, R8
-	JAE   compute
-	MOVL  (DI), R10
-	IMULQ stride+24(FP), R10
-	ADDQ  CX, R10
-	MOVQ  windowBytes+48(FP), R11
-	MOVQ  R10, R12
-	NEGQ  R12
-	ANDQ  $0x38, R12
-	ADDQ  R12, R11
+	CMPQ       R9, R10
+	JAE        compute
+	MOVL       (R9), R11
+	IMULQ      SI, R11
+	ADDQ       BX, R11
+	PREFETCHT0 (R11)
+	MOVQ       SI, R12
 
 later_line:
-	SUBQ       $0x40, R11
-	PREFETCHT0 (R10)(R11*1)
-	CMPQ       R11, R12
-	JA         later_line
-	ADDQ       $0x00000004, DI
+	PREFETCHT0 -1(R11)(R12*1)
+	SUBQ       $0x40, R12
+	JG         later_line
+	ADDQ       $0x00000004, R9
 
 compute:
-	VXORPS Y2, Y2, Y2
-	MOVL   (AX), R10
-	IMULQ  stride+24(FP), R10
-	ADDQ   CX, R10
-	MOVQ   windowBytes+48(FP), R11
-	MOVQ   R10, R12
-	NEGQ   R12
-	ANDQ   $0x38, R12
-	ADDQ   R12, R11
+	MOVQ         CX, R11
+	MOVL         (DI), R12
+	IMULQ        SI, R12
+	ADDQ         BX, R12
+	MOVQ         DX, R13
+	MOVL         $0x01010101, R14
+	VMOVD        R14, X0
+	VPBROADCASTD X0, Z0
+	VXORPS       Z1, Z1, Z1
+	CMPQ         R13, $0x00000040
+	JL           dimensions_end
 
-line:
-	SUBQ         $0x40, R11
-	VMOVDQU      (R10)(R11*1), Y3
-	VPSRLW       $0x04, Y3, Y4
-	VPAND        Y0, Y3, Y3
-	VPMADDUBSW   (BX)(R11*1), Y3, Y3
-	VPAND        Y0, Y4, Y4
-	VPMADDUBSW   (SI)(R11*1), Y4, Y4
-	VPADDW       Y4, Y3, Y3
-	VPMADDWD     Y1, Y3, Y3
-	VPADDD       Y3, Y2, Y2
-	VMOVDQU      32(R10)(R11*1), Y3
-	VPSRLW       $0x04, Y3, Y4
-	VPAND        Y0, Y3, Y3
-	VPMADDUBSW   32(BX)(R11*1), Y3, Y3
-	VPAND        Y0, Y4, Y4
-	VPMADDUBSW   32(SI)(R11*1), Y4, Y4
-	VPADDW       Y4, Y3, Y3
-	VPMADDWD     Y1, Y3, Y3
-	VPADDD       Y3, Y2, Y2
-	CMPQ         R11, R12
-	JA           line
-	VEXTRACTF128 $0x01, Y2, X3
-	VPADDD       X3, X2, X2
-	VPERMILPS    $0x4e, X2, X3
-	VPADDD       X3, X2, X2
-	VPERMILPS    $0xb1, X2, X3
-	VPADDD       X3, X2, X2
-	VMOVD        X2, R10
-	MOVLQSX      R10, R10
-	MOVL         (AX), R11
-	MOVL         R11, (DX)
-	LEAQ         4(DX), R11
-	ADDQ         limits+56(FP), R12
-	CMPQ         R10, (R12)
-	CMOVQGE      R11, DX
+dimensions:
+	KMOVQ      (R12), K1
+	VMOVDQU8.Z Z0, K1, Z2
+	VPDPBUSD   (R11), Z2, Z1
+	ADDQ       $0x00000008, R12
+	ADDQ       $0x00000040, R11
+	SUBQ       $0x00000040, R13
+	CMPQ       R13, $0x00000040
+	JGE        dimensions
+
+dimensions_end:
+	VEXTRACTF64X4 $0x01, Z1, Y0
+	VPADDD        Y0, Y1, Y1
+	VEXTRACTF32X4 $0x01, Y1, X0
+	VPADDD        X0, X1, X1
+	VPERMILPS     $0x4e, X1, X0
+	VPADDD        X0, X1, X1
+	VPERMILPS     $0xb1, X1, X0
+	VPADDD        X0, X1, X1
+	VCVTDQ2PS     X1, X1
+	VMOVSS        X1, (AX)
+	ADDQ          $0x00000004, AX
+	ADDQ          $0x00000004, DI
+	SUBQ          $0x00000001, R8
+	CMPQ          R8, $0x00000001
+	JGE           row
+
+row_end:
+	VZEROUPPER
+	RET
+
+DATA lowBitShifts<>+0(SB)/4, $0x00000000
+DATA lowBitShifts<>+4(SB)/4, $0x00000000
+DATA lowBitShifts<>+8(SB)/4, $0x00000001
+DATA lowBitShifts<>+12(SB)/4, $0x00000001
+DATA lowBitShifts<>+16(SB)/4, $0x00000002
+DATA lowBitShifts<>+20(SB)/4, $0x00000002
+DATA lowBitShifts<>+24(SB)/4, $0x00000003
+DATA lowBitShifts<>+28(SB)/4, $0x00000003
+GLOBL lowBitShifts<>(SB), RODATA|NOPTR, $32
+
+DATA highBitShifts<>+0(SB)/4, $0x00000004
+DATA highBitShifts<>+4(SB)/4, $0x00000004
+DATA highBitShifts<>+8(SB)/4, $0x00000005
+DATA highBitShifts<>+12(SB)/4, $0x00000005
+DATA highBitShifts<>+16(SB)/4, $0x00000006
+DATA highBitShifts<>+20(SB)/4, $0x00000006
+DATA highBitShifts<>+24(SB)/4, $0x00000007
+DATA highBitShifts<>+28(SB)/4, $0x00000007
+GLOBL highBitShifts<>(SB), RODATA|NOPTR, $32
+
+DATA byteOnes<>+0(SB)/4, $0x01010101
+DATA byteOnes<>+4(SB)/4, $0x01010101
+DATA byteOnes<>+8(SB)/4, $0x01010101
+DATA byteOnes<>+12(SB)/4, $0x01010101
+DATA byteOnes<>+16(SB)/4, $0x01010101
+DATA byteOnes<>+20(SB)/4, $0x01010101
+DATA byteOnes<>+24(SB)/4, $0x01010101
+DATA byteOnes<>+28(SB)/4, $0x01010101
+GLOBL byteOnes<>(SB), RODATA|NOPTR, $32
+
+DATA wordOnes<>+0(SB)/4, $0x00010001
+DATA wordOnes<>+4(SB)/4, $0x00010001
+DATA wordOnes<>+8(SB)/4, $0x00010001
+DATA wordOnes<>+12(SB)/4, $0x00010001
+DATA wordOnes<>+16(SB)/4, $0x00010001
+DATA wordOnes<>+20(SB)/4, $0x00010001
+DATA wordOnes<>+24(SB)/4, $0x00010001
+DATA wordOnes<>+28(SB)/4, $0x00010001
+GLOBL wordOnes<>(SB), RODATA|NOPTR, $32
+
+// func sumMaskedBytesAVX2(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+// Requires: AVX, AVX2, MMX+
+TEXT ·sumMaskedBytesAVX2(SB), NOSPLIT, $0-56
+	MOVQ products+0(FP), AX
+	MOVQ query+8(FP), CX
+	MOVQ dimension+16(FP), DX
+	MOVQ records+24(FP), BX
+	MOVQ stride+32(FP), SI
+	MOVQ rows+40(FP), DI
+	MOVQ rowCount+48(FP), R8
+	MOVQ DI, R9
+	LEAQ (DI)(R8*4), R10
+	MOVQ $0x00000020, R11
+	CMPQ R11, $0x00000001
+	JL   first_rows_end
+
+first_rows:
+	CMPQ       R9, R10
+	JAE        first_rows_end
+	MOVL       (R9), R12
+	IMULQ      SI, R12
+	ADDQ       BX, R12
+	PREFETCHT0 (R12)
+	MOVQ       SI, R13
+
+first_line:
+	PREFETCHT0 -1(R12)(R13*1)
+	SUBQ       $0x40, R13
+	JG         first_line
+	ADDQ       $0x00000004, R9
+	SUBQ       $0x00000001, R11
+	CMPQ       R11, $0x00000001
+	JGE        first_rows
+
+first_rows_end:
+	CMPQ R8, $0x00000001
+	JL   row_end
+
+row:
+	CMPQ       R9, R10
+	JAE        compute
+	MOVL       (R9), R11
+	IMULQ      SI, R11
+	ADDQ       BX, R11
+	PREFETCHT0 (R11)
+	MOVQ       SI, R12
+
+later_line:
+	PREFETCHT0 -1(R11)(R12*1)
+	SUBQ       $0x40, R12
+	JG         later_line
+	ADDQ       $0x00000004, R9
+
+compute:
+	MOVQ   CX, R11
+	MOVL   (DI), R12
+	IMULQ  SI, R12
+	ADDQ   BX, R12
+	MOVQ   DX, R13
+	VXORPS Y0, Y0, Y0
+	CMPQ   R13, $0x00000040
+	JL     dimensions_end
+
+dimensions:
+	VPBROADCASTQ (R12), Y1
+	VPSRLVD      lowBitShifts<>+0(SB), Y1, Y2
+	VPAND        byteOnes<>+0(SB), Y2, Y2
+	VPMADDUBSW   (R11), Y2, Y2
+	VPSRLVD      highBitShifts<>+0(SB), Y1, Y1
+	VPAND        byteOnes<>+0(SB), Y1, Y1
+	VPMADDUBSW   32(R11), Y1, Y1
+	VPADDW       Y1, Y2, Y2
+	VPMADDWD     wordOnes<>+0(SB), Y2, Y2
+	VPADDD       Y2, Y0, Y0
+	ADDQ         $0x00000008, R12
+	ADDQ         $0x00000040, R11
+	SUBQ         $0x00000040, R13
+	CMPQ         R13, $0x00000040
+	JGE          dimensions
+
+dimensions_end:
+	VEXTRACTF128 $0x01, Y0, X1
+	VPADDD       X1, X0, X0
+	VPERMILPS    $0x4e, X0, X1
+	VPADDD       X1, X0, X0
+	VPERMILPS    $0xb1, X0, X1
+	VPADDD       X1, X0, X0
+	VCVTDQ2PS    X0, X0
+	VMOVSS       X0, (AX)
 	ADDQ         $0x00000004, AX
-	SUBQ         $0x00000001, R9
-	CMPQ         R9, $0x00000001
+	ADDQ         $0x00000004, DI
+	SUBQ         $0x00000001, R8
+	CMPQ         R8, $0x00000001
 	JGE          row
 
 row_end:
-	SUBQ rows+0(FP), DX
-	SHRQ $0x02, DX
-	MOVQ DX, keptCount+64(FP)
 	VZEROUPPER
 	RET
 

@@ -34,3 +34,9 @@ func SetSignFactors(block []byte, blockRow int, scale, bias float32) {
 	factors := block[len(block)-4*BlockRowCount:]
 	binary.LittleEndian.PutUint32(factors[4*blockRow:], math.Float32bits(-RoundUpToBfloat16(-bias))|math.Float32bits(scale)>>16)
 }
+
+// GetSignFactors returns the factors of a row.
+func GetSignFactors(block []byte, blockRow int) (scale, bias float32) {
+	factors := binary.LittleEndian.Uint32(block[len(block)-4*(BlockRowCount-blockRow):])
+	return math.Float32frombits(factors << 16), math.Float32frombits(factors &^ 0xffff)
+}

@@ -1,8 +1,6 @@
 package vector
 
 import (
-	"encoding/binary"
-	"math"
 	"math/bits"
 	"unsafe"
 )
@@ -20,7 +18,9 @@ const (
 type SignScan struct {
 	Tables *SignTables
 	// Masks has one word per block, with bit i for row i.
-	Masks         []uint64
+	Masks []uint64
+	// Sums receives BlockRowCount values per block, which GetProducts decodes.
+	Sums          []uint16
 	Margin, Limit float32
 }
 
@@ -28,6 +28,7 @@ type SignScan struct {
 type scanParameters struct {
 	tables                 *byte
 	masks                  *uint64
+	sums                   *uint16
 	step, offset, limit, _ float32
 }
 
@@ -35,7 +36,7 @@ type scanParameters struct {
 type ScanPrefetch struct {
 	// Blocks is empty to prefetch ahead in the scanned blocks.
 	Blocks []byte
-	// The Stride bytes at Records[row*Stride] are prefetch.Blocks for each of Rows.
+	// The Stride bytes at Records[row*Stride] are prefetched for each of Rows.
 	Records []byte
 	Stride  int
 	Rows    []uint32
@@ -54,8 +55,10 @@ func ScanBlocks(scans []SignScan, blocks []byte, prefetch *ScanPrefetch) {
 		scan, tables := &scans[index], scans[index].Tables
 		checkLength(tables.dimension, dimension)
 		checkLength(len(scan.Masks), blockCount)
+		checkLength(len(scan.Sums), blockCount*BlockRowCount)
 		parameters[index] = scanParameters{
-			tables: &tables.entries[0], masks: &scan.Masks[0], step: tables.step, offset: tables.offset + scan.Margin, limit: scan.Limit,
+			tables: &tables.entries[0], masks: &scan.Masks[0], sums: &scan.Sums[0],
+			step: tables.step, offset: tables.offset + scan.Margin, limit: scan.Limit,
 		}
 	}
 	// The address may lie outside of any allocation: a prefetch does not fault.
@@ -93,15 +96,31 @@ func (s *SignScan) testRows(blocks []byte) {
 	blockSize := GetSignBlockSize(s.Tables.dimension)
 	for blockIndex, mask := range s.Masks {
 		for ; mask != 0; mask &= mask - 1 {
-			if row := bits.TrailingZeros64(mask); s.Tables.scoreRow(blocks[blockIndex*blockSize:], row, s.Tables.offset+s.Margin) > s.Limit {
+			block, row := blocks[blockIndex*blockSize:][:blockSize], bits.TrailingZeros64(mask)
+			sum := s.Tables.sumEntries(block, row)
+			s.Sums[getSumIndex(uint32(blockIndex*BlockRowCount+row))] = uint16(sum)
+			scale, bias := GetSignFactors(block, row)
+			if bias-scale*(float32(sum)*s.Tables.step+(s.Tables.offset+s.Margin)) > s.Limit {
 				s.Masks[blockIndex] &^= 1 << row
 			}
 		}
 	}
 }
 
-// scoreRow reads narrow tables.
-func (t *SignTables) scoreRow(block []byte, blockRow int, offset float32) float32 {
+// getSumIndex returns the index of a row in SignScan.Sums: a block's even columns precede its odd ones.
+func getSumIndex(row uint32) uint32 { return row&^63 | row&31<<1 | row>>5&1 }
+
+// GetProducts sets products[i] to the product of rows[i], which ScanBlocks has kept.
+func (s *SignScan) GetProducts(products []float32, rows []uint32) {
+	sums, step, offset := s.Sums, s.Tables.step, s.Tables.offset
+	products = products[:len(rows)]
+	for index, row := range rows {
+		products[index] = float32(sums[getSumIndex(row)])*step + offset
+	}
+}
+
+// sumEntries reads narrow tables.
+func (t *SignTables) sumEntries(block []byte, blockRow int) int {
 	lineCount, column, sum := t.dimension/8, getSignColumn(blockRow), 0
 	for firstLine := 0; firstLine < lineCount; firstLine += 8 {
 		var sums [2]int
@@ -111,8 +130,7 @@ func (t *SignTables) scoreRow(block []byte, blockRow int, offset float32) float3
 		}
 		sum += (sums[0] + sums[1] + 1) / 2
 	}
-	factors := binary.LittleEndian.Uint32(block[lineCount*BlockRowCount+4*blockRow:])
-	return math.Float32frombits(factors&^0xffff) - math.Float32frombits(factors<<16)*(float32(sum)*t.step+offset)
+	return sum
 }
 
 // ListPositions returns the indexes of the set bits of masks, ascending. The result aliases buffer, which has

@@ -17,6 +17,7 @@ func TestScanBlocksKeepsRowsBelowTheLimit(t *testing.T) {
 			for index := range scans {
 				queries[index], allowed[index] = generateValues(random, dimension), []uint64{math.MaxUint64, 0, random.Uint64(), uint64(index)}
 				scans[index] = SignScan{Tables: new(SignTables), Margin: float32(2 - index), Limit: float32(index - 1)}
+				scans[index].Sums = make([]uint16, blockCount*BlockRowCount)
 				scans[index].Tables.Build(queries[index])
 			}
 			for row := range blockCount * BlockRowCount {
@@ -42,6 +43,15 @@ func TestScanBlocksKeepsRowsBelowTheLimit(t *testing.T) {
 						isAllowed, isKept := allowed[index][row/64]>>(row%64)&1 == 1, slices.Contains(positions, uint32(row))
 						if isKept != (isAllowed && score <= scan.Limit) && (!isAllowed || !isClose(float64(score), float64(scan.Limit), 5*scan.Tables.GetErrorDeviation())) {
 							t.Errorf("%s dimension=%d scan %d of %d, row=%d: score=%g allowed=%t kept=%t", name, dimension, index, scanCount, row, score, isAllowed, isKept)
+						}
+					}
+					products := make([]float32, len(positions))
+					scan.GetProducts(products, positions)
+					for productIndex, row := range positions {
+						scale, bias := GetSignFactors(blocks[int(row/BlockRowCount)*blockSize:][:blockSize], int(row%BlockRowCount))
+						score, expected := bias-scale*(products[productIndex]+scan.Margin), scores[index][row]
+						if !isClose(float64(score), float64(expected), 5*scan.Tables.GetErrorDeviation()) {
+							t.Errorf("%s dimension=%d row=%d: the product gives score=%g, expected %g", name, dimension, row, score, expected)
 						}
 					}
 					if keptCount, _ := slices.BinarySearch(positions, 64); keptCount < 16 || keptCount > 48 || !slices.IsSorted(positions) {
@@ -70,6 +80,7 @@ func TestSignTableErrorMatchesItsDeviation(t *testing.T) {
 			for high-low > 0.02 {
 				middle := (low + high) / 2
 				scans := []SignScan{{Tables: &tables, Masks: []uint64{1}, Limit: float32(middle*tables.GetErrorDeviation()) - products.SignCentroid}}
+				scans[0].Sums = make([]uint16, BlockRowCount)
 				if ScanBlocks(scans, block, &ScanPrefetch{}); scans[0].Masks[0] == 1 {
 					high = middle
 				} else {

@@ -35,6 +35,8 @@ const (
 
 	// SlotMoves adds shards to a running cluster, and moves hash slots between shards.
 	SlotMoves
+	// PagedIndexes makes compactors write vector indexes in format 3, whose 4-bit records have their own checksums.
+	PagedIndexes
 
 	endOfList
 )

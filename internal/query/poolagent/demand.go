@@ -212,8 +212,8 @@ func setSizes(demand *pool.Demand, tail *shardproto.Tail, residentRowCount int) 
 			isCounted[key], rowCount, diskBytes = true, rowCount+int64(entry.RowCount), diskBytes+int64(entry.Length)
 		}
 	}
-	// A row has a 1-bit and a 4-bit code per dimension in memory, and 35 other bytes.
-	rowMemoryBytes := int64(tail.Dimension*5/8 + 35)
+	// A row has at most two bits per dimension in memory, and 32 other bytes.
+	rowMemoryBytes := int64(tail.Dimension/4 + 32)
 	demand.RowCount = max(rowCount, int64(residentRowCount))
 	rowDiskBytes := max(int64(4*tail.Dimension), diskBytes/max(1, rowCount))
 	demand.MemoryBytes, demand.DiskBytes = demand.RowCount*rowMemoryBytes, diskBytes+(demand.RowCount-rowCount)*rowDiskBytes

@@ -29,7 +29,6 @@ func main() {
 		generateRankingKernels(set)
 		generateByteBounds(set)
 		generatePanelSearch(set)
-		generatePlaneAdder(set)
 	}
 	generateNarrowTables()
 	for scanCount := 1; scanCount <= maxScanCount; scanCount++ {
@@ -46,7 +45,7 @@ func main() {
 	generateByteQuantizer()
 	generateResidualEncoder()
 	generateNibbleProducts()
-	generateWindowFilter()
+	generateMaskedSums()
 	generateIntervalMarker(16)
 	generateIntervalMarker(64)
 	generatePrefetch()

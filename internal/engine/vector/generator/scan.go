@@ -15,9 +15,9 @@ const (
 	maxScanCount     = 4
 
 	// The size and the field offsets of vector.scanParameters.
-	parametersBytes                    = 32
-	tablesField, masksField            = 0, 8
-	stepField, offsetField, limitField = 16, 20, 24
+	parametersBytes                    = 40
+	tablesField, masksField, sumsField = 0, 8, 16
+	stepField, offsetField, limitField = 24, 28, 32
 
 	compareLess       = 0x01
 	compareNotGreater = 0x0a
@@ -107,6 +107,16 @@ func (s *signScan) emitBlockLoop(scanBlock func(factors Register)) {
 	emitReturn()
 }
 
+// storeSums writes the 16-bit sums of the even and of the odd columns to vector.SignScan.Sums.
+func (s *signScan) storeSums(scan, firstRow int, sums []VecVirtual) {
+	// A block has 16 bytes of sums per byte of its mask.
+	address := Mem{Base: s.loadPointer(scan, sumsField), Index: s.maskOffset, Scale: 8}
+	LEAQ(address, address.Base)
+	for parity, register := range sums {
+		VMOVUPS(register, address.Offset(blockRowCount*parity+4*firstRow))
+	}
+}
+
 // testRows clears the mask bits of the rows that fail the limit. For one register of columns that starts with
 // firstRow, getSums returns a scan's byte sums added as 16-bit words, and the sums of their odd bytes.
 func (s *signScan) testRows(getSums func(scan int) []VecVirtual, firstRow int, factors Register) {
@@ -123,6 +133,7 @@ func (s *signScan) testRows(getSums func(scan int) []VecVirtual, firstRow int, f
 		scanSums, step, offset, limit, carried, failed := getSums(scan), s.newRegister(), s.newRegister(), s.newRegister(), s.newRegister(), GP64()
 		VPSLLW(U8(8), scanSums[1], carried)
 		VPSUBW(carried, scanSums[0], scanSums[0])
+		s.storeSums(scan, firstRow, scanSums)
 		VBROADCASTSS(s.locateField(scan, stepField), step)
 		VBROADCASTSS(s.locateField(scan, offsetField), offset)
 		VBROADCASTSS(s.locateField(scan, limitField), limit)

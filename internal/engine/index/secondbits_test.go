@@ -10,23 +10,23 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 )
 
-var getPlaneDataset = sync.OnceValue(func() *dataset { return newDataset("uniform", minPlaneRowCount+77, 256, 20) })
+var getUniformDataset = sync.OnceValue(func() *dataset { return newDataset("uniform", minPartitionedRowCount+77, 256, 20) })
 
-func (d *dataset) buildPlanePart(t *testing.T, space collection.Space) Part {
+func (d *dataset) buildUnpartitionedPart(t *testing.T, space collection.Space) Part {
 	t.Helper()
 	part := d.buildIndexPart(t, space)
-	if part.Index.planes == nil {
-		t.Fatalf("%s: the index has no sign planes", spaceNames[space])
+	if part.Index.HasLists() {
+		t.Fatalf("%s: the index has lists", spaceNames[space])
 	}
 	return part
 }
 
-func TestPlaneScanRecall(t *testing.T) {
+func TestSecondBitRecall(t *testing.T) {
 	for _, space := range allSpaces {
 		t.Run(spaceNames[space], func(t *testing.T) {
 			t.Parallel()
-			data := *getPlaneDataset()
-			part, scenarios := data.buildPlanePart(t, space), data.getRecallScenarios(space)
+			data := *getUniformDataset()
+			part, scenarios := data.buildUnpartitionedPart(t, space), data.getRecallScenarios(space)
 			for _, queryNorm := range []float64{1, 0.02, 50} {
 				data.queries = slices.Collect(slices.Chunk(slices.Concat(data.queries...), data.dimension))
 				for _, values := range data.queries {
@@ -46,10 +46,9 @@ func TestPlaneScanRecall(t *testing.T) {
 	}
 }
 
-// The rows vary little along these queries, so no row reaches the threshold that the search predicts.
-func TestPlaneScanRepeatsAfterAWrongPrediction(t *testing.T) {
+func TestRecallOfQueriesAlongWhichRowsVaryLittle(t *testing.T) {
 	const narrowComponentCount = 4
-	data := newDataset("uniform", minPlaneRowCount, minPlaneDimension, 20)
+	data := newDataset("uniform", minPartitionedRowCount, 128, 20)
 	for values := range slices.Chunk(data.vectors, data.dimension) {
 		addScaled(values, values[:narrowComponentCount], -0.7)
 		scaleToNorm(values, 1)
@@ -58,25 +57,25 @@ func TestPlaneScanRepeatsAfterAWrongPrediction(t *testing.T) {
 		clear(values[narrowComponentCount:])
 	}
 	scenarios := []recallScenario{{"k10", 10, data.chooseRows(1)}}
-	if recall := data.measureRecall(t, collection.SpaceCosine, scenarios, data.buildPlanePart(t, collection.SpaceCosine))[0][0]; recall < minRecall {
+	if recall := data.measureRecall(t, collection.SpaceCosine, scenarios, data.buildUnpartitionedPart(t, collection.SpaceCosine))[0][0]; recall < minRecall {
 		t.Errorf("recall=%.3f, expected at least %.2f", recall, minRecall)
 	}
 }
 
-func TestPlaneUnitsCoverEveryRowOnce(t *testing.T) {
-	data := getPlaneDataset()
+func TestUnitsCoverEveryRowOnce(t *testing.T) {
+	data := getUniformDataset()
 	fetch := func(_ context.Context, rows []uint32, destination []float32) error {
 		for index, row := range rows {
 			copy(destination[index*data.dimension:], data.getVector(row%uint32(data.rowCount)))
 		}
 		return nil
 	}
-	const rowCount = planeUnitRowCount + 1001
+	const rowCount = 2*unitRowCount + 1001
 	var output bytes.Buffer
 	_, buildError := Build(t.Context(), BuildInput{Dimension: data.dimension, RowCount: rowCount, Fetch: fetch}, &output)
 	x, err := Open(output.Bytes())
-	if err != nil || x.planes == nil {
-		t.Fatalf("no index with sign planes: build_error=%v open_error=%v", buildError, err)
+	if err != nil || x.HasLists() {
+		t.Fatalf("no index without lists: build_error=%v open_error=%v", buildError, err)
 	}
 	searcher := NewSearcher(SearcherConfig{WorkerCount: 2})
 	defer searcher.Close()
@@ -93,32 +92,21 @@ func TestPlaneUnitsCoverEveryRowOnce(t *testing.T) {
 }
 
 // The race detector fails this test if a unit writes to the state of its scan.
-func TestPlaneUnitsOfOneScanRunConcurrently(t *testing.T) {
-	data, state := getPlaneDataset(), new(search)
-	parts := []Part{data.buildPlanePart(t, collection.SpaceL2)}
-	if err := state.collectCandidates(t.Context(), nil, Query{Vector: data.getVector(7), Count: 1}, parts, infinity); err != nil {
+func TestUnitsOfOneScanRunConcurrently(t *testing.T) {
+	data, state := getUniformDataset(), new(search)
+	parts := []Part{data.buildUnpartitionedPart(t, collection.SpaceL2)}
+	if err := state.collectCandidates(t.Context(), nil, Query{Vector: data.getVector(7), Count: 1}, parts, 0); err != nil {
 		t.Fatal(err)
 	}
-	runInParallel(2, func(int) { state.scans[0].scanPlaneUnit(0, new(scanScratch)) })
-	if rows := state.candidates.rows; len(rows) != 3 || rows[1] != rows[0] || rows[2] != rows[0] {
-		t.Errorf("candidates=%v, expected the query's row three times", rows)
-	}
-}
-
-func TestOneRowWithAnotherNormPreventsPlanes(t *testing.T) {
-	for _, norm := range []float64{0, 1.2, 1e20} {
-		data := *getPlaneDataset()
-		data.vectors = slices.Clone(data.vectors)
-		scaleToNorm(data.getVector(5000), norm)
-		if data.buildIndexPart(t, collection.SpaceL2).Index.planes != nil {
-			t.Errorf("norm=%g: the index has sign planes", norm)
-		}
+	runInParallel(2, func(int) { scanUnit(state.scans, 0, new(scanScratch)) })
+	if rows := state.pending.rows; len(rows) != 3 || rows[1] != rows[0] || rows[2] != rows[0] {
+		t.Errorf("pending_rows=%v, expected the query's row three times", rows)
 	}
 }
 
 func TestDistanceLimitOmitsResultsAndTheirFetches(t *testing.T) {
-	data := getPlaneDataset()
-	part, fetchedCount := data.buildPlanePart(t, collection.SpaceL2), 0
+	data := getUniformDataset()
+	part, fetchedCount := data.buildUnpartitionedPart(t, collection.SpaceL2), 0
 	part.Fetch = func(ctx context.Context, rows []uint32, destination []float32) error {
 		fetchedCount += len(rows)
 		return data.fetchVectors(ctx, rows, destination)

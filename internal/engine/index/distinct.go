@@ -1,0 +1,61 @@
+package index
+
+import (
+	"context"
+
+	"github.com/nerola/logvec/internal/engine/vector"
+	"github.com/nerola/logvec/internal/platform/overload"
+)
+
+const (
+	// The 1-bit errors of two residuals with similarCosine have a correlation of 0.13.
+	similarCosine = 0.7
+	// If 1% of the rows have a similar row, a sample of distinctSampleRowCount includes one with a probability of 0.92.
+	distinctSampleRowCount = 256
+)
+
+// hasDistinctRows reports whether no sampled row of x, which has no lists, has a similar row in x.
+func (b *builder) hasDistinctRows(ctx context.Context, x *Index, sampleRows []uint32, sample [][]float32) (bool, error) {
+	if b.RowCount < minPartitionedRowCount {
+		return false, nil
+	}
+	rows, scans := make([]uint32, distinctSampleRowCount), make([]vector.SignScan, distinctSampleRowCount)
+	residual, sums := b.encoder.transformed, make([]uint16, tileRowCount)
+	for index := range rows {
+		sampleIndex := index * len(sample) / len(rows)
+		rows[index] = sampleRows[sampleIndex]
+		b.encoder.transformRow(residual, sample[sampleIndex])
+		_, bias := vector.GetSignFactors(x.locateSigns(int(rows[index])))
+		scans[index] = vector.SignScan{
+			Tables: new(vector.SignTables), Masks: make([]uint64, tileBlockCount),
+			Limit: bias - similarCosine*vector.ComputeDotProduct(residual, residual),
+		}
+		scans[index].Tables.Build(residual)
+	}
+	for start := 0; start < x.rowCount; start += tileRowCount {
+		rowCount := min(tileRowCount, x.rowCount-start)
+		blockCount := countBlocks(rowCount)
+		blocks := x.blocks[start/vector.BlockRowCount*x.getBlockSize():][:blockCount*x.getBlockSize()]
+		for first := 0; first < len(scans); first += vector.MaxScanCount {
+			group := scans[first:][:vector.MaxScanCount]
+			for index := range group {
+				masks := append(group[index].Masks[:0], fullMasks[:blockCount]...)
+				masks[blockCount-1] = getLowBits(rowCount - (blockCount-1)*vector.BlockRowCount)
+				if ownOffset := int(rows[first+index]) - start; 0 <= ownOffset && ownOffset < rowCount {
+					masks[ownOffset/64] &^= 1 << (ownOffset % 64)
+				}
+				group[index].Masks, group[index].Sums = masks, sums[:blockCount*vector.BlockRowCount]
+			}
+			vector.ScanBlocks(group, blocks, &vector.ScanPrefetch{})
+			for index := range group {
+				if countSetBits(group[index].Masks) > 0 {
+					return false, nil
+				}
+			}
+		}
+		if err := overload.YieldProcessor(ctx); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,70 @@
+package table_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+
+	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/storage/blobcache"
+	"github.com/nerola/logvec/internal/storage/objectstore"
+)
+
+// newPinnedCollection returns one segment in the format of clusterVersion, whose scanned codes fit in memory.
+func newPinnedCollection(t *testing.T, clusterVersion version.Version, rowCount, dimension int) *mappedCollection {
+	c := &mappedCollection{storedCollection: newStoredCollection(), directory: t.TempDir(), objects: &countingStore{Store: objectstore.NewMemory()}}
+	random := rand.New(rand.NewPCG(1, 1))
+	for row := range rowCount {
+		c.records = append(c.records, record.Record{ID: formatID(row), Vector: makeVector(random, dimension)})
+	}
+	var output bytes.Buffer
+	entry, err := table.Compact(t.Context(), &table.Compaction{
+		Config: c.config, ClusterVersion: clusterVersion, ChecksumSalt: 7, Batches: appendBatch(nil, record.OperationUpsert, nil, c.records...),
+	}, &output)
+	requireNoError(t, err)
+	c.segmentBytes = output.Bytes()
+	c.manifest = collection.Manifest{Version: 1, CompactedOffset: entry.Offsets.End, Segments: []collection.Segment{entry}}
+	writer := objectstore.NewBlobWriter(t.Context(), c.objects, entry.Object.FormatKey())
+	_, err = writer.Write(c.segmentBytes)
+	requireNoError(t, err)
+	requireNoError(t, writer.Close())
+	c.cache, err = blobcache.Open(blobcache.Config{Directory: c.directory, Store: c.objects})
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, c.cache.Close()) })
+	c.cache.SetPinLimit(1 << 30)
+	c.config.Fetcher = table.CacheFetcher{Cache: c.cache}
+	return c
+}
+
+func TestRecordsStayOnTheDiskAndTheirDamageIsRepaired(t *testing.T) {
+	const rowCount, dimension, maxBytesPerRow = index.MinIndexedRowCount, 384, 128
+	for _, clusterVersion := range []version.Version{version.Base, version.PagedIndexes - 1, version.PagedIndexes} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newPinnedCollection(t, clusterVersion, rowCount, dimension)
+			loaded, request := c.loadTable(t), &table.SearchRequest{Vectors: [][]float32{c.records[0].Vector}, ResultCount: 20}
+			requireNoError(t, loaded.Prefetch(t.Context()))
+			if bytesPerRow := loaded.GetMemoryBytes() / rowCount; bytesPerRow > maxBytesPerRow || bytesPerRow < dimension/4 {
+				t.Errorf("cluster_version=%d: memory_bytes_per_row=%d, expected two bits per dimension", clusterVersion, bytesPerRow)
+			}
+			expected, err := loaded.Search(t.Context(), request)
+			requireNoError(t, err)
+			start := bytes.Index(c.segmentBytes, []byte("LVIX"))
+			if isPaged := c.segmentBytes[start+4] > 1; isPaged != (clusterVersion == version.PagedIndexes) {
+				t.Errorf("cluster_version=%d: index_format=%d", clusterVersion, c.segmentBytes[start+4])
+			}
+			// In every format, this covers the scanned codes and many records.
+			for position := start; position < start+240*rowCount; position += damagedBlockBytes {
+				c.invertBlock(t, int64(position))
+			}
+			results, err := loaded.Search(t.Context(), request)
+			if requireNoError(t, err); !bytes.Equal(results[0], expected[0]) || c.objects.readCount.Load() == 0 {
+				t.Errorf("cluster_version=%d: the result has changed, or repaired_count=%d is 0", clusterVersion, c.objects.readCount.Load())
+			}
+		})
+	}
+}

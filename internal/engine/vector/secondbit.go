@@ -1,0 +1,134 @@
+package vector
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// The 2-bit code with the least squared error for a unit Gaussian has the levels +-FirstBitLevel +-SecondBitLevel. Its
+// first sign is the sign code. Its boundaries, 0 and +-0.98, are within 3% of boundaries of the 4-bit code, so both
+// bits derive from that code.
+const FirstBitLevel, SecondBitLevel = 0.9816, 0.5288
+
+// A second-bit record holds one little-endian uint64 per 64 components, with bit i set if the second sign of component
+// i is positive. It ends with the float32 scale and the float32 bias of the 2-bit code.
+const secondBitAlignment, secondBitFactorBytes = 32, 8
+
+// GetSecondBitSize returns the size of a second-bit record: one cache line at 384 dimensions.
+func GetSecondBitSize(paddedDimension int) int {
+	return (paddedDimension/8 + secondBitFactorBytes + secondBitAlignment - 1) &^ (secondBitAlignment - 1)
+}
+
+// nibblePair describes one byte of 4-bit codes.
+type nibblePair struct {
+	// outerBits has bit 0 set if the low nibble is at an outer level of the 2-bit code, and bit 32 for the high nibble.
+	outerBits uint64
+	// products packs three 16-bit sums. Each is over the doubled magnitudes of the expected components, times: the
+	// doubled magnitude of the decoded nibble; 1; and 1 for the outer levels of the 2-bit code, otherwise 0.
+	products uint64
+}
+
+var nibblePairs = func() (pairs [256]nibblePair) {
+	for codes := range pairs {
+		for half, code := range [...]int{codes & 15, codes >> 4} {
+			magnitude := uint64(math.Abs(2 * (float64(code) - NibbleMidpoint)))
+			// The outermost levels also stand for the tails, whose mean is half a step farther.
+			expected, isOuter := magnitude+magnitude/15, magnitude > 6
+			pairs[codes].products += expected*magnitude | expected<<16
+			if isOuter {
+				pairs[codes].products += expected << 32
+				pairs[codes].outerBits |= 1 << (32 * half)
+			}
+		}
+	}
+	return pairs
+}()
+
+// ScaleRatios convert the scale of a 4-bit code to the scales of the shorter codes of the same residual. For a
+// Gaussian residual, their error is a tenth of the margin of those codes.
+type ScaleRatios struct{ Sign, TwoBits float32 }
+
+// DeriveSecondBits writes to the start of record the second bits of row blockRow of the sign block, whose 4-bit code is nibbles.
+func DeriveSecondBits(record, block []byte, blockRow int, nibbles []byte) ScaleRatios {
+	var nibbleProduct, signProduct, outerProduct uint64
+	for ; len(nibbles) > 0; record, block, nibbles = record[8:], block[8*BlockRowCount:], nibbles[32:] {
+		var word, products uint64
+		for index, chunk := 31, (*[32]byte)(nibbles); index >= 0; index-- {
+			pair := &nibblePairs[chunk[index]]
+			word, products = 2*word+pair.outerBits, products+pair.products
+		}
+		// The sign of a component near 0 can differ between the two codes.
+		for line := range 8 {
+			word ^= uint64(block[line*BlockRowCount+getSignColumn(blockRow)]) << (8 * line)
+		}
+		binary.LittleEndian.PutUint64(record, word)
+		nibbleProduct += products & math.MaxUint16
+		signProduct += products >> 16 & math.MaxUint16
+		outerProduct += products >> 32
+	}
+	twoBitProduct := (FirstBitLevel-SecondBitLevel)*float32(signProduct) + 2*SecondBitLevel*float32(outerProduct)
+	return ScaleRatios{float32(nibbleProduct) / float32(2*signProduct), float32(nibbleProduct) / (2 * twoBitProduct)}
+}
+
+// ComputeTwoBitScale returns the squared norm of residual divided by its product with its 2-bit code, or 0 for a norm of 0.
+func ComputeTwoBitScale(residual []float32) float32 {
+	squaredNorm := ComputeDotProduct(residual, residual)
+	boundary := math.Float32bits(float32(3 * nibbleStep * math.Sqrt(float64(squaredNorm)/float64(len(residual)))))
+	levels := [2]float32{FirstBitLevel + SecondBitLevel, FirstBitLevel - SecondBitLevel}
+	weighComponent := func(value float32) float32 {
+		magnitude := math.Float32bits(value) &^ (1 << 31)
+		return math.Float32frombits(magnitude) * levels[(magnitude-boundary)>>31]
+	}
+	var product float32
+	for ; len(residual) >= 4; residual = residual[4:] {
+		product += weighComponent(residual[0]) + weighComponent(residual[1]) + (weighComponent(residual[2]) + weighComponent(residual[3]))
+	}
+	return squaredNorm / max(product, minQuantizedMagnitude)
+}
+
+// DeriveSigns writes the sign code of the 4-bit code nibbles to row blockRow of the sign block.
+func DeriveSigns(block []byte, blockRow int, nibbles []byte) {
+	const lowBits, gatherLowBits = 0x0101010101010101, 0x0102040810204080
+	signs := block[getSignColumn(blockRow):]
+	for wordIndex := range len(nibbles) / 8 {
+		negated, line := ^binary.LittleEndian.Uint64(nibbles[8*wordIndex:]), wordIndex/4*8+wordIndex%4
+		signs[line*BlockRowCount] = byte(negated >> 3 & lowBits * gatherLowBits >> 56)
+		signs[(line+4)*BlockRowCount] = byte(negated >> 7 & lowBits * gatherLowBits >> 56)
+	}
+}
+
+// SecondBitQuery holds the byte codes of a query in the order of the active kernel. It is read-only after SetCodes.
+type SecondBitQuery struct{ codes []int8 }
+
+// SetCodes copies codes.
+func (q *SecondBitQuery) SetCodes(codes []int8) {
+	checkLength(len(codes), PadDimension(len(codes)))
+	q.codes = append(q.codes[:0], codes...)
+	if activeInstructionSet == avx2 {
+		for index, code := range codes {
+			q.codes[index&^63|index&7<<3|index>>3&7] = code
+		}
+	}
+}
+
+// SumSelectedCodes sets sums[i] to the sum of the query's codes whose bit is set in the second-bit record rows[i].
+func (q *SecondBitQuery) SumSelectedCodes(sums []float32, records []byte, rows []uint32) {
+	dimension, stride := len(q.codes), GetSecondBitSize(len(q.codes))
+	if !checkGather(sums, records, stride, stride, rows) {
+		return
+	}
+	switch activeInstructionSet {
+	case avx512:
+		sumMaskedBytesAVX512(&sums[0], &q.codes[0], dimension, &records[0], stride, &rows[0], len(rows))
+	case avx2:
+		sumMaskedBytesAVX2(&sums[0], &q.codes[0], dimension, &records[0], stride, &rows[0], len(rows))
+	case portable:
+		for index, row := range rows {
+			record, sum := records[int(row)*stride:], int32(0)
+			for component, code := range q.codes {
+				sum += int32(code) * int32(record[component/8]>>(component%8)&1)
+			}
+			sums[index] = float32(sum)
+		}
+	}
+}
