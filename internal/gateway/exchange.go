@@ -103,7 +103,6 @@ func (g *Gateway) handleExchange(e *exchange) {
 	e.generateRequestID()
 	e.route, e.status = &g.unknownRoute, http.StatusOK
 
-	g.server.pollPacer.beginRequest()
 	err := g.dispatchRequest(e, startTime)
 	if err != nil {
 		e.setErrorResponse(err)
@@ -112,7 +111,6 @@ func (g *Gateway) handleExchange(e *exchange) {
 	}
 	g.finishProcessing(e)
 	duration := time.Since(startTime)
-	g.server.pollPacer.finishRequest(duration)
 	e.route.metrics.observeResponse(e.status, duration)
 	g.logExchange(e, duration, err)
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/rawsocket"
 	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
@@ -53,8 +54,8 @@ type Config struct {
 	NodeName string
 
 	RequestTimeout time.Duration
-	// MaxPollInterval is how long a busy node may let arriving requests accumulate. The default is no delay.
-	MaxPollInterval time.Duration
+	// PollSchedule, if not nil, is shared with the log node of this process.
+	PollSchedule *rawsocket.PollSchedule
 	// MaxConnections bounds open connections. Further ones evict those without a valid key or above
 	// their tenant's share, or wait in the listener's backlog.
 	MaxConnections int

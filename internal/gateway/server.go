@@ -31,8 +31,7 @@ const (
 
 // server accepts connections, and ends them at shutdown.
 type server struct {
-	gateway   *Gateway
-	pollPacer pollPacer
+	gateway *Gateway
 	// connectionSlots has one element per open connection.
 	connectionSlots  chan struct{}
 	handshakes       *handshakeQueue
@@ -54,7 +53,6 @@ type server struct {
 
 func (s *server) initialize(g *Gateway) {
 	s.gateway, s.connections, s.exemptCountsByTenant = g, map[*connection]struct{}{}, map[string]int{}
-	s.pollPacer.maxInterval = g.config.MaxPollInterval
 	s.handshakes = newHandshakeQueue(max(1, runtime.GOMAXPROCS(0)/processorsPerHandshake))
 	s.connectionSlots, s.drainStarted = make(chan struct{}, g.config.MaxConnections), make(chan struct{})
 }
@@ -62,7 +60,7 @@ func (s *server) initialize(g *Gateway) {
 // Serve accepts connections until Shutdown, and then returns nil. It closes listener.
 func (g *Gateway) Serve(listener net.Listener) error {
 	s := &g.server
-	listener, err := rawsocket.WrapListener(listener, s.pollPacer.getInterval)
+	listener, err := rawsocket.WrapListener(listener, g.config.PollSchedule)
 	if err != nil {
 		return err
 	}

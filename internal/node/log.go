@@ -12,6 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/rawsocket"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/reshard"
@@ -37,6 +38,8 @@ type LogConfig struct {
 	SyncsCommitRecords                   bool
 	Policy                               shard.Config
 	Backup                               backup.Policy
+	// pollSchedule is shared with the gateway of a server.
+	pollSchedule *rawsocket.PollSchedule
 }
 
 // StartLog recovers a log node and starts serving. It does not wait for a quorum. With a directory that has no

@@ -1,12 +1,10 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"time"
 
 	"github.com/nerola/logvec/internal/compactor"
-	"github.com/nerola/logvec/internal/log/lognode"
+	"github.com/nerola/logvec/internal/platform/rawsocket"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/storage/identity"
 )
@@ -19,9 +17,6 @@ const (
 
 // CacheDirectoryName is the part of a server's data directory that can be emptied without affecting its log.
 const CacheDirectoryName = "cache"
-
-// minPollInterval leaves a server that is configured for low latency without a delay at its gateway.
-const minPollInterval = time.Millisecond
 
 // ServerConfig configures one process with all roles of a machine.
 type ServerConfig struct {
@@ -53,15 +48,13 @@ func StartServer(ctx context.Context, config ServerConfig) (*Node, error) {
 			return server.abortStart(err)
 		}
 	} else {
+		config.Log.pollSchedule = &rawsocket.PollSchedule{}
+		config.Query.Gateway.PollSchedule = config.Log.pollSchedule
 		log, err := startLog(ctx, config.Log)
 		if err != nil {
 			return server.abortStart(err)
 		}
 		server.addRole(log)
-		// Requests wait for the log's next batch anyway.
-		if pollInterval := cmp.Or(config.Log.BatchInterval, lognode.DefaultBatchInterval) / 2; pollInterval >= minPollInterval {
-			config.Query.Gateway.MaxPollInterval = pollInterval
-		}
 		server.clusterBinding = log.clusterBinding
 		config.Query.hasLogRecovered, clientConfig.Seeds = log.hasRecovered, append([]string{common.Address}, common.Seeds...)
 	}

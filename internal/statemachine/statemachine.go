@@ -8,6 +8,7 @@ package statemachine
 import (
 	"context"
 	"math/bits"
+	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/version"
@@ -232,6 +233,9 @@ type Address struct {
 	OrderKey OrderKey
 	// ReplyBuffer, if not nil, is memory that a read may use for its result, or replace. One read at a time may use it.
 	ReplyBuffer *[]byte
+	// IsRoundPending, if not nil, is true only while the quorum round of a read has yet to start. The result is then also
+	// linearizable for whoever loads it. A leader in another process leaves it false. One read at a time may use it.
+	IsRoundPending *atomic.Bool
 }
 
 // Client reaches the machines of a cluster. It finds leaders and retries until the deadline of ctx, or

@@ -49,7 +49,7 @@ var mutations = []mutation{
 	{"directory_sync", "log/wal/file.go", []string{"return f, l.directory.Sync()", "return f, nil"}},
 	{"sync_during_recovery", "log/wal/recovery.go", []string{"if err := handle.SyncData(); err != nil {", "if err := error(nil); err != nil {"}},
 	{"new_incarnation", "log/multiraft/identity.go", []string{"previous := max(stored.Incarnation, s.lostIncarnation); previous != 0", "previous := stored.Incarnation; false"}},
-	{"barrier_after_arrival", "query/view/view.go", []string{"(ctx, v.sentNumber, sufficientOffset)", "(ctx, v.finishedNumber, sufficientOffset)"}},
+	{"barrier_after_arrival", "query/view/view.go", []string{"arrivalNumber := v.sentNumber", "arrivalNumber := v.finishedNumber", "arrivalNumber--", ""}},
 	{"orphan_of_ended_job", "state/shard/blobs/deletions.go", []string{".jobs.FindJob(id.Epoch) == nil", ".jobs != nil"}},
 	{"idempotency_key", "state/shard/append.go", []string{"err == nil && key != nil", "false"}},
 	{"issue_time", "state/shard/idempotency/idempotency.go", []string{"!t.clocks[c.ID].isValid(key.IssueTime)", "false"}},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/logproto"
@@ -28,8 +29,10 @@ type attempt struct {
 	leader    *leaderRoute
 	transport *rpc.Client
 	// onProgress, if not nil, is called while large replies arrive on the attempt's connection.
-	onProgress  func()
-	replyBuffer *[]byte
+	onProgress func()
+	// These two are those of statemachine.Address.
+	replyBuffer    *[]byte
+	isRoundPending *atomic.Bool
 }
 
 // callLeader has the results of rpc.Client.Call. A node whose Raft loop is blocked still answers pings, so the call also
@@ -37,6 +40,8 @@ type attempt struct {
 func (c *Client) callLeader(ctx context.Context, sent attempt, method rpc.Method, header, body []byte) ([]byte, error) {
 	call := &leaderCall{Context: lazy.Context{Parent: ctx}, client: c, sent: sent, method: method}
 	defer call.Cancel()
+	// An abandoned attempt may stay queued, while another leader answers the next one.
+	defer call.SetRoundPending(false)
 	c.sweeper.StartTimer(&call.probeTimer, successorProbeDelay, call)
 	defer call.probeTimer.Stop()
 	if sent.onProgress != nil && sent.leader.relayAddress != "" {
@@ -52,6 +57,13 @@ type leaderCall struct {
 	client     *Client
 	sent       attempt
 	method     rpc.Method
+}
+
+// SetRoundPending implements logproto.RoundObserver.
+func (l *leaderCall) SetRoundPending(isPending bool) {
+	if l.sent.isRoundPending != nil {
+		l.sent.isRoundPending.Store(isPending)
+	}
 }
 
 // HandleTimeout implements lazy.TimeoutHandler.

@@ -71,7 +71,7 @@ func (c *Client) sendRead(ctx context.Context, isBulk bool, method rpc.Method, a
 		if leader == nil {
 			return nil, createUnavailableError(ctx, address.Shard)
 		}
-		sent := attempt{address.Shard, leader, c.selectReadTransport(leader, isBulk), onProgress, address.ReplyBuffer}
+		sent := attempt{address.Shard, leader, c.selectReadTransport(leader, isBulk), onProgress, address.ReplyBuffer, address.IsRoundPending}
 		reply, err := c.callLeader(ctx, sent, method, header, body)
 		if err != nil {
 			if !isTransportError(err) {

@@ -121,7 +121,7 @@ func (n *Node) handleRead(call *rpc.ServerCall, needsBarrier bool) {
 	address := logproto.ReadRequestHeader(&reader)
 	if leadership := n.routeRequest(call, address, reader.Err()); leadership != nil {
 		leadership.submitRead(&read{
-			call: call, ctx: call.StartContext(), service: address.Service,
+			leadership: leadership, call: call, ctx: call.StartContext(), service: address.Service,
 			query: statemachine.Query{Kind: address.Kind, Body: reader.PeekRemaining()},
 		}, needsBarrier)
 	}

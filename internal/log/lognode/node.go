@@ -33,6 +33,7 @@ import (
 	"github.com/nerola/logvec/internal/placement/uplink"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/rawsocket"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -85,6 +86,8 @@ type Config struct {
 	FinalizationDelay time.Duration
 	// BatchInterval is passed to multiraft.Config. The default is DefaultBatchInterval.
 	BatchInterval time.Duration
+	// PollSchedule is passed to multiraft.Config.
+	PollSchedule *rawsocket.PollSchedule
 	// GetCPUTime is passed to multiraft.Config.
 	GetCPUTime func() time.Duration
 	// Build defaults to version.GetBuild. Tests set it to simulate an older binary.
@@ -174,7 +177,7 @@ func Start(config Config) (*Node, error) {
 		NewApplication: func(handle *multiraft.Replica) multiraft.Application { return newReplica(node, handle) },
 		WALBytes:       config.WALBytes, CacheBytes: config.CacheBytes,
 		CheckpointInterval: config.CheckpointInterval, RetentionPeriod: config.RetentionPeriod, PurgeInterval: config.PurgeInterval,
-		BatchInterval: cmp.Or(config.BatchInterval, DefaultBatchInterval), SyncsCommitRecords: config.SyncsCommitRecords,
+		BatchInterval: cmp.Or(config.BatchInterval, DefaultBatchInterval), PollSchedule: config.PollSchedule, SyncsCommitRecords: config.SyncsCommitRecords,
 		SnapshotFlushTimeout: snapshotFlushTimeout, Controller: config.Controller,
 		OnFatal: node.setFailure, OnHealthChange: node.requestReport, GetCPUTime: config.GetCPUTime,
 		Logger: config.Logger, Registerer: config.Registerer,

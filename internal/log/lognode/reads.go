@@ -30,7 +30,8 @@ const (
 )
 
 type read struct {
-	call *rpc.ServerCall
+	leadership *leadership
+	call       *rpc.ServerCall
 	// ctx ends when the caller no longer waits.
 	ctx         context.Context
 	service     statemachine.ServiceID
@@ -87,20 +88,36 @@ func (l *leadership) submitRead(pending *read, needsBarrier bool) {
 	l.countRequest()
 	pending.arrivalTime, pending.hasBarrier = l.getTime(), true
 	// Reads share a round only if it starts after their arrival (I9).
-	l.replica.handle.ReadIndex(func(err error) {
-		switch {
-		case err == nil:
-			l.enqueueRead(pending)
-		case errcode.GetCode(err) == errcode.Overloaded:
-			l.finishRead(pending, nil, err)
-		default:
-			l.redirectRead(pending)
-		}
-	})
+	pending.setRoundPending(true)
+	l.replica.handle.StartRead(pending)
 }
 
+func (r *read) setRoundPending(isPending bool) {
+	if observer, isLocal := r.ctx.(logproto.RoundObserver); isLocal {
+		observer.SetRoundPending(isPending)
+	}
+}
+
+// BeginRound implements multiraft.Read.
+func (r *read) BeginRound() { r.setRoundPending(false) }
+
+// FinishRound implements multiraft.Read.
+func (r *read) FinishRound(err error) {
+	switch l := r.leadership; {
+	case err == nil:
+		l.enqueueRead(r)
+	case errcode.GetCode(err) == errcode.Overloaded:
+		l.finishRead(r, nil, err)
+	default:
+		l.redirectRead(r)
+	}
+}
+
+// RunTask implements rpc.Task.
+func (r *read) RunTask() { r.leadership.executeRead(r) }
+
 func (l *leadership) enqueueRead(pending *read) {
-	if !pending.call.RunOnCaller(func() { l.executeRead(pending) }) && !l.reads.pushRead(pending) {
+	if !pending.call.RunOnCaller(pending) && !l.reads.pushRead(pending) {
 		l.redirectRead(pending)
 	}
 }

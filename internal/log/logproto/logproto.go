@@ -281,3 +281,9 @@ type Route struct {
 	// Receipt accompanies Stamp. A leader omits both if it lacks the entry of the request's Receipt.
 	Receipt Receipt `cbor:"8,keyasint,omitzero"`
 }
+
+// RoundObserver is implemented by the context of a read whose client is in the leader's process.
+type RoundObserver interface {
+	// SetRoundPending gets true on the client's goroutine when the read is queued, and false before its quorum round starts.
+	SetRoundPending(isPending bool)
+}

@@ -3,6 +3,8 @@ package multiraft
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/nerola/logvec/internal/platform/rawsocket"
 )
 
 // sampleDecay is the weight that earlier samples keep at each new one. The estimate covers about 32 batches.
@@ -13,6 +15,8 @@ const sampleDecay = 31.0 / 32
 // share a batch, so they keep the batches short and their throughput high (journal/decisions/rounds.md).
 type arrivalMeter struct {
 	sampleCount atomic.Int64
+	// polls counts the requests that are still in their sockets.
+	polls *rawsocket.PollSchedule
 
 	// The loopLock guards the rest. sampleStartTime is zero between samples.
 	sampleStartTime                time.Time
@@ -33,8 +37,12 @@ func (m *arrivalMeter) finishSample() {
 	if m.sampleStartTime.IsZero() {
 		return
 	}
-	m.weightedCount = sampleDecay*m.weightedCount + float64(m.sampleCount.Load())
-	m.weightedSeconds = sampleDecay*m.weightedSeconds + time.Since(m.sampleStartTime).Seconds()
+	count, duration := float64(m.sampleCount.Load()), time.Since(m.sampleStartTime)
+	if readyCount, elapsed := m.polls.PollEarly(); readyCount > 0 {
+		count += float64(readyCount) * float64(duration) / float64(max(duration, elapsed, 1))
+	}
+	m.weightedCount = sampleDecay*m.weightedCount + count
+	m.weightedSeconds = sampleDecay*m.weightedSeconds + duration.Seconds()
 	m.sampleStartTime = time.Time{}
 }
 

@@ -56,6 +56,7 @@ func (b *batcher) startBatch(requestCount int, isJoining bool) (isAligned bool) 
 	if isJoining {
 		b.startTime = b.startTime.Add(-min(b.roundTrip/2, b.minDuration/4))
 	}
+	b.arrivals.polls.SetBatch(b.startTime, b.minDuration)
 	b.isInFlight.Store(true)
 	return b.isAligned()
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/nerola/logvec/internal/log/staging"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/rawsocket"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -76,6 +77,8 @@ type Config struct {
 	PurgeInterval time.Duration
 	// BatchInterval is the longest time that proposals and reads wait for the next batch of this node.
 	BatchInterval time.Duration
+	// PollSchedule, if not nil, is told about each batch. It belongs to the client sockets of this process.
+	PollSchedule *rawsocket.PollSchedule
 	// SyncsCommitRecords says that the Applications call Replica.WaitUntilRecorded before they acknowledge a command.
 	SyncsCommitRecords bool
 	// SnapshotFlushTimeout is how long a snapshot waits for a flush that makes no progress. With 0 it requests none.

@@ -17,10 +17,23 @@ import (
 // maxPendingReadCount bounds the reads of one group, which accumulate while its quorum is silent.
 const maxPendingReadCount = 1 << 16
 
+// Read is the receiver of StartRead. Its methods must not block.
+type Read interface {
+	// BeginRound precedes the read's round, and the choice of the commit index that it waits for.
+	BeginRound()
+	// FinishRound is the callback of ReadIndex.
+	FinishRound(err error)
+}
+
+type readCallback func(error)
+
+func (readCallback) BeginRound()             {}
+func (c readCallback) FinishRound(err error) { c(err) }
+
 // issuedRead waits until a quorum has answered round, and index is applied.
 type issuedRead struct {
 	round, index uint64
-	done         func(error)
+	Read
 }
 
 // readQueue holds the reads of a leader.
@@ -29,8 +42,8 @@ type readQueue struct {
 
 	mutex        sync.Mutex // guards the next three fields
 	isOpen       bool
-	waiting      []func(error) // for the next round
-	pendingCount int           // waiting and issued
+	waiting      []Read // for the next round
+	pendingCount int    // waiting and issued
 
 	// The loopLock guards the rest.
 	round        uint64
@@ -42,16 +55,19 @@ type readQueue struct {
 // started after this call, and the commit index of that round is applied. Otherwise it passes ErrNotLeader,
 // at the latest two election timeouts after the quorum was lost, or errcode.Overloaded. done runs in the
 // Raft loop, or before ReadIndex returns for an immediate error.
-func (r *Replica) ReadIndex(done func(error)) {
-	if err := r.reads.add(done); err != nil {
-		done(err)
+func (r *Replica) ReadIndex(done func(error)) { r.StartRead(readCallback(done)) }
+
+// StartRead is ReadIndex that also reports the start of the round.
+func (r *Replica) StartRead(read Read) {
+	if err := r.reads.add(read); err != nil {
+		read.FinishRound(err)
 		return
 	}
 	r.CountArrival()
 	r.notifyLoop()
 }
 
-func (q *readQueue) add(done func(error)) error {
+func (q *readQueue) add(read Read) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if !q.isOpen {
@@ -60,22 +76,22 @@ func (q *readQueue) add(done func(error)) error {
 	if q.pendingCount >= maxPendingReadCount {
 		return errcode.Errorf(errcode.Overloaded, "read barrier: pending_count=%d has reached the limit", q.pendingCount)
 	}
-	q.waiting = append(q.waiting, done)
+	q.waiting = append(q.waiting, read)
 	q.pendingCount++
 	q.hasWaiting.Store(true)
 	return nil
 }
 
-// reset empties the queue and returns the callbacks of its reads.
-func (q *readQueue) reset(isOpen bool) []func(error) {
+// reset empties the queue and returns its reads.
+func (q *readQueue) reset(isOpen bool) []Read {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	callbacks := q.waiting
+	reads := q.waiting
 	for _, read := range q.issued {
-		callbacks = append(callbacks, read.done)
+		reads = append(reads, read.Read)
 	}
 	q.isOpen, q.waiting, q.pendingCount, q.issued = isOpen, nil, 0, nil
-	return callbacks
+	return reads
 }
 
 // issueReads starts one round for all waiting reads, and returns their number.
@@ -87,8 +103,9 @@ func (r *Replica) issueReads() int {
 	q.mutex.Lock()
 	q.hasWaiting.Store(false)
 	readCount := len(q.waiting)
-	for _, done := range q.waiting {
-		q.issued = append(q.issued, issuedRead{round: q.round + 1, index: r.commitIndex, done: done})
+	for _, read := range q.waiting {
+		read.BeginRound()
+		q.issued = append(q.issued, issuedRead{round: q.round + 1, index: r.commitIndex, Read: read})
 	}
 	q.waiting = slices.Delete(q.waiting, 0, readCount)
 	q.mutex.Unlock()
@@ -148,7 +165,7 @@ func (r *Replica) completeReads() {
 		if read.index > r.appliedIndex || read.round > confirmedRound && !r.hasQuorum(hasAnswered) {
 			break
 		}
-		read.done(nil)
+		read.FinishRound(nil)
 		completedCount, confirmedRound = completedCount+1, read.round
 	}
 	if completedCount > 0 {

@@ -246,7 +246,7 @@ func (r *Replica) setLeadership(leadership Leadership) {
 	r.publishStatus()
 	failedReads := r.reads.reset(leadership.IsLeader)
 	r.application.SetLeadership(leadership)
-	for _, done := range failedReads {
-		done(ErrNotLeader)
+	for _, read := range failedReads {
+		read.FinishRound(ErrNotLeader)
 	}
 }

@@ -107,6 +107,7 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 	s.checkpointer = checkpointer{session: s, wakeSignal: make(signal, 1), storageLock: make(semaphore, 1)}
 	s.snapshots = snapshotReceiver{session: s, stagedSnapshots: map[raftstore.InstanceID]*stagedSnapshot{}}
 	s.retention = walRetention{session: s, pins: map[*filePin]struct{}{}, releaseTimes: map[wal.FileNumber]time.Time{}}
+	s.batcher.arrivals.polls = h.config.PollSchedule
 	s.batcher.maxDuration, s.timer = h.config.BatchInterval, time.NewTimer(0)
 	s.catchUp.session = s
 	s.disk.budgetBytes.Store(h.config.WALBytes)

@@ -29,7 +29,7 @@ const eventsPerProcessor = 1024
 // either the first one or a timer is enabled.
 type poller struct {
 	*net.TCPListener
-	getInterval                   func() time.Duration
+	schedule                      *PollSchedule
 	socketEpoll, wakeEpoll, timer int
 	// wakeFile owns wakeEpoll.
 	wakeFile *os.File
@@ -45,9 +45,9 @@ type poller struct {
 
 // WrapListener takes over listener, also if it fails. It returns listener itself unless that is TCP.
 //
-// Once an accepted socket has become ready, none is polled again for getInterval. Only Close and IsClosedByPeer may run
+// Once an accepted socket has become ready, schedule decides when the others are polled. Only Close and IsClosedByPeer may run
 // concurrently with another use of such a socket.
-func WrapListener(listener net.Listener, getInterval func() time.Duration) (net.Listener, error) {
+func WrapListener(listener net.Listener, schedule *PollSchedule) (net.Listener, error) {
 	tcpListener, isTCP := listener.(*net.TCPListener)
 	if !isTCP {
 		return listener, nil
@@ -66,9 +66,11 @@ func WrapListener(listener net.Listener, getInterval func() time.Duration) (net.
 		return nil, fmt.Errorf("create the socket poller: %w", err)
 	}
 	p := &poller{
-		TCPListener: tcpListener, getInterval: getInterval, socketEpoll: socketEpoll, wakeEpoll: wakeEpoll, timer: timer,
+		TCPListener: tcpListener, schedule: cmp.Or(schedule, &PollSchedule{}), socketEpoll: socketEpoll, wakeEpoll: wakeEpoll, timer: timer,
 		wakeFile: os.NewFile(uintptr(wakeEpoll), "epoll"),
 	}
+	events := make([]unix.EpollEvent, eventsPerProcessor)
+	p.schedule.setPoller(func() int { return p.signalReadySockets(events) })
 	go p.runPolls()
 	return p, nil
 }
@@ -160,7 +162,7 @@ func (p *poller) runPolls() {
 			return false
 		}
 		hasBulkWaiter, readyCount := p.bulkWaiterCount.Load() > 0, p.signalReadySockets(events)
-		if interval := p.getInterval(); interval > 0 && readyCount > 0 && readyCount < len(events) && !hasBulkWaiter {
+		if interval := p.schedule.finishPoll(time.Now()); interval > 0 && readyCount > 0 && readyCount < len(events) && !hasBulkWaiter {
 			_ = unix.TimerfdSettime(p.timer, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(interval))}, nil)
 		} else {
 			_ = unix.EpollCtl(p.wakeEpoll, unix.EPOLL_CTL_MOD, p.socketEpoll, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
@@ -172,6 +174,9 @@ func (p *poller) runPolls() {
 func (p *poller) signalReadySockets(buffer []unix.EpollEvent) (readyCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.socketCount == 0 {
+		return 0 // socketEpoll may be closed.
+	}
 	ready := takeEvents(p.socketEpoll, buffer)
 	for _, event := range ready {
 		if socket := p.sockets[event.Fd]; socket != nil {

@@ -4,14 +4,13 @@ package rawsocket
 
 import (
 	"net"
-	"time"
 )
 
 // Wrap returns socket.
 func Wrap(socket net.Conn) net.Conn { return socket }
 
 // WrapListener returns listener.
-func WrapListener(listener net.Listener, _ func() time.Duration) (net.Listener, error) {
+func WrapListener(listener net.Listener, _ *PollSchedule) (net.Listener, error) {
 	return listener, nil
 }
 

@@ -22,7 +22,9 @@ func expectError(t *testing.T, err, expected error) {
 func createSocketPair(t *testing.T) (client, server net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	expectError(t, err, nil)
-	listener, err = WrapListener(listener, func() time.Duration { return 100 * time.Microsecond })
+	var schedule PollSchedule
+	schedule.SetBatch(time.Now().Add(time.Hour), unsynchronizedPollCount*100*time.Microsecond)
+	listener, err = WrapListener(listener, &schedule)
 	expectError(t, err, nil)
 	defer func() { _ = listener.Close() }()
 	client, err = net.Dial("tcp", listener.Addr().String())

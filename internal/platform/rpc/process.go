@@ -44,7 +44,7 @@ type localCaller struct {
 // localResult is a reply, or else a task or a timeout that precedes it.
 type localResult struct {
 	callResult
-	task      func()
+	task      Task
 	isTimeout bool
 }
 
@@ -103,7 +103,7 @@ func (c *Client) callLocalHandler(ctx context.Context, server *Server, handleCal
 		case result.isTimeout:
 			isCancelable = true
 		case result.task != nil:
-			result.task()
+			result.task.RunTask()
 			hasRunTask = true
 		default:
 			if caller.timer.Stop() {
@@ -138,12 +138,15 @@ func (c *localCaller) runPendingTask() {
 	if result.isTimeout {
 		result = <-c.results
 	}
-	result.task()
+	result.task.RunTask()
 }
+
+// Task is the argument of RunOnCaller.
+type Task interface{ RunTask() }
 
 // RunOnCaller makes a caller that waits in this process run task, which saves waking another goroutine. It may be called
 // once, before Reply, and never blocks. If it returns false, task will not run.
-func (c *ServerCall) RunOnCaller(task func()) bool {
+func (c *ServerCall) RunOnCaller(task Task) bool {
 	if c.connection != nil || c.caller.refusesTasks.Swap(true) {
 		return false
 	}

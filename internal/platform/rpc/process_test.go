@@ -14,12 +14,16 @@ import (
 	"github.com/nerola/logvec/internal/platform/rpc/rpctest"
 )
 
+type taskFunc func()
+
+func (f taskFunc) RunTask() { f() }
+
 func TestCallWithinAProcessNeedsNoConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const address = "advertised:1" // nothing listens there
 		network, server, heldCalls := rpc.NewProcessNetwork(rpctest.NewNetwork()), rpc.NewServer(), make(chan *rpc.ServerCall, 1)
 		server.SetIdentity("a", address)
-		server.Handle(methodEcho, func(call *rpc.ServerCall) { call.RunOnCaller(func() { call.Reply(nil, call.Body) }) })
+		server.Handle(methodEcho, func(call *rpc.ServerCall) { call.RunOnCaller(taskFunc(func() { call.Reply(nil, call.Body) })) })
 		server.Handle(methodReject, func(call *rpc.ServerCall) { call.Reply(errcode.Errorf(errcode.Overloaded, "backlog is full")) })
 		server.Handle(methodSleep, func(call *rpc.ServerCall) { heldCalls <- call })
 		listener, err := network.Listen("listening:1")
@@ -37,7 +41,7 @@ func TestCallWithinAProcessNeedsNoConnection(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if _, err := client.Call(ctx, address, methodSleep); !errors.Is(err, rpc.ErrNoReply) || (<-heldCalls).RunOnCaller(func() {}) {
+		if _, err := client.Call(ctx, address, methodSleep); !errors.Is(err, rpc.ErrNoReply) || (<-heldCalls).RunOnCaller(taskFunc(func() {})) {
 			t.Errorf("error=%v after the deadline, expected ErrNoReply and a caller that takes no task", err)
 		}
 		checkLateReplyAfterCancellation(t, client, address, heldCalls)

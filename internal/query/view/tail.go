@@ -133,6 +133,7 @@ func (v *View) readFirstPage(ctx context.Context, request shardproto.TailRequest
 	request.IsBulk, request.PrefersFollower, request.IsBackground = isLoading, isLoading || isLocal, priority == priorityAssigned
 	switch {
 	case request.Cursor == 0 || isStale || (v.key.Hashes.Bits == 0 && !request.PrefersFollower) || v.getLineage().needsQuorumRead:
+		request.IsRoundPending = &v.isRoundPending
 		tail, err = v.readTail(ctx, request)
 	case v.key.Hashes.Bits > 0 && priority != priorityQuery && v.receivesBatches():
 		tail, err = v.readPushedPage(ctx, v.table.Load(), request)

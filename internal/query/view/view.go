@@ -63,7 +63,7 @@ type Snapshot struct {
 }
 
 // View is the cached state of one hash range of a collection. It has at most one barrier in flight.
-// Requests that arrive meanwhile share the next one, so that no part of the log is transferred twice.
+// Requests share it until its quorum round starts, and then the next one, so that no part of the log is transferred twice.
 type View struct {
 	cache *Cache
 	key   Key
@@ -82,6 +82,8 @@ type View struct {
 	hasRetiredFiles atomic.Bool
 	// isSplitting is set once narrower partitions begin to load, and isRetired once they answer instead of the table.
 	isSplitting, isRetired atomic.Bool
+	// isRoundPending is the statemachine.Address.IsRoundPending of the running barrier.
+	isRoundPending atomic.Bool
 	// requiredOffset is the highest offset at which a coordinator has asked a partition to answer.
 	requiredOffset atomic.Uint64
 	// The next three fields belong to the goroutine that runs a barrier.
@@ -130,7 +132,11 @@ func (v *View) isBarrierBusy() bool {
 // synchronizeUntil is Synchronize, but also accepts an earlier barrier that reached sufficientOffset.
 func (v *View) synchronizeUntil(ctx context.Context, sufficientOffset collection.Offset) (State, error) {
 	v.mutex.Lock()
-	return v.synchronizeAfterAndUnlock(ctx, v.sentNumber, sufficientOffset)
+	arrivalNumber := v.sentNumber
+	if v.isRoundPending.Load() && !v.isManifestStale.Load() {
+		arrivalNumber-- // The round of the running barrier starts after this request has arrived (I9).
+	}
+	return v.synchronizeAfterAndUnlock(ctx, arrivalNumber, sufficientOffset)
 }
 
 // synchronizeAfterAndUnlock is synchronizeUntil for a request that any barrier after arrivalNumber answers.

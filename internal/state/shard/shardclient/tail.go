@@ -21,7 +21,7 @@ func (c *Client) readOversizedTail(
 	bulkBody, smallBody []byte,
 	isHint bool,
 ) ([]byte, error) {
-	address.ReplyBuffer = nil // The two reads are concurrent.
+	address.ReplyBuffer, address.IsRoundPending = nil, nil // The two reads are concurrent.
 	readSmall, readBulk := c.log.Read, c.log.ReadBulk
 	if isHint {
 		readSmall, readBulk = c.log.ReadHint, c.log.ReadBulkHint
@@ -57,7 +57,7 @@ func (c *Client) readTailFromShard(
 ) (shardproto.Tail, error) {
 	body := shardproto.EncodeTailRequest(&request)
 	address := shardproto.GetAddress(shardID, shardproto.ReadTail)
-	address.ReplyBuffer = request.ReplyBuffer
+	address.ReplyBuffer, address.IsRoundPending = request.ReplyBuffer, request.IsRoundPending
 	if request.IsHint && request.PrefersFollower {
 		reply, isRead := c.readFollower(
 			ctx,

@@ -1,6 +1,8 @@
 package shardproto
 
 import (
+	"sync/atomic"
+
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -44,6 +46,8 @@ type TailRequest struct {
 	Mark LogMark
 	// ReplyBuffer is statemachine.Address.ReplyBuffer. Tail.Batches is valid until its next use.
 	ReplyBuffer *[]byte
+	// IsRoundPending is statemachine.Address.IsRoundPending.
+	IsRoundPending *atomic.Bool
 }
 
 // Tail is the reply to a TailRequest.
