@@ -66,12 +66,14 @@ def read_counters(cluster: dict[str, Any], port: int) -> Counter[str]:
         counters["written_bytes"] += sum_matches(
             r"^write_bytes: (\d+)", Path(f"/proc/{pid}/io").read_text()
         )
+        counters["context_switches"] += count_context_switches(pid)
         if node["role"] == "objectstore":
             continue
         with urllib.request.urlopen(node["metrics_url"], timeout=10) as response:
             metrics = response.read().decode()
         for name, metric in (
             ("steps", "logvec_query_duration_seconds_count"),
+            ("syncs", "logvec_wal_sync_seconds_count"),
             ("allocations", "go_memstats_mallocs_total"),
             ("allocated_bytes", "go_memstats_alloc_bytes_total"),
         ):
@@ -84,7 +86,15 @@ def read_counters(cluster: dict[str, Any], port: int) -> Counter[str]:
         ["ss", "-tinHO", "state", "established", selector], text=True
     )
     counters["sent_bytes"] = sum_matches(r"\bbytes_sent:(\d+)", sockets)
+    counters["packets"] = sum_matches(r"\bsegs_out:(\d+)", sockets)
     return counters
+
+
+def count_context_switches(pid: int) -> int:
+    return sum(
+        sum_matches(r"voluntary_ctxt_switches:\s+(\d+)", status.read_text())
+        for status in Path(f"/proc/{pid}/task").glob("*/status")
+    )
 
 
 def sum_matches(pattern: str, text: str) -> int:
@@ -122,7 +132,8 @@ def measure_interval(arguments: argparse.Namespace, cluster: dict[str, Any]) -> 
     counters.subtract(initial)
     step_count = max(1, counters.pop("steps"))
     return " ".join(
-        f"{name}={value / step_count:.0f}" for name, value in counters.items()
+        f"{name}={value / step_count:.{2 if value < 10 * step_count else 0}f}"
+        for name, value in counters.items()
     )
 
 
