@@ -64,10 +64,10 @@ func (r *Replica) tickElection() {
 		SkipsTimeout: r.deferredCount == 0 && (len(r.config.Members) == 1 || isFirstOfNewGroup),
 	}
 	if candidate.HasLostLeader {
-		_ = r.node.ForgetLeader() // never fails
+		_ = r.getRawNode().ForgetLeader() // never fails
 	}
 	if r.election.ScheduleCampaign(candidate) {
-		_ = r.node.Campaign() // never fails
+		_ = r.getRawNode().Campaign() // never fails
 	}
 }
 
@@ -85,13 +85,13 @@ func (r *Replica) getSuccessionRank() (rank int64) {
 }
 
 func (r *Replica) contestPreVote(m *receivedMessage) (isDropped bool) {
-	if r.hasLiveLeader() || r.node.BasicStatus().RaftState == raft.StateCandidate {
+	if r.hasLiveLeader() || r.getRawNode().BasicStatus().RaftState == raft.StateCandidate {
 		return false
 	}
 	tick, logOrder := r.session.tickCount, r.getLastEntry().CompareTo(logPosition{Term: m.logTerm, Index: m.index})
 	startsCampaign, isDropped := r.election.ContestPreVote(tick, logOrder, r.id < m.from)
 	if startsCampaign && !r.policy.IsCampaignPaused(tick) {
-		_ = r.node.Campaign() // a learner ignores it
+		_ = r.getRawNode().Campaign() // a learner ignores it
 	}
 	return isDropped
 }

@@ -43,7 +43,7 @@ func TestDisksThatFillDuringATransferElectALeader(t *testing.T) {
 			r, successor := leader.replica, c.getOtherNodes(node)[0].getApplication(0).replica
 			oldTerm := r.GetStatus().Term
 			r.session.runLocked(func() {
-				r.node.TransferLeader(successor.id)
+				r.getRawNode().TransferLeader(successor.id)
 				fillDisks(0, c.nodes...)
 			})
 			c.waitUntil("the transfer has deposed the leader", time.Second, func() bool { return r.GetStatus().Term > oldTerm })

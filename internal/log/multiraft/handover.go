@@ -64,7 +64,7 @@ func (r *Replica) observeGroup(desired []Node) *leadership.Observation {
 }
 
 func (r *Replica) executeDecision(decision leadership.Decision) {
-	if decision.ProposesEmptyEntry && !r.isChangingConfig() && r.node.Propose(nil) == nil {
+	if decision.ProposesEmptyEntry && !r.isChangingConfig() && r.getRawNode().Propose(nil) == nil {
 		r.processReady() // buildProposal expects every entry to be in the log
 	}
 	switch logger, id := r.session.logger, decision.SuccessorID; {
@@ -74,6 +74,6 @@ func (r *Replica) executeDecision(decision leadership.Decision) {
 		r.becomeFollower(r.term + 1)
 	case id != 0:
 		logger.Info("transferring leadership", "group", r.group, "successor", r.getNode(id).Name)
-		r.node.TransferLeader(id)
+		r.getRawNode().TransferLeader(id)
 	}
 }

@@ -53,7 +53,17 @@ func (i *inbox) takeFrames(buffer [][]byte) (frames [][]byte) {
 type deferredMessage struct {
 	sequence wal.Sequence
 	replica  *Replica
-	message  *raftpb.Message
+	// message is nil for an acknowledgment.
+	message        *raftpb.Message
+	acknowledgment acknowledgment
+}
+
+func (d *deferredMessage) sendMessage() {
+	if d.message != nil {
+		d.replica.sendMessage(d.message)
+	} else {
+		d.replica.sendAcknowledgment(d.acknowledgment)
+	}
 }
 
 // loopState is the part of a session that only the Raft loop uses.
@@ -203,14 +213,17 @@ func (s *session) isWALBlocked() bool {
 }
 
 // sendAfterSync sends m once everything that r has appended to the WAL is durable.
-func (r *Replica) sendAfterSync(m *raftpb.Message) {
+func (r *Replica) sendAfterSync(m *raftpb.Message) { r.deferUntilSync(deferredMessage{message: m}) }
+
+func (r *Replica) deferUntilSync(deferred deferredMessage) {
 	s := r.session
+	deferred.sequence, deferred.replica = r.walSequence, r
 	if r.walSequence <= s.wal.GetSyncedSequence() && r.deferredCount == 0 {
-		r.sendMessage(m)
+		deferred.sendMessage()
 		return
 	}
 	r.deferredCount++
-	s.deferredMessages = append(s.deferredMessages, deferredMessage{sequence: r.walSequence, replica: r, message: m})
+	s.deferredMessages = append(s.deferredMessages, deferred)
 }
 
 func (s *session) sendDeferredMessages() {
@@ -220,7 +233,7 @@ func (s *session) sendDeferredMessages() {
 			return false
 		}
 		if deferred.replica.deferredCount--; deferred.replica.isActive {
-			deferred.replica.sendMessage(deferred.message)
+			deferred.sendMessage()
 		}
 		return true
 	})

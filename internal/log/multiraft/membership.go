@@ -16,7 +16,7 @@ const maxCaughtUpLag = 2048
 
 func (r *Replica) proposeConfigChange(changeType raftpb.ConfChangeType, id uint64, config groupConfig) {
 	change := &raftpb.ConfChange{Type: &changeType, NodeId: &id, Context: wire.Marshal(config)}
-	if r.node.ProposeConfChange(change) == nil { // refused during a leadership transfer
+	if r.getRawNode().ProposeConfChange(change) == nil { // refused during a leadership transfer
 		r.session.logger.Info("changing configuration", "group", r.group, "change", changeType.String(), "replica_id", id)
 		r.configChangeIndex = r.log.GetLastIndex() + 1
 		r.processReady() // buildProposal expects every entry to be in the log
@@ -27,7 +27,7 @@ func (r *Replica) applyConfigChange(entry *raftpb.Entry) {
 	change, config := r.decodeConfigChange(entry)
 	r.config, r.configChangeIndex = config, entry.GetIndex()
 	r.updateMembers()
-	r.node.ApplyConfChange(change)
+	r.getRawNode().ApplyConfChange(change)
 	r.session.checkpointer.wakeSignal.send() // a removed replica waits until every voter has stored its removal
 }
 
@@ -144,12 +144,16 @@ func (r *Replica) countVotersWithout(id uint64) (voterCount, liveCount int) {
 	return voterCount, liveCount
 }
 
+// getProgress does not end the steady state, in which only the match and next indexes change.
 func (r *Replica) getProgress(id uint64) (found tracker.Progress) {
-	r.node.WithProgress(func(progressID uint64, _ raft.ProgressType, progress tracker.Progress) {
+	r.rawNode.WithProgress(func(progressID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if progressID == id {
 			found = progress
 		}
 	})
+	if steady := r.steady.findMember(id); steady != nil {
+		found.Match, found.Next = steady.matchIndex, r.log.GetLastIndex()+1
+	}
 	return found
 }
 

@@ -145,7 +145,11 @@ func readEntry(reader *wire.Reader) *raftpb.Entry {
 
 // receivedMessage holds a message together with the fields that it points to. It aliases its frame.
 type receivedMessage struct {
-	message                                                 raftpb.Message
+	message raftpb.Message
+	messageFields
+}
+
+type messageFields struct {
 	group                                                   statemachine.ShardID
 	messageType                                             raftpb.MessageType
 	from, to, term, logTerm, index, commitIndex, rejectHint uint64
@@ -153,22 +157,33 @@ type receivedMessage struct {
 	report                                                  replicaReport
 }
 
-func readMessage(reader *wire.Reader) *receivedMessage {
-	r := &receivedMessage{
+// decodeMessage overwrites r, and the array of its entries.
+func (r *receivedMessage) decodeMessage(reader *wire.Reader) {
+	entries := r.message.Entries
+	clear(entries)
+	r.messageFields = messageFields{
 		messageType: raftpb.MessageType(reader.ReadUint8()), group: statemachine.ShardID(reader.ReadUvarint()),
 		from: reader.ReadUvarint(), to: reader.ReadUvarint(), term: reader.ReadUvarint(), logTerm: reader.ReadUvarint(),
 		index: reader.ReadUvarint(), commitIndex: reader.ReadUvarint(), isRejected: reader.ReadBool(), rejectHint: reader.ReadUvarint(),
 	}
+	r.linkFields()
+	r.message.Context, r.message.Entries = reader.ReadBytes(), entries[:0]
+	r.report = replicaReport{reclaimIndex: reader.ReadUvarint(), appliedIndex: reader.ReadUvarint()}
+	for entryCount := reader.ReadCount(); entryCount > 0 && reader.Err() == nil; entryCount-- {
+		r.message.Entries = append(r.message.Entries, readEntry(reader))
+	}
+}
+
+func (r *receivedMessage) linkFields() {
 	m := &r.message
 	m.Type, m.From, m.To, m.Term, m.LogTerm = &r.messageType, &r.from, &r.to, &r.term, &r.logTerm
 	m.Index, m.Commit, m.Reject, m.RejectHint = &r.index, &r.commitIndex, &r.isRejected, &r.rejectHint
-	m.Context = reader.ReadBytes()
-	r.report = replicaReport{reclaimIndex: reader.ReadUvarint(), appliedIndex: reader.ReadUvarint()}
-	if entryCount := reader.ReadCount(); entryCount > 0 {
-		m.Entries = make([]*raftpb.Entry, entryCount)
-		for i := 0; i < entryCount && reader.Err() == nil; i++ {
-			m.Entries[i] = readEntry(reader)
-		}
-	}
-	return r
+}
+
+// cloneMessage returns a copy that outlasts the next decodeMessage.
+func (r *receivedMessage) cloneMessage() *receivedMessage {
+	clone := &receivedMessage{messageFields: r.messageFields}
+	clone.linkFields()
+	clone.message.Context, clone.message.Entries = r.message.Context, append([]*raftpb.Entry(nil), r.message.Entries...)
+	return clone
 }

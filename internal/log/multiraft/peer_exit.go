@@ -43,8 +43,8 @@ func (s *session) electSuccessors(target string) {
 	}
 	s.runLocked(func() {
 		for _, r := range firstSuccessors {
-			if r.isActive && !r.hasLiveLeader() && r.node.BasicStatus().RaftState == raft.StateFollower && r.canCampaign() {
-				_ = r.node.Campaign() // a learner ignores it
+			if r.isActive && !r.hasLiveLeader() && r.getRawNode().BasicStatus().RaftState == raft.StateFollower && r.canCampaign() {
+				_ = r.getRawNode().Campaign() // a learner ignores it
 				r.markDirty()
 			}
 		}

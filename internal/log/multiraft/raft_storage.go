@@ -1,10 +1,11 @@
 package multiraft
 
 import (
-	"github.com/nerola/logvec/internal/log/raftstore"
-	"github.com/nerola/logvec/internal/log/wal"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nerola/logvec/internal/log/raftstore"
+	"github.com/nerola/logvec/internal/log/wal"
 )
 
 // raftStorage presents a Replica as raft.Storage.
@@ -24,11 +25,7 @@ func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 		if size += uint64(s.log.GetSlots(index)[0].Location.Length); size > maxBytes && index > low {
 			break
 		}
-		entry, err := s.log.ReadEntry(s.session.wal, index)
-		if err != nil {
-			panic(storageFailure{err})
-		}
-		entries = append(entries, entry)
+		entries = append(entries, s.readEntry(index))
 	}
 	return entries, nil
 }
@@ -43,7 +40,12 @@ func (s raftStorage) Term(index uint64) (uint64, error) {
 	return 0, raft.ErrCompacted
 }
 
-func (s raftStorage) LastIndex() (uint64, error) { return s.log.GetLastIndex(), nil }
+func (s raftStorage) LastIndex() (uint64, error) {
+	if s.steady.isReplaying {
+		return s.steady.libraryLastIndex, nil
+	}
+	return s.log.GetLastIndex(), nil
+}
 
 // FirstIndex returns the first entry whose predecessor has a known term.
 func (s raftStorage) FirstIndex() (uint64, error) {
@@ -58,6 +60,15 @@ func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
 		ConfState: s.checkpoint.Config.GetConfState(), Index: new(s.checkpoint.AppliedIndex), Term: new(s.checkpoint.AppliedTerm),
 	}}, nil
+}
+
+// readEntry ends the loop's iteration and the session if it fails.
+func (r *Replica) readEntry(index uint64) *raftpb.Entry {
+	entry, err := r.log.ReadEntry(r.session.wal, index)
+	if err != nil {
+		panic(storageFailure{err})
+	}
+	return entry
 }
 
 func (r *Replica) appendEntryPrefix(destination []byte, kind uint8, entry *raftpb.Entry) []byte {

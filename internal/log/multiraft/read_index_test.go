@@ -78,7 +78,7 @@ func TestGroupWithoutAQuorumDelaysOtherGroupsBriefly(t *testing.T) {
 func TestConfirmedReadWaitsForItsIndexToBeApplied(t *testing.T) {
 	completedCount := 0
 	r := &Replica{appliedIndex: 4, config: groupConfig{Members: []member{{}}}}
-	r.reads.issued = []issuedRead{{round: 1, index: 5, done: func(error) { completedCount++ }}}
+	r.reads.issued = []issuedRead{{round: 1, index: 5, Read: readCallback(func(error) { completedCount++ })}}
 	r.completeReads()
 	if completedCount != 0 {
 		t.Fatal("the read completed at applied_index=4, before index=5")

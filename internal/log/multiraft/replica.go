@@ -34,7 +34,8 @@ type Replica struct {
 	statusFirstIndex, statusReclaimIndex, diskUsageBits atomic.Uint64
 
 	// The fields below are guarded by the session's loopLock.
-	node                         *raft.RawNode
+	rawNode                      *raft.RawNode // see getRawNode
+	steady                       steadyState
 	restart                      restartState
 	isActive, isDirty, isRemoved bool
 	isBulkLoading                bool   // its last proposal had bulkEntryBytes

@@ -69,9 +69,10 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 		return
 	}
 	remote.report, remote.lastHeardTick = m.report, s.tickCount
-	if !r.admitMessage(m) || r.handleReadMessage(remote, m) {
+	if !r.admitMessage(m) || r.handleReadMessage(remote, m) || r.handleSteadyMessage(m) {
 		return
 	}
+	m = m.cloneMessage() // The library retains it.
 	switch m.messageType {
 	case raftpb.MsgHeartbeat:
 		if m.term >= r.term && m.commitIndex > r.log.GetLastIndex() {
@@ -83,7 +84,7 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 		if !s.admitAppend(&m.message) {
 			return
 		}
-		trimCommittedEntries(&m.message, r.node.BasicStatus().GetCommit())
+		trimCommittedEntries(&m.message, r.getRawNode().BasicStatus().GetCommit())
 	case raftpb.MsgPreVote:
 		if r.contestPreVote(m) {
 			return
@@ -185,7 +186,7 @@ func (r *Replica) selectConnection(remote *remoteReplica, m *raftpb.Message) boo
 	}
 	progress := r.getProgress(m.GetTo())
 	if hasQueue && progress.State == tracker.StateReplicate && progress.Match < m.GetIndex() {
-		r.node.ReportUnreachable(m.GetTo()) // The next append starts at the follower's last answer.
+		r.getRawNode().ReportUnreachable(m.GetTo()) // The next append starts at the follower's last answer.
 		return false
 	}
 	return m.GetIndex() < progress.Next // The library may have built m before it started again.

@@ -28,6 +28,11 @@ const (
 
 // createRawNode makes the replica a follower with its current term, vote and log.
 func (r *Replica) createRawNode() {
+	r.loadRawNode()
+	r.election.ObserveVote(r.session.tickCount)
+}
+
+func (r *Replica) loadRawNode() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: r.id, ElectionTick: electionTicks / heartbeatTicks, HeartbeatTick: 1,
 		Storage: raftStorage{r}, Applied: r.appliedIndex, AsyncStorageWrites: true,
@@ -39,8 +44,7 @@ func (r *Replica) createRawNode() {
 	if err != nil {
 		panic(fmt.Sprintf("start group=%d: %v", r.group, err))
 	}
-	r.node = node
-	r.election.ObserveVote(r.session.tickCount)
+	r.rawNode, r.steady.role = node, steadyNone
 }
 
 func (r *Replica) start() {
@@ -79,7 +83,7 @@ func (r *Replica) stepMessage(m *raftpb.Message) {
 	if isFromLeader(m.GetType()) && m.GetTerm() >= r.term {
 		r.election.ObserveLeaderMessage(r.session.tickCount)
 	}
-	_ = r.node.Step(m) // fails only for a response from a replica that was removed
+	_ = r.getRawNode().Step(m) // fails only for a response from a replica that was removed
 	r.markDirty()
 }
 
@@ -92,7 +96,7 @@ func (r *Replica) tickRaft() {
 	if r.leaderID != r.id {
 		r.tickElection()
 	} else if r.session.tickCount%heartbeatTicks == 0 {
-		r.node.Tick() // The heartbeats of all groups share frames.
+		r.getRawNode().Tick() // The heartbeats of all groups share frames.
 	}
 	r.markDirty()
 	if r.leadership.IsLeader {
@@ -104,9 +108,12 @@ func (r *Replica) tickRaft() {
 
 // advanceRaft runs one loop iteration for the replica.
 func (r *Replica) advanceRaft() {
-	if r.isActive {
+	if r.isActive && r.steady.role != steadyNone {
+		r.applySteadyEntries()
+		r.completeReads()
+	} else if r.isActive {
 		r.completeReads() // of an only voter
-		for i := 0; i < maxReadyCount && r.node.HasReady(); i++ {
+		for i := 0; i < maxReadyCount && r.getRawNode().HasReady(); i++ {
 			r.processReady()
 			if i == maxReadyCount-1 {
 				r.isDirty = false
@@ -136,9 +143,11 @@ func (r *Replica) buildProposal() (isProposed bool) {
 		r.policy.GetAwaitedSuccessor(r.session.tickCount) != 0 || r.isChangingConfig() || r.session.isWALBlocked() {
 		return false
 	}
-	// A message of this iteration may have deposed the leader.
-	if status := r.node.BasicStatus(); status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None {
-		return false
+	// A message of this iteration may have deposed the leader, which ends the steady state.
+	if r.steady.role != steadyLeader {
+		if status := r.getRawNode().BasicStatus(); status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None {
+			return false
+		}
 	}
 	r.hasProposal.Store(false)
 	data := r.application.BuildProposal(r.term, statemachine.RaftIndex(r.log.GetLastIndex()+1))
@@ -148,8 +157,10 @@ func (r *Replica) buildProposal() (isProposed bool) {
 	if len(data) > MaxEntryBytes {
 		panic(fmt.Sprintf("propose in group=%d: length=%d exceeds MaxEntryBytes=%d", r.group, len(data), MaxEntryBytes))
 	}
-	if err := r.node.Propose(data); err != nil {
-		panic(fmt.Sprintf("propose in group=%d as its leader: %v", r.group, err))
+	if !r.proposeSteadyEntry(data) {
+		if err := r.getRawNode().Propose(data); err != nil {
+			panic(fmt.Sprintf("propose in group=%d as its leader: %v", r.group, err))
+		}
 	}
 	r.uncommittedBytes += len(data) + uncommittedOverheadBytes
 	r.isBulkLoading = len(data) >= bulkEntryBytes
@@ -160,7 +171,7 @@ func (r *Replica) buildProposal() (isProposed bool) {
 }
 
 func (r *Replica) processReady() {
-	ready := r.node.Ready()
+	ready := r.getRawNode().Ready()
 	if ready.SoftState != nil {
 		r.leaderID = ready.Lead
 	}
@@ -179,7 +190,9 @@ func (r *Replica) processReady() {
 				}
 			}
 		case raftpb.MsgStorageApply:
-			r.applyEntries(m.Entries)
+			for _, entry := range m.Entries {
+				r.applyEntry(entry)
+			}
 			r.stepMessage(m.Responses[0])
 			r.updateLeadership()
 		case raftpb.MsgVote:
@@ -203,29 +216,34 @@ func (r *Replica) appendRecords(ready *raft.Ready) {
 		}
 	}
 	for _, entry := range ready.Entries {
-		r.log.AppendEntry(entry, r.writeEntry(entry))
-		s.hasAppendedRecords = true
+		r.appendEntry(entry)
 	}
 }
 
-func (r *Replica) applyEntries(entries []*raftpb.Entry) {
-	for _, entry := range entries {
-		if entry.GetTerm() != r.appliedTerm {
-			r.recordTermChange(entry.GetTerm())
-		}
-		r.appliedIndex, r.appliedTerm = entry.GetIndex(), entry.GetTerm()
-		data := entry.Data
-		if entry.GetType() != raftpb.EntryNormal {
-			r.applyConfigChange(entry)
-			data = nil
-		}
-		if len(data) > 0 && r.leadership.IsLeader {
-			r.uncommittedBytes -= len(data) + uncommittedOverheadBytes
-			r.recentCommittedBytes[r.session.tickCount%maxSuccessorLagTicks] += len(data) + uncommittedOverheadBytes
-		}
-		r.application.Apply(Entry{Index: statemachine.RaftIndex(r.appliedIndex), Term: r.appliedTerm, Data: data})
+func (r *Replica) appendEntry(entry *raftpb.Entry) {
+	r.log.AppendEntry(entry, r.writeEntry(entry))
+	r.session.hasAppendedRecords = true
+}
+
+func (r *Replica) applyEntry(entry *raftpb.Entry) {
+	if entry.GetIndex() != r.appliedIndex+1 {
+		panic(fmt.Sprintf("apply in group=%d: index=%d does not follow applied_index=%d", r.group, entry.GetIndex(), r.appliedIndex))
 	}
-	r.session.host.metrics.appliedEntries.Add(float64(len(entries)))
+	if entry.GetTerm() != r.appliedTerm {
+		r.recordTermChange(entry.GetTerm())
+	}
+	r.appliedIndex, r.appliedTerm = entry.GetIndex(), entry.GetTerm()
+	data := entry.Data
+	if entry.GetType() != raftpb.EntryNormal {
+		r.applyConfigChange(entry)
+		data = nil
+	}
+	if len(data) > 0 && r.leadership.IsLeader {
+		r.uncommittedBytes -= len(data) + uncommittedOverheadBytes
+		r.recentCommittedBytes[r.session.tickCount%maxSuccessorLagTicks] += len(data) + uncommittedOverheadBytes
+	}
+	r.application.Apply(Entry{Index: statemachine.RaftIndex(r.appliedIndex), Term: r.appliedTerm, Data: data})
+	r.session.host.metrics.appliedEntries.Inc()
 }
 
 func (r *Replica) updateLeadership() {

@@ -206,6 +206,12 @@ func TestLeaderNearItsWALBudgetHandsOver(t *testing.T) {
 	})
 }
 
+func readMessage(reader *wire.Reader) *receivedMessage {
+	m := &receivedMessage{}
+	m.decodeMessage(reader)
+	return m
+}
+
 func FuzzFrameRoundTrip(f *testing.F) {
 	encodeFrame := func(m *raftpb.Message) []byte {
 		var builder frameBuilder

@@ -192,6 +192,7 @@ func (w *walRetention) releaseFiles(files []wal.FileInfo) wal.FileNumber {
 	}
 	if limit != files[0].Number {
 		for _, r := range s.replicas {
+			r.leaveSteadyLeader() // Its replay needs the entries.
 			r.log.DropFilesBefore(limit)
 			r.statusFirstIndex.Store(r.log.GetFirstIndex())
 		}

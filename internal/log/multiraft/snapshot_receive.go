@@ -206,7 +206,7 @@ func (receiver *snapshotReceiver) releaseSnapshot(staged *stagedSnapshot) {
 	r := staged.replica
 	delete(receiver.stagedSnapshots, r.instance)
 	delete(s.retention.pins, staged.pin)
-	if r.node == nil { // never installed
+	if r.rawNode == nil { // never installed
 		s.checkpointer.obsoleteInstances = append(s.checkpointer.obsoleteInstances, r.instance)
 	}
 }

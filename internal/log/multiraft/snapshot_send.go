@@ -78,7 +78,7 @@ func (r *Replica) startSnapshotSend(id uint64, remote *remoteReplica) {
 		}
 		s.runLocked(func() {
 			remote.isReceivingSnapshot, remote.snapshotFlushIndex = false, 0
-			r.node.ReportSnapshot(id, result)
+			r.getRawNode().ReportSnapshot(id, result)
 		})
 		return nil
 	})

@@ -22,6 +22,8 @@ type transport struct {
 	// answeredPeers have answers to read rounds in their frames.
 	answeredPeers []*peer
 	headerBuffer  []byte
+	// received is the message that is being routed.
+	received receivedMessage
 }
 
 // peer is another node. It is guarded by the loopLock.
@@ -215,12 +217,12 @@ func (t *transport) processFrame(frame []byte) {
 		t.queuePeer(p, 0)
 	}
 	for reader.Len() > 0 && s.ctx.Err() == nil {
-		received := readMessage(&reader)
+		t.received.decodeMessage(&reader)
 		if reader.Err() != nil {
 			s.logger.Warn("dropped the rest of a malformed frame", "peer", p.name, "length", len(frame))
 			return
 		}
-		t.routeMessage(p, received)
+		t.routeMessage(p, &t.received)
 	}
 }
 
