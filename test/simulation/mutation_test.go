@@ -43,6 +43,10 @@ var mutations = []mutation{
 	{"truncation_bound", "log/multiraft/snapshot_flush.go", []string{"if !isRetained {", "if !isRetained || true {"}},
 
 	{"sync_before_acknowledgment", "log/multiraft/replica_raft.go", []string{"r.sendAfterSync(response)", "if response.GetTo() == r.id { r.sendAfterSync(response) } else { r.sendMessage(response) }"}},
+	{"steady_sync_before_acknowledgment", "log/multiraft/steady_follower.go", []string{
+		"r.acknowledgeAfterSync(lastIndex)", "r.sendAcknowledgment(acknowledgment{r.leaderID, r.term, lastIndex})",
+	}},
+	{"steady_log_matching", "log/multiraft/steady_follower.go", []string{"m.index != r.log.GetLastIndex() || m.logTerm != r.log.GetTerm(m.index)", "m.index > r.log.GetLastIndex()"}},
 	{"sync_before_checkpoint", "log/multiraft/checkpoint.go", []string{
 		"replaySequence\n\t\tif c.state.SyncedSequence, err = s.wal.Sync(s.ctx); err != nil {", "replaySequence\nif false {",
 	}},
@@ -50,6 +54,7 @@ var mutations = []mutation{
 	{"sync_during_recovery", "log/wal/recovery.go", []string{"if err := handle.SyncData(); err != nil {", "if err := error(nil); err != nil {"}},
 	{"new_incarnation", "log/multiraft/identity.go", []string{"previous := max(stored.Incarnation, s.lostIncarnation); previous != 0", "previous := stored.Incarnation; false"}},
 	{"barrier_after_arrival", "query/view/view.go", []string{"arrivalNumber := v.sentNumber", "arrivalNumber := v.finishedNumber", "arrivalNumber--", ""}},
+	{"barrier_shared_before_its_round", "log/logclient/attempt.go", []string{"l.sent.isRoundPending != nil {", "l.sent.isRoundPending != nil && isPending {"}},
 	{"orphan_of_ended_job", "state/shard/blobs/deletions.go", []string{".jobs.FindJob(id.Epoch) == nil", ".jobs != nil"}},
 	{"idempotency_key", "state/shard/append.go", []string{"err == nil && key != nil", "false"}},
 	{"issue_time", "state/shard/idempotency/idempotency.go", []string{"!t.clocks[c.ID].isValid(key.IssueTime)", "false"}},

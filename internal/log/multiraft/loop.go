@@ -157,6 +157,10 @@ func (s *session) advanceReplicas() {
 	for _, r := range replicas {
 		r.advanceRaft()
 	}
+	// The callers of all writes wake first. They need little CPU time, and so share one write of their receipts.
+	for _, r := range replicas {
+		r.completeReads()
+	}
 	clear(replicas)
 	s.spareReplicas = replicas[:0]
 }

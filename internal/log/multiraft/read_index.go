@@ -149,7 +149,7 @@ func (r *Replica) handleReadMessage(remote *remoteReplica, m *receivedMessage) b
 		r.session.transport.deferAnswer(remote.peer, r.group, &answer, r.getReport())
 	case m.messageType == raftpb.MsgHeartbeatResp:
 		remote.answeredRound = max(remote.answeredRound, binary.LittleEndian.Uint64(context))
-		r.completeReads()
+		r.markDirty()
 	default:
 		return false
 	}

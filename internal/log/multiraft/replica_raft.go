@@ -110,9 +110,7 @@ func (r *Replica) tickRaft() {
 func (r *Replica) advanceRaft() {
 	if r.isActive && r.steady.role != steadyNone {
 		r.applySteadyEntries()
-		r.completeReads()
 	} else if r.isActive {
-		r.completeReads() // of an only voter
 		for i := 0; i < maxReadyCount && r.getRawNode().HasReady(); i++ {
 			r.processReady()
 			if i == maxReadyCount-1 {
@@ -203,7 +201,7 @@ func (r *Replica) processReady() {
 			r.sendMessage(m)
 		}
 	}
-	r.completeReads()
+	r.markDirty() // for its reads
 }
 
 func (r *Replica) appendRecords(ready *raft.Ready) {

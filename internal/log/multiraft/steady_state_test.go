@@ -1,0 +1,81 @@
+package multiraft
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/rpc"
+)
+
+func (n *testNode) runOnReplica(function func(r *Replica)) {
+	n.host.session.Load().runLocked(func() { function(n.getApplication(0).replica) })
+}
+
+func (c *testCluster) countSteadyReplicas() (count int) {
+	for _, node := range c.nodes {
+		node.runOnReplica(func(r *Replica) {
+			if r.steady.role != steadyNone {
+				count++
+			}
+		})
+	}
+	return count
+}
+
+// Each event ends the steady state of some replicas, with entries in flight or committed but not applied.
+func TestSteadyStateEndsAtAnyPoint(t *testing.T) {
+	for seed := range uint64(8) {
+		runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			c.network.SetDelay(func(_, _ string) time.Duration { return time.Duration(seed) * time.Millisecond / 2 })
+			const commandCount = 300
+			steadyCount := 0
+			for range commandCount {
+				leaderNode, leader := c.waitForLeader(0)
+				leader.submitCommand(c.lastCommandID.Add(1), 64)
+				time.Sleep(time.Duration(random.Int64N(int64(8 * time.Millisecond))))
+				steadyCount += c.countSteadyReplicas() / len(c.nodes)
+				switch node := c.nodes[random.IntN(len(c.nodes))]; random.IntN(150) {
+				case 0:
+					leader.submitCommand(c.lastCommandID.Add(1), rpc.MinLargeMessageBytes)
+				case 1, 2:
+					c.network.ResetConnections(node.Address)
+				case 3, 4:
+					successorID := node.getApplication(0).replica.id
+					leaderNode.runOnReplica(func(r *Replica) { r.getRawNode().TransferLeader(successorID) })
+				default:
+					if random.IntN(4) == 0 {
+						node.runOnReplica(func(r *Replica) { r.getRawNode() })
+					}
+				}
+			}
+			c.writeToAllGroups(3, 64)
+			c.checkConvergence()
+			if steadyCount < commandCount/10 {
+				t.Errorf("seed=%d: all replicas were in the steady state after %d of %d commands", seed, steadyCount, commandCount)
+			}
+		})
+	}
+}
+
+type recordedRead struct{ beginTime, finishTime chan time.Time }
+
+func (r recordedRead) BeginRound()       { r.beginTime <- time.Now() }
+func (r recordedRead) FinishRound(error) { r.finishTime <- time.Now() }
+
+func TestBeginRoundPrecedesTheRoundOfARead(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		const delay = testBatchInterval / 4
+		c.network.SetDelay(func(_, _ string) time.Duration { return delay })
+		_, leader := c.waitForLeader(0)
+		leader.replica.ReadIndex(func(error) {})
+		time.Sleep(delay)
+		read, startTime := recordedRead{make(chan time.Time, 1), make(chan time.Time, 1)}, time.Now()
+		leader.replica.StartRead(read)
+		beginTime := <-read.beginTime
+		if wait, duration := beginTime.Sub(startTime), (<-read.finishTime).Sub(beginTime); wait != delay || duration != 2*delay {
+			t.Errorf("the round began after %v and took %v, expected %v and %v", wait, duration, delay, 2*delay)
+		}
+	})
+}
