@@ -94,7 +94,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		Build: config.Build, FinalizationDelay: config.FinalizationDelay, SyncsCommitRecords: config.SyncsCommitRecords,
 		Directory: config.Directory, FS: config.FS, Network: config.Network, ObjectStore: config.Store,
 		WALBytes: config.WALBytes, CacheBytes: config.CacheBytes, CheckpointInterval: config.CheckpointInterval, ReplacementDelay: config.ReplacementDelay,
-		RetentionPeriod: config.RetentionPeriod, PurgeInterval: purgeInterval, BatchInterval: config.BatchInterval,
+		RetentionPeriod: config.RetentionPeriod, PurgeInterval: purgeInterval, BatchInterval: config.BatchInterval, PollSchedule: config.pollSchedule,
 		GetCPUTime: config.GetCPUTime,
 		Controller: config.controller, Logger: config.Logger, Registerer: config.Registerer,
 		Services: []statemachine.Service{

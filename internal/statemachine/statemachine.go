@@ -134,6 +134,8 @@ type Reply struct {
 	// Complete, if not nil, receives Body after the machine's lock is released and returns the final body.
 	// It must not touch the machine's mutable state. It may append to body, which the host reuses afterwards.
 	Complete func(body []byte, payloads PayloadReader) ([]byte, error)
+	// IsSizeExact says that Complete appends about PayloadBytes, and not only a part of them.
+	IsSizeExact bool
 	// Await, if not nil, makes the read a long poll, and replaces the other fields. The host calls it on a goroutine of its
 	// own without the machine's lock, and does not modify the body that it returns. It must return when ctx ends.
 	Await func(ctx context.Context) []byte

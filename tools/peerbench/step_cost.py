@@ -78,6 +78,10 @@ def read_counters(cluster: dict[str, Any], port: int) -> Counter[str]:
             ("allocated_bytes", "go_memstats_alloc_bytes_total"),
         ):
             counters[name] += sum_matches(rf"^{metric}\S* (\S+)", metrics)
+    # write_bytes counts whole folios of the page cache. This counter is exact, but covers the whole machine.
+    counters["device_written_bytes"] = 1024 * sum_matches(
+        r"^pgpgout (\d+)", Path("/proc/vmstat").read_text()
+    )
     selector = " or ".join(
         f"( {side} >= :{port} and {side} < :{port + PORT_COUNT} )"
         for side in ("sport", "dport")

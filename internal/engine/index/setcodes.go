@@ -37,7 +37,7 @@ func (s *Set) encodeByteRecords(startRow, endRow uint32) {
 	}
 	if slotCount := int(s.slotCount); len(records) < slotCount*recordSize {
 		expectedCount := max(slotCount, s.expectedRowCount)
-		records = make([]byte, max(slotCount, min(expectedCount+expectedCount/8, MinIndexedRowCount))*recordSize)
+		records = make([]byte, max(slotCount, min(expectedCount+expectedCount/4, MinIndexedRowCount))*recordSize)
 		copy(records, storage.byteRecords)
 	}
 	for row := startRow; row < endRow; row++ {

@@ -66,7 +66,7 @@ func (r *replica) serveFollowerRead(ctx context.Context, call *rpc.ServerCall, s
 	defer node.releaseReadSlot()
 	buffer := node.replyBuffers.Get().(*[]byte)
 	defer node.replyBuffers.Put(buffer)
-	body, err := r.assembleReply(buffer, reply)
+	body, err := r.assembleReply(call, buffer, reply)
 	if err == nil {
 		node.metrics.followerReadBytes.Add(float64(len(body)))
 		sendReply(call, logproto.ReplyHeader{Status: logproto.StatusSucceeded, Stamp: logproto.Stamp{RestoreID: r.restoreID}}, body)
@@ -74,12 +74,18 @@ func (r *replica) serveFollowerRead(ctx context.Context, call *rpc.ServerCall, s
 	return err
 }
 
-// assembleReply returns the body of reply with its payloads, in buffer if they fit.
-func (r *replica) assembleReply(buffer *[]byte, reply statemachine.Reply) ([]byte, error) {
+// assembleReply returns the body of reply with its payloads. It uses the memory of a local caller, or else buffer if they fit.
+func (r *replica) assembleReply(call *rpc.ServerCall, buffer *[]byte, reply statemachine.Reply) ([]byte, error) {
 	if reply.Complete == nil {
 		return reply.Body, nil
 	}
-	if size := len(reply.Body) + reply.PayloadBytes + replySlackBytes; cap(*buffer) < size && size <= maxPooledReplyBytes {
+	size := len(reply.Body) + reply.PayloadBytes + replySlackBytes
+	if reply.IsSizeExact {
+		if local := call.GetReplyBuffer(logproto.ReplyHeaderBytes + size); local != nil {
+			return reply.Complete(append(local[logproto.ReplyHeaderBytes:logproto.ReplyHeaderBytes], reply.Body...), r.handle)
+		}
+	}
+	if cap(*buffer) < size && size <= maxPooledReplyBytes {
 		*buffer = make([]byte, 0, size+size/4)
 	}
 	return reply.Complete(append((*buffer)[:0], reply.Body...), r.handle)

@@ -215,7 +215,7 @@ func (l *leadership) completeRead(ready *read, reply statemachine.Reply) {
 	buffers := &l.replica.node.replyBuffers
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
-	body, err := l.replica.assembleReply(buffer, reply)
+	body, err := l.replica.assembleReply(ready.call, buffer, reply)
 	if err != nil && (l.ctx.Err() != nil || errors.Is(err, raftstore.ErrValueUnreadable)) {
 		// The replica may have been removed with its entries. The next leader has them, or the rebuilt checkpoint store.
 		l.redirectRead(ready)

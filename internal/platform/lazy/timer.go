@@ -48,7 +48,7 @@ func (s *Sweeper) StartTimer(timer *Timer, delay time.Duration, handler TimeoutH
 	s.generations[s.current] = append(s.generations[s.current], timer)
 	if !s.isScheduled {
 		s.isScheduled = true
-		time.AfterFunc(sweepInterval, s.sweepTimers)
+		s.scheduleSweep()
 	}
 }
 
@@ -63,12 +63,17 @@ func (t *Timer) Stop() bool {
 	return true
 }
 
+// scheduleSweep uses a multiple of sweepInterval, so that all Sweepers of a process share one thread wake-up.
+func (s *Sweeper) scheduleSweep() {
+	time.AfterFunc(sweepInterval-time.Duration(time.Now().Nanosecond())%sweepInterval, s.sweepTimers)
+}
+
 func (s *Sweeper) sweepTimers() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isScheduled = len(s.generations[s.current]) > 0
 	if s.isScheduled {
-		time.AfterFunc(sweepInterval, s.sweepTimers)
+		s.scheduleSweep()
 	}
 	s.current ^= 1
 	oldest := s.generations[s.current]

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"math/bits"
+	"slices"
 	"sync"
 )
 
@@ -42,9 +43,25 @@ func joinParts(buffer []byte, parts [][]byte) []byte {
 	}
 	buffer = buffer[:0]
 	for _, part := range parts {
-		buffer = append(buffer, part...)
+		if end := len(buffer) + len(part); len(part) > 0 && &buffer[:end][len(buffer)] == &part[0] {
+			buffer = buffer[:end] // The handler has built it in place.
+		} else {
+			buffer = append(buffer, part...)
+		}
 	}
 	return buffer
+}
+
+// GetReplyBuffer returns sizeBytes of the memory in which a caller in this process receives the reply, or nil for another
+// caller. Reply does not copy a part that is already at its position there, and no other part may use that memory.
+func (c *ServerCall) GetReplyBuffer(sizeBytes int) []byte {
+	if c.connection != nil {
+		return nil
+	}
+	if cap(c.replyBuffer) < sizeBytes {
+		c.replyBuffer = slices.Grow([]byte(nil), max(sizeBytes, min(2*cap(c.replyBuffer), sizeBytes+sizeBytes/4)))
+	}
+	return c.replyBuffer[:sizeBytes]
 }
 
 // ReleaseBody lets a later call overwrite the bytes of Body. It is optional, and may be called once.

@@ -75,6 +75,8 @@ func selectSendMode(otherCallCount int) sendMode {
 type sendQueue struct {
 	wake    chan struct{}
 	isPaced atomic.Bool
+	// isMessageLast is set if the latest frame is a one-way message, whose sender has done the batching.
+	isMessageLast atomic.Bool
 	// capacity admits the reservations of ServerCall.ReserveReply in order of arrival.
 	capacity *semaphore.Weighted
 
@@ -126,6 +128,7 @@ func (q *sendQueue) pushFrame(mode sendMode, header frameHeader, parts ...[]byte
 		}
 		q.frames = appendFrame(q.frames, header, parts)
 	}
+	q.isMessageLast.Store(header.frameType == frameMessage)
 	if isWriteDue {
 		return nil
 	}
@@ -194,7 +197,9 @@ func (q *sendQueue) runWriter(socket io.Writer, onFullChunk, afterBatch func()) 
 		<-q.wake
 		// The scheduler runs a woken goroutine next, which would send each frame alone. Yielding lets the
 		// goroutines that are ready add theirs, and returns at once on an idle node.
-		runtime.Gosched()
+		if !q.isMessageLast.Load() {
+			runtime.Gosched()
+		}
 		q.mutex.Lock()
 		// A sender that is writing wakes this goroutine again.
 		batchBytes := len(q.frames)

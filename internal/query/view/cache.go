@@ -23,6 +23,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/lazy"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/query/push"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
@@ -71,6 +72,7 @@ type Config struct {
 // protected queue only if it is queried again before it reaches the front. A scan over many collections, or
 // a prefetch, therefore evicts only other views on probation.
 type Cache struct {
+	barrierWaiter lazy.Waiter
 	config        Config
 	loadLimiters  [TierCount]*overload.Limiter
 	downloadSlots chan struct{}

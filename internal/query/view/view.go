@@ -224,12 +224,7 @@ func (v *View) waitForBarrierLocked(ctx context.Context) error {
 	done := v.barrierDone
 	v.mutex.Unlock()
 	defer v.mutex.Lock()
-	select {
-	case <-done:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return v.cache.barrierWaiter.WaitForClose(ctx, done)
 }
 
 // errNeedsBackgroundBarrier ends a barrier that has a deadline before a large transfer. The log would complete a transfer that the

@@ -127,7 +127,7 @@ func (m *Machine) newBatchReply(body []byte, batches []registry.Batch, hashes co
 		}
 		return body, nil
 	}
-	return statemachine.Reply{Body: body, Complete: complete, PayloadBytes: payloadBytes}
+	return statemachine.Reply{Body: body, Complete: complete, PayloadBytes: payloadBytes, IsSizeExact: hashes.Bits == 0}
 }
 
 func appendPayloads(destination []byte, batches []registry.Batch, payloads statemachine.PayloadReader) ([]byte, error) {

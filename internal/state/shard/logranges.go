@@ -51,5 +51,5 @@ func (m *Machine) readLogRanges(query *statemachine.Query) (statemachine.Reply, 
 		}
 		return body, nil
 	}
-	return statemachine.Reply{Complete: complete, PayloadBytes: payloadBytes, IsBackground: true}, nil
+	return statemachine.Reply{Complete: complete, PayloadBytes: payloadBytes, IsSizeExact: true, IsBackground: true}, nil
 }
