@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -60,16 +59,19 @@ type receiptFile struct {
 	// slots is the content of file, and also belongs to runWrites.
 	slots []byte
 
-	mutex         sync.Mutex // guards the fields below
-	pendingShards map[statemachine.ShardID]struct{}
-	// batchDone is closed when pendingShards has been written. It is nil while no request may wait.
+	mutex sync.Mutex // guards the fields below
+	// pendingReceipts wait for the next write. startedReceipts belong to earlier ones, the last of which closes startedDone.
+	pendingReceipts, startedReceipts map[statemachine.ShardID]logproto.Receipt
+	startedDone                      chan struct{}
+	// batchDone is closed when pendingReceipts has been written. It is nil while no request may wait.
 	batchDone chan struct{}
 }
 
 func newReceiptFile(client *logclient.Client, directory string, logger *slog.Logger) *receiptFile {
 	return &receiptFile{
 		path: filepath.Join(directory, receiptsFileName), client: client, logger: logger, wakeSignal: make(chan struct{}, 1),
-		pendingShards: map[statemachine.ShardID]struct{}{}, batchDone: make(chan struct{}),
+		pendingReceipts: map[statemachine.ShardID]logproto.Receipt{}, startedReceipts: map[statemachine.ShardID]logproto.Receipt{},
+		batchDone:       make(chan struct{}),
 		waitTokens:      rate.NewLimiter(receiptWaitTokensPerSecond, maxReceiptWaitTokens),
 		slowDiskWarning: rate.Sometimes{Interval: time.Minute},
 	}
@@ -78,7 +80,7 @@ func newReceiptFile(client *logclient.Client, directory string, logger *slog.Log
 // persistReceipts passes the receipts in directory to client, which must be unused, and then stores its new ones.
 func (n *Node) persistReceipts(client *logclient.Client, directory string, logger *slog.Logger) {
 	file := newReceiptFile(client, directory, logger)
-	client.RestoreReceipts(file.readReceipts(), file.storeReceipt)
+	client.RestoreReceipts(file.readReceipts(), file)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	n.addClose(func() {
@@ -124,15 +126,31 @@ func (f *receiptFile) readReceipts() (receipts []logproto.Receipt) {
 	return receipts
 }
 
-// storeReceipt returns when the write of the client's receipt for shard has ended, or limitWait has ended the wait.
-func (f *receiptFile) storeReceipt(shard statemachine.ShardID) {
-	f.mutex.Lock()
-	f.pendingShards[shard] = struct{}{}
-	batchDone := f.batchDone
-	f.mutex.Unlock()
-	if f.wakeWriter(); batchDone != nil {
-		<-batchDone
+// QueueReceipt implements logclient.ReceiptStore.
+func (f *receiptFile) QueueReceipt(shard statemachine.ShardID, receipt logproto.Receipt) {
+	f.addReceipt(shard, receipt)
+}
+
+// StoreReceipt returns when the write of receipt has ended, or limitWait has ended the wait.
+func (f *receiptFile) StoreReceipt(shard statemachine.ShardID, receipt logproto.Receipt) {
+	done, isPending := f.addReceipt(shard, receipt)
+	if isPending {
+		f.wakeWriter()
 	}
+	if done != nil {
+		<-done
+	}
+}
+
+// addReceipt returns the channel of the write that covers receipt, or nil while no request may wait.
+func (f *receiptFile) addReceipt(shard statemachine.ShardID, receipt logproto.Receipt) (done chan struct{}, isPending bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if started, isFound := f.startedReceipts[shard]; isFound && started == receipt && f.batchDone != nil {
+		return f.startedDone, false
+	}
+	f.pendingReceipts[shard] = receipt
+	return f.batchDone, true
 }
 
 func (f *receiptFile) wakeWriter() {
@@ -154,40 +172,45 @@ func (f *receiptFile) setWaitEnabled(isEnabled bool) {
 	}
 }
 
-// takeBatch returns the pending shards, and the channel to close after their write.
-func (f *receiptFile) takeBatch() (shards map[statemachine.ShardID]struct{}, done chan struct{}) {
+// takeBatch adds the pending shards to shards, and returns the channel to close after their write, or nil if there are none.
+func (f *receiptFile) takeBatch(shards map[statemachine.ShardID]struct{}) chan struct{} {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	shards, f.pendingShards, done = f.pendingShards, map[statemachine.ShardID]struct{}{}, make(chan struct{})
-	if f.batchDone != nil {
-		done, f.batchDone = f.batchDone, done
+	for shard, receipt := range f.pendingReceipts {
+		shards[shard], f.startedReceipts[shard] = struct{}{}, receipt
 	}
-	return shards, done
+	if clear(f.pendingReceipts); len(shards) == 0 {
+		return nil
+	}
+	if f.startedDone = make(chan struct{}); f.batchDone != nil {
+		f.startedDone, f.batchDone = f.batchDone, f.startedDone
+	}
+	return f.startedDone
 }
 
 func (f *receiptFile) runWrites(ctx context.Context) {
 	defer f.closeFile()
 	defer f.setWaitEnabled(false)
-	var failedShards map[statemachine.ShardID]struct{}
+	// shards keeps those of a failed write.
+	shards, hasFailed := map[statemachine.ShardID]struct{}{}, false
 	for isRunning := true; isRunning; {
 		select {
 		case <-f.wakeSignal:
 		case <-ctx.Done():
 			isRunning = false
 		}
-		// A woken goroutine runs next. After the yield, the other writes of the same Raft batch have their receipts.
+		// A woken goroutine runs next. After the yield, the other replies of the same frame have their receipts.
 		runtime.Gosched()
-		shards, done := f.takeBatch()
-		maps.Copy(shards, failedShards)
-		if len(shards) == 0 {
+		done := f.takeBatch(shards)
+		if done == nil {
 			continue
 		}
 		err := f.limitWait(done, func() error { return f.writeSlots(shards) })
-		if err != nil && failedShards == nil {
+		if err != nil && !hasFailed {
 			f.logger.Warn("writing the receipts failed; retrying", "path", f.path, "error", err)
 		}
-		if failedShards = nil; err != nil {
-			failedShards = shards
+		if hasFailed = err != nil; !hasFailed {
+			clear(shards)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // A damaged position with a valid record ID would stop an intact shard.
@@ -34,11 +36,11 @@ func measureReceiptWait(file *receiptFile, writeDuration time.Duration) (waitDur
 	var request sync.WaitGroup
 	request.Go(func() {
 		startTime := time.Now()
-		file.storeReceipt(0)
+		file.StoreReceipt(0, logproto.Receipt{Term: 1, Index: rand.Uint64()})
 		waitDuration = time.Since(startTime)
 	})
 	synctest.Wait()
-	_, done := file.takeBatch()
+	done := file.takeBatch(map[statemachine.ShardID]struct{}{})
 	_ = file.limitWait(done, func() error {
 		time.Sleep(writeDuration)
 		return nil
@@ -72,5 +74,29 @@ func TestRequestsWaitForTheirReceiptsUnlessTheDiskIsSlow(t *testing.T) {
 		if totalWait > time.Since(startTime)/5 {
 			t.Errorf("requests waited for %v of %v beside slow writes", totalWait, time.Since(startTime))
 		}
+	})
+}
+
+func TestQueuedReceiptSharesTheNextWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file, shards := newReceiptFile(nil, "", slog.New(slog.DiscardHandler)), map[statemachine.ShardID]struct{}{}
+		queued, later := logproto.Receipt{Term: 1, Index: 5}, logproto.Receipt{Term: 1, Index: 6}
+		file.QueueReceipt(1, queued)
+		firstDone, stored := file.takeBatch(shards), make(chan logproto.Receipt, 2)
+		for _, receipt := range []logproto.Receipt{queued, later} {
+			go func() {
+				file.StoreReceipt(1, receipt)
+				stored <- receipt
+			}()
+		}
+		if synctest.Wait(); len(stored) > 0 {
+			t.Fatal("StoreReceipt returned during the write")
+		}
+		close(firstDone)
+		if synctest.Wait(); len(stored) != 1 || <-stored != queued {
+			t.Fatal("the first write must release exactly the queued receipt")
+		}
+		close(file.takeBatch(shards))
+		<-stored
 	})
 }

@@ -59,10 +59,18 @@ type leaderCall struct {
 	method     rpc.Method
 }
 
-// SetRoundPending implements logproto.RoundObserver.
+// SetRoundPending implements logproto.LocalCaller.
 func (l *leaderCall) SetRoundPending(isPending bool) {
 	if l.sent.isRoundPending != nil {
 		l.sent.isRoundPending.Store(isPending)
+	}
+}
+
+// AnnounceReceipt implements logproto.LocalCaller.
+func (l *leaderCall) AnnounceReceipt(stamp logproto.Stamp, receipt logproto.Receipt) {
+	c, expected := l.client, l.sent.leader.stamp
+	if c.receipts != nil && stamp.Term == expected.Term && stamp.RestoreID == expected.RestoreID {
+		c.receipts.QueueReceipt(l.sent.shard, c.updateReceipt(l.sent.shard, receipt, false))
 	}
 }
 

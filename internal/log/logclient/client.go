@@ -60,8 +60,8 @@ type Client struct {
 	stagingRetryTimes   sync.Map // of time.Time, by address
 	// lastRecordID is a recent logproto.Receipt.RecordID of any shard.
 	lastRecordID atomic.Uint64
-	// storeReceipt is nil without RestoreReceipts.
-	storeReceipt func(statemachine.ShardID)
+	// receipts is nil without RestoreReceipts.
+	receipts ReceiptStore
 
 	mutex    sync.Mutex // guards logNodes and the fields of shards other than leader, and orders new goroutines before Close
 	logNodes []string

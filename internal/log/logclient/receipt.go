@@ -5,18 +5,33 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
+// ReceiptStore keeps the latest receipt of each shard beyond the process.
+type ReceiptStore interface {
+	// QueueReceipt adds a receipt to the next write, so that the commands of a Raft batch share one. It does not block.
+	QueueReceipt(shard statemachine.ShardID, receipt logproto.Receipt)
+	// StoreReceipt returns when the command that has receipt may be acknowledged.
+	StoreReceipt(shard statemachine.ShardID, receipt logproto.Receipt)
+}
+
 func (r *shardRouting) getReceipt() logproto.Receipt {
 	r.receiptMutex.Lock()
 	defer r.receiptMutex.Unlock()
 	return r.receipt
 }
 
-// recordReceipt keeps the later receipt of one term. Only a leader that has checked the current receipt, which isChecked
-// says, replaces it with one of another term.
+// recordReceipt is updateReceipt that also waits for the ReceiptStore.
 func (c *Client) recordReceipt(shard statemachine.ShardID, receipt logproto.Receipt, isChecked bool) {
 	if receipt.Term == 0 {
 		return
 	}
+	if latest := c.updateReceipt(shard, receipt, isChecked); c.receipts != nil {
+		c.receipts.StoreReceipt(shard, latest)
+	}
+}
+
+// updateReceipt keeps and returns the later receipt of one term. Only a leader that has checked the current receipt, which
+// isChecked says, replaces it with one of another term.
+func (c *Client) updateReceipt(shard statemachine.ShardID, receipt logproto.Receipt, isChecked bool) logproto.Receipt {
 	// A leader that has started without the object store knows no record.
 	if lastID := c.lastRecordID.Load(); receipt.RecordID == 0 {
 		receipt.RecordID = lastID
@@ -25,13 +40,11 @@ func (c *Client) recordReceipt(shard statemachine.ShardID, receipt logproto.Rece
 	}
 	routing := &c.shards[shard]
 	routing.receiptMutex.Lock()
+	defer routing.receiptMutex.Unlock()
 	if isSameTerm := receipt.Term == routing.receipt.Term; isSameTerm && receipt.Index >= routing.receipt.Index || !isSameTerm && isChecked {
 		routing.receipt = receipt
 	}
-	routing.receiptMutex.Unlock()
-	if c.storeReceipt != nil {
-		c.storeReceipt(shard)
-	}
+	return routing.receipt
 }
 
 // GetReceipt returns the latest receipt of shard.
@@ -40,10 +53,10 @@ func (c *Client) GetReceipt(shard statemachine.ShardID) logproto.Receipt {
 }
 
 // RestoreReceipts takes the receipts of an earlier process, indexed by shard. It must precede all requests, so that each leader checks
-// its receipt. The client then calls storeReceipt after each new receipt of a shard, before it returns the result of that command.
-func (c *Client) RestoreReceipts(receipts []logproto.Receipt, storeReceipt func(statemachine.ShardID)) {
+// its receipt. The client then passes each new receipt to store, before it returns the result of that command.
+func (c *Client) RestoreReceipts(receipts []logproto.Receipt, store ReceiptStore) {
 	for shard := range min(len(receipts), len(c.shards)) {
 		c.recordReceipt(statemachine.ShardID(shard), receipts[shard], true)
 	}
-	c.storeReceipt = storeReceipt
+	c.receipts = store
 }

@@ -93,8 +93,8 @@ func (l *leadership) submitRead(pending *read, needsBarrier bool) {
 }
 
 func (r *read) setRoundPending(isPending bool) {
-	if observer, isLocal := r.ctx.(logproto.RoundObserver); isLocal {
-		observer.SetRoundPending(isPending)
+	if caller, isLocal := r.call.GetLocalContext().(logproto.LocalCaller); isLocal {
+		caller.SetRoundPending(isPending)
 	}
 }
 

@@ -43,6 +43,9 @@ func sendResult(
 		sendReply(call, header, payload)
 		return
 	}
+	if caller, isLocal := call.GetLocalContext().(logproto.LocalCaller); isLocal {
+		caller.AnnounceReceipt(header.Stamp, receipt)
+	}
 	var buffer [logproto.ReplyHeaderBytes + logproto.ReceiptBytes + 1]byte
 	appliedHeader := logproto.ReplyHeader{Status: logproto.StatusApplied, Stamp: header.Stamp}
 	prefix := logproto.AppendReceipt(logproto.AppendReplyHeader(buffer[:0], appliedHeader), receipt)

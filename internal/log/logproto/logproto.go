@@ -282,8 +282,10 @@ type Route struct {
 	Receipt Receipt `cbor:"8,keyasint,omitzero"`
 }
 
-// RoundObserver is implemented by the context of a read whose client is in the leader's process.
-type RoundObserver interface {
+// LocalCaller is implemented by the context of a request whose client is in the leader's process.
+type LocalCaller interface {
 	// SetRoundPending gets true on the client's goroutine when the read is queued, and false before its quorum round starts.
 	SetRoundPending(isPending bool)
+	// AnnounceReceipt precedes the reply that has stamp and receipt. It does not block.
+	AnnounceReceipt(stamp Stamp, receipt Receipt)
 }

@@ -141,6 +141,9 @@ func (c *localCaller) runPendingTask() {
 	result.task.RunTask()
 }
 
+// GetLocalContext returns the context of a caller in this process, or nil for another caller.
+func (c *ServerCall) GetLocalContext() context.Context { return c.callerContext }
+
 // Task is the argument of RunOnCaller.
 type Task interface{ RunTask() }
 
