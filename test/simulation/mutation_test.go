@@ -38,7 +38,7 @@ var mutations = []mutation{
 	}},
 	{"fsync", "log/wal/writer.go", []string{"err = f.handle.SyncData()", "err = nil"}},
 	{"read_barrier", "log/lognode/reads.go", []string{"if !needsBarrier {", "if true {"}},
-	{"retry_deduplication", "log/lognode/deduplication.go", []string{"position, isFound := bucket.positions[id]; isFound", "position := 0; false"}},
+	{"retry_deduplication", "log/lognode/deduplication.go", []string{"position, isFound := bucket.positions.findPosition(bucket.records, id); isFound", "position := 0; false"}},
 	{"tombstone_rule", "engine/table/compact.go", []string{"if startOffset == 0 {", "if true {"}},
 	{"truncation_bound", "log/multiraft/snapshot_flush.go", []string{"if !isRetained {", "if !isRetained || true {"}},
 

@@ -39,7 +39,7 @@ type result struct {
 type resultBucket struct {
 	// records is append-only. A record is: 16 bytes request ID, uint8 status, uvarint length, payload.
 	records   []byte
-	positions map[logproto.RequestID]int
+	positions resultIndex
 	// chunkPositions holds the start of each checkpointed range of records. The last ends at storedLength.
 	chunkPositions []int
 	storedLength   int
@@ -68,7 +68,7 @@ func readResultRecord(reader *wire.Reader) (logproto.RequestID, result) {
 // findResult returns a result whose payload is immutable.
 func (t *deduplicationTable) findResult(number bucketNumber, id logproto.RequestID) (result, bool) {
 	if bucket := t.buckets[number]; bucket != nil {
-		if position, isFound := bucket.positions[id]; isFound {
+		if position, isFound := bucket.positions.findPosition(bucket.records, id); isFound {
 			reader := wire.NewReader(bucket.records[position:])
 			_, recorded := readResultRecord(&reader)
 			return recorded, true
@@ -85,7 +85,7 @@ func (t *deduplicationTable) getOrCreateBucket(number bucketNumber) *resultBucke
 		if existing := t.buckets[number-1]; existing != nil {
 			previous = *existing
 		}
-		bucket = &resultBucket{records: make([]byte, 0, len(previous.records)*9/8), positions: make(map[logproto.RequestID]int, len(previous.positions))}
+		bucket = &resultBucket{records: make([]byte, 0, len(previous.records)*9/8), positions: newResultIndex(previous.positions.count)}
 		t.buckets[number] = bucket
 	}
 	return bucket
@@ -98,7 +98,7 @@ func (t *deduplicationTable) recordResult(number bucketNumber, id logproto.Reque
 		status, payload = logproto.StatusFailed, errcode.AppendError(nil, err)
 	}
 	bucket := t.getOrCreateBucket(number)
-	bucket.positions[id] = len(bucket.records)
+	bucket.positions.addPosition(id, len(bucket.records))
 	bucket.records = wire.AppendBytes(append(append(bucket.records, id[:]...), byte(status)), payload)
 	t.resultCount++
 	return result{status: status, payload: bucket.records[len(bucket.records)-len(payload):]}
@@ -114,7 +114,7 @@ func (t *deduplicationTable) expireBuckets(now statemachine.Time) {
 	for number, bucket := range t.buckets {
 		if number < firstLiveBucket {
 			t.deleteChunks(number, bucket)
-			t.resultCount -= len(bucket.positions)
+			t.resultCount -= bucket.positions.count
 			delete(t.buckets, number)
 		}
 	}
@@ -162,7 +162,7 @@ func (t *deduplicationTable) loadChunk(key, chunk []byte) error {
 		if err := reader.Err(); err != nil {
 			return errcode.Errorf(errcode.Corruption, "deduplication key=%x at position=%d: %v", key, position, err)
 		}
-		bucket.positions[id] = position
+		bucket.positions.addPosition(id, position)
 	}
 	return nil
 }
