@@ -3,6 +3,7 @@ package backup_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/policy"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 )
@@ -95,6 +97,39 @@ func TestBackupsDuringAndAfterSlotMovesRestoreEverything(t *testing.T) {
 		}
 		nodetest.WaitUntil(t, "every blob is deleted", func() bool {
 			return len(source.listKeys(collection.SegmentKeyPrefix))+len(restored.listKeys(collection.SegmentKeyPrefix)) == 0
+		})
+	})
+}
+
+func TestRollbackToBeforeReshardingLeavesNoMoveAndNoBlobBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startRollbackCluster(t, nil, version.Binary)
+		writeAll := func(document string) {
+			for index := range 8 {
+				c.writeRecords(fmt.Sprint("notes-", index), 0, 2, document)
+			}
+		}
+		for index := range 8 {
+			c.api.GetOrCreateCollection(t, fmt.Sprint("notes-", index))
+		}
+		expected := c.readDatabase()
+		time.Sleep(6 * time.Second)
+		earlierDisks := c.disks.cloneDisks()
+		c.setShardCount(24)
+		c.waitForSlots(func() { time.Sleep(time.Second) })
+		writeAll("lost")
+		time.Sleep(2 * time.Second)
+		lostKeys := c.listKeys(collection.SegmentKeyPrefix)
+
+		// The query node keeps running, with the slots of the lost history.
+		c.acceptRollback(earlierDisks)
+		time.Sleep(3 * time.Second)
+		c.requireDatabase(expected)
+		writeAll("new")
+		nodetest.WaitUntil(t, "the blobs of the lost shards are deleted", func() bool {
+			time.Sleep(3 * time.Second)
+			c.createBackup(time.Second) // It starts the sweep that ends the new shards' holds of earlier histories.
+			return !slices.ContainsFunc(c.listKeys(""), func(key string) bool { return slices.Contains(lostKeys, key) })
 		})
 	})
 }

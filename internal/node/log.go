@@ -101,7 +101,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 			shard.NewService(config.Policy), catalog.NewService(recycleAge), catalog.NewTenantService(recycleAge), backups,
 		},
 		RunResharding: func(ctx context.Context, log statemachine.Client) {
-			reshard.RunController(ctx, log, reshard.Config{IsPaused: backup.IsReadingShards, Logger: config.Logger})
+			reshard.RunController(ctx, log, reshard.Config{IsPaused: backup.IsReadingShards, Store: config.Store, Logger: config.Logger})
 		},
 		LoadInitialKeys: restored.LoadKeys,
 		ClaimFounding:   node.store.ClaimFounding,

@@ -17,6 +17,7 @@ type SlotMove struct {
 
 // PlanSlotMoves returns the fewest slot moves after which the shards 1 to shardCount differ by at most one slot, and no
 // other shard has any. A source passes its last slots first, and its moves are listed in that order.
+// A single slot goes last, because it may have come to relieve a HotShard.
 func PlanSlotMoves(table slottable.Table, shardCount int) (moves []SlotMove) {
 	surpluses, slotCount := table.CountSlotsByOwner(), table.GetAllSlots().GetLength()
 	shardIDs := make([]statemachine.ShardID, shardCount)
@@ -31,7 +32,11 @@ func PlanSlotMoves(table slottable.Table, shardCount int) (moves []SlotMove) {
 		}
 	}
 	target := statemachine.ShardID(1)
-	for _, run := range slices.Backward(table) {
+	runs := slices.Clone(table)
+	slices.SortStableFunc(runs, func(left, right slottable.Run) int {
+		return min(left.GetRange().GetLength(), 2) - min(right.GetRange().GetLength(), 2)
+	})
+	for _, run := range slices.Backward(runs) {
 		for run.End > run.Start && surpluses[run.Owner] > 0 {
 			for surpluses[target] >= 0 {
 				target++
@@ -43,4 +48,31 @@ func PlanSlotMoves(table slottable.Table, shardCount int) (moves []SlotMove) {
 		}
 	}
 	return moves
+}
+
+const (
+	// A shard is hot above hotShardFactor times the mean request rate of a node, and above minHotShardRate per second.
+	hotShardFactor  = 1.25
+	minHotShardRate = 2000
+)
+
+// HotShard has more requests than its leader should have in all. Target has the fewest.
+type HotShard struct {
+	Shard, Target    statemachine.ShardID
+	Rate, TargetRate float64
+}
+
+// FindHotShard takes the request rate of each shard with slots, by ShardID - 1. It returns nil if none is hot.
+func FindHotShard(rates []float64, nodeCount int) *HotShard {
+	var totalRate float64
+	for _, rate := range rates {
+		totalRate += rate
+	}
+	if len(rates) < 2 || slices.Max(rates) <= max(minHotShardRate, hotShardFactor*totalRate/float64(nodeCount)) {
+		return nil
+	}
+	hot := &HotShard{Rate: slices.Max(rates), TargetRate: slices.Min(rates)}
+	hot.Shard = statemachine.ShardID(slices.Index(rates, hot.Rate) + 1)
+	hot.Target = statemachine.ShardID(slices.Index(rates, hot.TargetRate) + 1)
+	return hot
 }

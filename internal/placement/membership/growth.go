@@ -22,7 +22,7 @@ const (
 	commandRecordSlots                                  // slottable.Table
 )
 
-const readGrowth statemachine.Kind = 96 // nothing -> Growth
+const readGrowth statemachine.Kind = 96 // the last ShardID that must exist -> Growth
 
 // A node needs a few shards to lead, so that leaderships can balance its load.
 const (
@@ -80,8 +80,12 @@ type Growth struct {
 	DueTarget *ShardTarget `cbor:",omitempty"`
 	DueChange *ShardChange `cbor:",omitempty"`
 	// Slots is nil while no slot has been due to move.
-	Slots slottable.Table `cbor:",omitempty"`
-	// IsShardReady is indexed by ShardID. A ready shard has a leader, all its voters and the cluster's version.
+	Slots    slottable.Table     `cbor:",omitempty"`
+	HotShard *placement.HotShard `cbor:",omitempty"`
+	// HasAcceptedLoss says that Slots may differ from what the shards own.
+	HasAcceptedLoss bool `cbor:",omitempty"`
+	// IsShardReady is nil while the fields above are empty. It is indexed by ShardID.
+	// A ready shard has a leader, all its voters and the cluster's version.
 	IsShardReady []bool `cbor:",omitempty"`
 	// Leaders is indexed by ShardID.
 	Leaders []string `cbor:",omitempty"`
@@ -181,17 +185,22 @@ func (s *replicatedState) recordSlots(runs slottable.Table) error {
 }
 
 // buildGrowthLocked answers readGrowth. The result is zero until version.SlotMoves is active.
-func (m *machine) buildGrowthLocked(query *statemachine.Query) (growth Growth) {
+func (m *machine) buildGrowthLocked(lastShard statemachine.ShardID, query *statemachine.Query) (growth Growth) {
 	if query.Version < version.SlotMoves {
 		return growth
 	}
-	growth = Growth{Target: m.state.Growth.Target, Slots: m.state.Growth.Slots}
+	growth = Growth{Target: m.state.Growth.Target, Slots: m.state.Growth.Slots, HasAcceptedLoss: query.Log.History > 0}
 	if due := m.planTargetLocked(query.Time); due != growth.Target {
 		growth.DueTarget = &due
 	}
 	reports := m.collectReportsLocked(query.Time)
-	change := ShardChange{FirstShard: statemachine.ShardID(len(reports)), Added: m.planShardsLocked(reports, query.Time)}
-	if growth.Slots == nil && change.Added == nil {
+	for _, run := range growth.Slots {
+		lastShard = max(lastShard, run.Owner)
+	}
+	change := ShardChange{FirstShard: statemachine.ShardID(len(reports))}
+	change.Added = m.planShardsLocked(reports, max(int(lastShard), growth.Target.ShardCount), query.Time)
+	growth.HotShard = m.state.findHotShard(reports)
+	if growth.Slots == nil && change.Added == nil && growth.HotShard == nil && !growth.HasAcceptedLoss {
 		return growth
 	}
 	for shard, report := range reports {
@@ -206,6 +215,18 @@ func (m *machine) buildGrowthLocked(query *statemachine.Query) (growth Growth) {
 		growth.DueChange = &change
 	}
 	return growth
+}
+
+// findHotShard returns nil while the rate of a shard is unknown.
+func (s *replicatedState) findHotShard(reports []leaderReport) *placement.HotShard {
+	var rates []float64
+	for _, report := range reports[1:min(len(reports), s.Growth.Target.ShardCount+1)] {
+		if report.RequestRate == nil {
+			return nil
+		}
+		rates = append(rates, *report.RequestRate)
+	}
+	return placement.FindHotShard(rates, s.countLogNodes())
 }
 
 // planTargetLocked returns the current target unless the number of log nodes calls for another.
@@ -227,8 +248,8 @@ func (m *machine) planTargetLocked(now statemachine.Time) ShardTarget {
 	return automatic
 }
 
-// planShardsLocked returns the shards to add next.
-func (m *machine) planShardsLocked(reports []leaderReport, now statemachine.Time) []placement.Assignment {
+// planShardsLocked returns the shards to add next, up to shardCount.
+func (m *machine) planShardsLocked(reports []leaderReport, shardCount int, now statemachine.Time) []placement.Assignment {
 	s, o := &m.state, &m.observations
 	// After an accepted loss, the system shard may lack a shard that exists. It must not get other founders.
 	isUnregistered := func(report ShardReport) bool { return int(report.Shard) >= len(reports) }
@@ -241,7 +262,7 @@ func (m *machine) planShardsLocked(reports []leaderReport, now statemachine.Time
 		}
 		hasUnregistered = hasUnregistered || slices.ContainsFunc(received.Shards, isUnregistered)
 	}
-	missingCount := min(s.Growth.Target.ShardCount+1-len(reports), maxFoundingsPerNode*s.countLogNodes()-len(s.Growth.Founders))
+	missingCount := min(shardCount+1-len(reports), maxFoundingsPerNode*s.countLogNodes()-len(s.Growth.Founders))
 	if missingCount <= 0 || hasUnregistered {
 		return nil
 	}
@@ -329,9 +350,9 @@ func (c *Client) proposeTarget(ctx context.Context, target ShardTarget) error {
 	return proposeCommand(ctx, c.client, commandSetShardTarget, targetCommand{Target: target})
 }
 
-// GetGrowth asks the presumed leader.
-func (c *Client) GetGrowth(ctx context.Context) (growth Growth, _ error) {
-	body, err := c.client.ReadHint(ctx, getAddress(readGrowth), nil)
+// GetGrowth asks the presumed leader. The shards up to lastShard are added even if they get no slots.
+func (c *Client) GetGrowth(ctx context.Context, lastShard statemachine.ShardID) (growth Growth, _ error) {
+	body, err := c.client.ReadHint(ctx, getAddress(readGrowth), wire.Marshal(lastShard))
 	if err == nil {
 		err = wire.Unmarshal(body, &growth)
 	}

@@ -204,8 +204,8 @@ func (m *Member) watchMap(ctx context.Context) {
 func (m *Member) storeMap(state placement.State) {
 	previous := m.GetMap()
 	current := placement.NewMap(state, previous)
-	if state.Slots != nil {
-		slottable.GetCache(m.config.Client).MergeRuns(state.Slots)
+	if provider, hasCache := m.config.Client.(slottable.CacheProvider); hasCache {
+		provider.GetSlotCache().ResetTable(state.Slots)
 	}
 	m.currentMap.Store(current)
 	if m.config.OnMap != nil {

@@ -80,7 +80,10 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	case query.Kind == readActivation:
 		reply.Body = m.encodeActivationLocked(query)
 	case query.Kind == readGrowth:
-		reply.Body = wire.Marshal(m.buildGrowthLocked(query))
+		err = handleMessage(query.Body, func(lastShard statemachine.ShardID) error {
+			reply.Body = wire.Marshal(m.buildGrowthLocked(lastShard, query))
+			return nil
+		})
 	case query.Kind == readStatus:
 		reply.Body = wire.Marshal(m.buildStatusLocked(query))
 	default:

@@ -7,9 +7,10 @@ package reshard
 import (
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
 	"maps"
-	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +22,7 @@ import (
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/slottable"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 const (
@@ -28,7 +30,8 @@ const (
 	activeInterval = 250 * time.Millisecond
 	idleInterval   = time.Second
 	// surveyInterval separates two reads of all shards, which find the moves of an earlier controller, and accepted losses.
-	surveyInterval = 30 * time.Second
+	surveyInterval   = 30 * time.Second
+	surveyRetryDelay = 2 * time.Second
 	// requestTimeout keeps an unavailable shard from delaying the moves of the others.
 	requestTimeout     = time.Second
 	requestConcurrency = 256
@@ -40,6 +43,7 @@ const (
 type Config struct {
 	// IsPaused reports whether a backup or an export is running. Those start again if a slot moves.
 	IsPaused func(context.Context, statemachine.Client) bool
+	Store    objectstore.Store
 	Logger   *slog.Logger
 }
 
@@ -48,9 +52,14 @@ type controller struct {
 	log        statemachine.Client
 	membership *membership.Client
 	shards     *shardclient.Client
-	// watchedShards have had an order, and have not been seen without one and without a move since.
+	// watchedShards are polled at the next step. A value is true until a poll has found neither an order nor a move.
 	watchedShards  map[statemachine.ShardID]bool
 	nextSurveyTime time.Time
+	// isConsistent is set if the last survey of all shards has needed no repair.
+	isConsistent bool
+	// lastLostShard is a result of findLastShardWithBlobs.
+	lastLostShard statemachine.ShardID
+	hotShard      hotShardTracker
 }
 
 // RunController works until ctx ends.
@@ -70,7 +79,7 @@ func RunController(ctx context.Context, log statemachine.Client, config Config) 
 }
 
 func (c *controller) executeStep(ctx context.Context) error {
-	growth, err := c.membership.GetGrowth(ctx)
+	growth, err := c.membership.GetGrowth(ctx, c.lastLostShard)
 	switch {
 	case err != nil:
 		return err
@@ -80,22 +89,48 @@ func (c *controller) executeStep(ctx context.Context) error {
 	case growth.DueChange != nil:
 		err = c.membership.ChangeShards(ctx, growth.DueChange)
 	}
-	if growth.Slots == nil {
+	if growth.IsShardReady == nil && len(c.watchedShards) == 0 {
+		c.hotShard = hotShardTracker{}
 		return err
 	}
-	table := growth.Slots.MergeRuns(c.shards.GetSlotTable())
-	var orders map[statemachine.ShardID]shardproto.MoveOrder
-	if !c.nextSurveyTime.IsZero() {
-		orders = selectOrders(placement.PlanSlotMoves(table, growth.Target.ShardCount), &growth)
+	recorded := slottable.NewFoundingTable(c.log.GetShardCount()).MergeRuns(growth.Slots)
+	isSurvey := growth.IsShardReady != nil && !time.Now().Before(c.nextSurveyTime)
+	orders := c.planOrders(ctx, &growth, recorded)
+	for shardID := 1; isSurvey && shardID < len(growth.IsShardReady); shardID++ {
+		if _, isWatched := c.watchedShards[statemachine.ShardID(shardID)]; !isWatched {
+			c.watchedShards[statemachine.ShardID(shardID)] = false
+		}
 	}
-	if len(orders) > 0 && c.IsPaused(ctx, c.log) {
-		orders = nil
+	statuses, table := c.pollShards(ctx, orders), recorded
+	for _, status := range statuses {
+		table = table.MergeRuns(status.Table)
 	}
-	c.pollShards(ctx, orders, len(growth.IsShardReady)-1)
-	if runs := growth.Slots.ListNewerRuns(c.shards.GetSlotTable()); len(runs) > 0 {
+	if isSurvey {
+		c.finishSurvey(ctx, &growth, statuses, table)
+	}
+	if runs := recorded.ListNewerRuns(table); len(runs) > 0 {
 		err = errors.Join(err, c.membership.RecordSlots(ctx, runs))
 	}
 	return err
+}
+
+// planOrders returns no order before the first survey, which finds the moves that the map lacks.
+func (c *controller) planOrders(
+	ctx context.Context, growth *membership.Growth, table slottable.Table,
+) map[statemachine.ShardID]shardproto.MoveOrder {
+	if c.nextSurveyTime.IsZero() || growth.HasAcceptedLoss && !c.isConsistent {
+		return nil
+	}
+	moves := placement.PlanSlotMoves(table, growth.Target.ShardCount)
+	if len(moves) > 0 {
+		c.hotShard = hotShardTracker{}
+	} else if move := c.hotShard.planMove(ctx, c.shards, growth.HotShard, table); move != nil {
+		moves = append(moves, *move)
+	}
+	if len(moves) == 0 || c.IsPaused(ctx, c.log) {
+		return nil
+	}
+	return selectOrders(moves, growth)
 }
 
 // selectOrders returns the moves that may run now, by source.
@@ -116,68 +151,70 @@ func selectOrders(moves []placement.SlotMove, growth *membership.Growth) map[sta
 	return orders
 }
 
-// pollShards renews orders, cancels all earlier ones, and merges the tables of those shards into the client's.
-func (c *controller) pollShards(ctx context.Context, orders map[statemachine.ShardID]shardproto.MoveOrder, shardCount int) {
-	if !time.Now().Before(c.nextSurveyTime) {
-		c.nextSurveyTime = time.Now().Add(surveyInterval)
-		for index := range shardCount {
-			c.watchedShards[statemachine.ShardID(index+1)] = true
-		}
-	}
+// pollShards renews orders, cancels all earlier ones, and returns the status of each watched shard that has answered.
+func (c *controller) pollShards(
+	ctx context.Context, orders map[statemachine.ShardID]shardproto.MoveOrder,
+) map[statemachine.ShardID]*shardproto.SlotStatus {
 	for source := range orders {
 		c.watchedShards[source] = true
 	}
-	shardIDs := slices.Collect(maps.Keys(c.watchedShards))
-	statuses := make([]*shardproto.SlotStatus, len(shardIDs))
-	callConcurrently(ctx, len(shardIDs), func(ctx context.Context, index int) {
-		if status, err := c.shards.OrderMove(ctx, shardIDs[index], orders[shardIDs[index]]); err == nil {
-			statuses[index] = &status
+	var mutex sync.Mutex // guards statuses
+	statuses := map[statemachine.ShardID]*shardproto.SlotStatus{}
+	callShards(ctx, maps.Keys(c.watchedShards), func(ctx context.Context, shardID statemachine.ShardID) {
+		if status, err := c.shards.OrderMove(ctx, shardID, orders[shardID]); err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			statuses[shardID] = &status
 		}
 	})
-	isSettled := make([]bool, len(shardIDs))
-	callConcurrently(ctx, len(shardIDs), func(ctx context.Context, index int) {
-		status := statuses[index]
-		isSettled[index] = status != nil && c.repairShard(ctx, shardIDs[index], status) == nil && status.Move == nil
-	})
-	for index, shardID := range shardIDs {
-		if _, hasOrder := orders[shardID]; !hasOrder && isSettled[index] {
+	for shardID, status := range statuses {
+		// A freeze may still be on its way when the order is canceled, so the next poll follows.
+		if _, hasOrder := orders[shardID]; hasOrder || status.Move != nil {
+			continue
+		}
+		if wasActive := c.watchedShards[shardID]; wasActive {
+			c.watchedShards[shardID] = false
+		} else {
 			delete(c.watchedShards, shardID)
 		}
 	}
+	return statuses
 }
 
-func callConcurrently(ctx context.Context, callCount int, call func(ctx context.Context, index int)) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+func callShards(ctx context.Context, shardIDs iter.Seq[statemachine.ShardID], call func(context.Context, statemachine.ShardID)) {
 	var calls errgroup.Group
 	calls.SetLimit(requestConcurrency)
-	for index := range callCount {
-		calls.Go(func() error { call(ctx, index); return nil })
+	for shardID := range shardIDs {
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+			defer cancel()
+			call(ctx, shardID)
+			return nil
+		})
 	}
 	_ = calls.Wait()
 }
 
-// repairShard tells a shard about the decided moves that its status lacks. The source does that too, but after an
-// accepted loss either of them may have forgotten the move.
-func (c *controller) repairShard(ctx context.Context, shardID statemachine.ShardID, status *shardproto.SlotStatus) error {
-	assignment := shardproto.Assignment{
-		DecidedSequences: map[statemachine.ShardID]shardproto.MoveSequence{}, FoundingShardCount: c.shards.GetShardCount(),
+// finishSurvey repairs the effects of an accepted loss, if every shard has answered.
+func (c *controller) finishSurvey(
+	ctx context.Context, growth *membership.Growth, statuses map[statemachine.ShardID]*shardproto.SlotStatus, hints slottable.Table,
+) {
+	if c.nextSurveyTime = time.Now().Add(surveyInterval); !growth.HasAcceptedLoss {
+		return
 	}
-	for source, sequence := range status.InstalledSequences {
-		// The read also merges the release, if there was one, into the client's table.
-		sourceStatus, err := c.shards.ReadSlots(ctx, source)
-		if err != nil {
-			return err
-		}
-		if sourceStatus.Move == nil || sourceStatus.Move.Sequence != sequence {
-			assignment.DecidedSequences[source] = sequence
-		}
+	shardCount := len(growth.IsShardReady) - 1
+	var repairs map[statemachine.ShardID]*shardproto.Assignment
+	if len(statuses) == shardCount {
+		repairs = planRepairs(statuses, hints)
 	}
-	assignment.Runs = slices.DeleteFunc(status.Table.ListNewerRuns(c.shards.GetSlotTable()), func(run slottable.Run) bool {
-		return run.Owner != shardID && status.Table.FindRun(run.Start).Owner != shardID
+	callShards(ctx, maps.Keys(repairs), func(ctx context.Context, shardID statemachine.ShardID) {
+		repairs[shardID].FoundingShardCount = c.log.GetShardCount()
+		_ = c.shards.AssignSlots(ctx, shardID, *repairs[shardID]) // The next survey repeats it.
 	})
-	if len(assignment.Runs)+len(assignment.DecidedSequences) == 0 {
-		return nil
+	if c.isConsistent = len(statuses) == shardCount && len(repairs) == 0; !c.isConsistent {
+		c.nextSurveyTime = time.Now().Add(surveyRetryDelay)
 	}
-	return c.shards.AssignSlots(ctx, shardID, assignment)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	c.lastLostShard = findLastShardWithBlobs(ctx, c.Store, statemachine.ShardID(shardCount))
 }

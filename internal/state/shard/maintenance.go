@@ -22,6 +22,7 @@ const (
 )
 
 func (m *Machine) planMaintenance(_ shardproto.Empty, query *statemachine.Query) (shardproto.MaintenanceReply, error) {
+	m.slots.ExpireSample(query.Time)
 	work := shardproto.Maintenance{FirstIndex: query.Log.FirstIndex}
 	for epoch, job := range m.jobs.IterateJobs() {
 		if query.Time-job.RenewTime > statemachine.Time(job.Plan.LeaseDuration) || m.planner.IsFlushBlockingLog(job, query) {
@@ -54,6 +55,7 @@ func (m *Machine) applyMaintenance(work shardproto.Maintenance, now statemachine
 			m.removeCollection(c, now)
 		}
 	}
+	m.slots.ExpireSample(now) // A former leader may have one.
 	m.uploads.RemoveExpiredUploads(now)
 	m.trackedWrites.RemoveExpiredHistories(now)
 	m.writeKeys.ExpireKeys(work.KeyCutoffTime)

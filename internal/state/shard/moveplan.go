@@ -66,7 +66,9 @@ func (m *Machine) readSlots(poll shardproto.SlotPoll, query *statemachine.Query)
 		defer o.mutex.Unlock()
 		o.order, o.endTime = *poll.Order, query.Time+orderLifetime
 	}
-	return m.slots.GetStatus(), nil
+	status := m.slots.GetStatus()
+	status.History = m.blobs.GetHistory()
+	return status, nil
 }
 
 func (m *Machine) planMove(_ shardproto.Empty, query *statemachine.Query) (shardproto.MovePlan, error) {

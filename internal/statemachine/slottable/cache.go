@@ -7,13 +7,24 @@ import (
 )
 
 // Cache is the newest Table that a process knows. It is safe for concurrent use.
-type Cache struct{ table atomic.Pointer[Table] }
+type Cache struct {
+	founding Table
+	table    atomic.Pointer[Table]
+}
 
 // NewCache returns a cache with the result of NewFoundingTable.
 func NewCache(foundingShardCount int) *Cache {
-	cache := &Cache{}
-	cache.table.Store(new(NewFoundingTable(foundingShardCount)))
+	cache := &Cache{founding: NewFoundingTable(foundingShardCount)}
+	cache.ResetTable(nil)
 	return cache
+}
+
+// ResetTable forgets every move that table, which may be nil, lacks. An accepted loss may have undone it.
+func (c *Cache) ResetTable(table Table) {
+	if table == nil {
+		table = c.founding
+	}
+	c.table.Store(&table)
 }
 
 // CacheProvider is a statemachine.Client whose users share one Cache.

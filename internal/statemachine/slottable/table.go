@@ -16,6 +16,14 @@ import (
 // Epoch grows with every move of a slot. It is 0 for a slot that has never moved.
 type Epoch uint64
 
+// NumbersPerHistory exceeds the epochs, and the sequences of moves, that a rollback can discard.
+const NumbersPerHistory = 1 << 32
+
+// GetHistory returns the history in which the epoch was issued.
+func (e Epoch) GetHistory() statemachine.HistoryNumber {
+	return statemachine.HistoryNumber(e / NumbersPerHistory)
+}
+
 // Range is the slots from Start to End, excluding End.
 type Range struct {
 	Start collection.HashSlot `json:"start"`

@@ -179,6 +179,7 @@ func (r *Registry) FindVisible(id collection.ID) *Collection {
 }
 
 func (r *Registry) ResolveReference(reference *shardproto.EncodedReference) (*Collection, error) {
+	r.slots.CountRequest(reference.ID)
 	c := r.FindVisible(reference.ID)
 	if c == nil || c.IsHidden() || c.GetDatabase().name != string(reference.Database) ||
 		c.GetDatabase().Tenant.Name != string(reference.Tenant) {

@@ -3,6 +3,7 @@ package shardclient
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -21,6 +22,14 @@ func (c *Client) OrderMove(
 ) (shardproto.SlotStatus, error) {
 	order.FoundingShardCount = c.log.GetShardCount()
 	return c.readSlots(ctx, c.log.Read, source, &order)
+}
+
+// SampleSlotLoads returns each busy slot's share of the requests since the previous call, if that was at most duration ago.
+func (c *Client) SampleSlotLoads(
+	ctx context.Context, shardID statemachine.ShardID, duration time.Duration,
+) (map[collection.HashSlot]float64, error) {
+	request := shardproto.SampleRequest{Duration: duration, FoundingShardCount: c.log.GetShardCount()}
+	return shardproto.CallControl[map[collection.HashSlot]float64](ctx, c.log.ReadHint, shardID, shardproto.ReadSlotLoads, request)
 }
 
 // PlanMove returns the next step of source. Package slots describes the steps that the other methods take.

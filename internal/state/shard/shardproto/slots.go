@@ -1,6 +1,8 @@
 package shardproto
 
 import (
+	"time"
+
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -28,7 +30,14 @@ const (
 	ReadTargetStatus                                // slottable.Range -> DatabaseDigest
 	ReadBorrowedBlobs                               // the lender's ShardID -> []collection.ObjectID
 	ReadWithSlots                                   // WrappedRequest -> WrappedReply
+	ReadSlotLoads                                   // SampleRequest -> the share of the requests of each busy slot
 )
+
+// SampleRequest makes a leader count the requests of each slot for up to Duration.
+type SampleRequest struct {
+	Duration           time.Duration
+	FoundingShardCount int
+}
 
 // MoveOrder asks a shard to pass slots to Target.
 type MoveOrder struct {
@@ -71,6 +80,8 @@ type Decision struct {
 type Assignment struct {
 	// Runs are sorted, and each was released by its previous owner.
 	Runs []slottable.Run `cbor:",omitempty"`
+	// Renewals are slots of the shard that need an epoch above all of earlier histories.
+	Renewals []slottable.Run `cbor:",omitempty"`
 	// DecidedSequences says, by source, that no move up to that one is frozen. Runs has those that were released.
 	DecidedSequences   map[statemachine.ShardID]MoveSequence `cbor:",omitempty"`
 	FoundingShardCount int
@@ -95,6 +106,13 @@ type SlotStatus struct {
 	Move *Move `cbor:",omitempty"`
 	// InstalledSequences has the move of each source whose copy awaits an Assignment.
 	InstalledSequences map[statemachine.ShardID]MoveSequence `cbor:",omitempty"`
+	// History is the latest that the shard has started.
+	History statemachine.HistoryNumber `cbor:",omitempty"`
+}
+
+// HasLostMove reports whether a move of an earlier history is not running in its source. s may be nil.
+func (s *SlotStatus) HasLostMove(sequence MoveSequence) bool {
+	return s != nil && slottable.Epoch(sequence).GetHistory() < s.History && (s.Move == nil || s.Move.Sequence != sequence)
 }
 
 // MovePlan is the next step of a shard's leader.

@@ -18,6 +18,7 @@ package slots
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -31,8 +32,6 @@ import (
 )
 
 const (
-	// numbersPerHistory exceeds the sequences and epochs that a rollback can discard.
-	numbersPerHistory = 1 << 32
 	// returnDelay outlasts every command that was admitted before a release. Its admission is void once another shard
 	// has written to the slot.
 	returnDelay = statemachine.Time(statemachine.RequestTimeout)
@@ -70,6 +69,7 @@ type Table struct {
 	shardID statemachine.ShardID
 	state   storedState
 	isDirty bool
+	sample  atomic.Pointer[loadSample]
 }
 
 // NewTable returns the state of a shard that has taken part in no move.
@@ -148,7 +148,7 @@ func (t *Table) FreezeSlots(order shardproto.MoveOrder, history statemachine.His
 	if err != nil {
 		return shardproto.Move{}, err
 	}
-	firstNumber, ownedCount := uint64(history)*numbersPerHistory, 0
+	firstNumber, ownedCount := uint64(history)*slottable.NumbersPerHistory, 0
 	epoch := slottable.Epoch(firstNumber)
 	for run := range table.IterateRuns(order.Slots) {
 		if run.Owner == t.shardID {
@@ -234,7 +234,9 @@ func (t *Table) DecideMove(isInstalled bool, now statemachine.Time) shardproto.M
 
 // AssignSlots is step 4. It returns the copies to import, and the runs that the shard has lost. Only after an accepted
 // loss can it lose slots, or gain slots without a copy.
-func (t *Table) AssignSlots(assignment *shardproto.Assignment) (activated []*Copy, lost []slottable.Run, _ error) {
+func (t *Table) AssignSlots(
+	assignment *shardproto.Assignment, history statemachine.HistoryNumber,
+) (activated []*Copy, lost []slottable.Run, _ error) {
 	table, err := t.SelectTable(assignment.FoundingShardCount)
 	if err != nil {
 		return nil, nil, err
@@ -267,7 +269,20 @@ func (t *Table) AssignSlots(assignment *shardproto.Assignment) (activated []*Cop
 		}
 	}
 	t.storeTable(merged, assignment.FoundingShardCount)
+	t.renewRuns(assignment.Renewals, history)
 	return activated, lost, nil
+}
+
+// renewRuns gives the first epoch of history to the slots that the shard still owns with the epochs in runs.
+func (t *Table) renewRuns(runs []slottable.Run, history statemachine.HistoryNumber) {
+	for _, requested := range runs {
+		for run := range t.state.Table.IterateRuns(requested.GetRange()) {
+			if run.Owner == t.shardID && run.Epoch == requested.Epoch && t.state.Move == nil {
+				run.Epoch = slottable.Epoch(history) * slottable.NumbersPerHistory
+				t.state.Table = t.state.Table.MergeRuns([]slottable.Run{run})
+			}
+		}
+	}
 }
 
 func (c *Copy) isActivatedBy(run slottable.Run) bool {
@@ -308,6 +323,7 @@ func (t *Table) ResetState() { t.state, t.isDirty = storedState{}, true }
 func (t *Table) Register(table *dispatch.Table) {
 	table.AddCommand(shardproto.CommandInstallSlots, version.SlotMoves, t.installSlots)
 	dispatch.AddCommand(table, shardproto.CommandFinishMove, version.SlotMoves, t.finishMove)
+	dispatch.AddRead(table, shardproto.ReadSlotLoads, t.sampleLoads)
 	table.AddLoader(checkpoint.KeySlots, version.SlotMoves, 0, func(_, value []byte) error {
 		if err := wire.Unmarshal(value, &t.state); err != nil {
 			return err

@@ -1,0 +1,168 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
+)
+
+// grownCluster is the system shard of a cluster that was founded on three servers. Its shards do at once what is planned.
+type grownCluster struct {
+	*machine
+	t   testing.TB
+	now statemachine.Time
+}
+
+func newGrownCluster(t testing.TB, serverCount int) *grownCluster {
+	nodes := createLogNodes(serverCount, 3)
+	initial, err := InitialCluster{LogNodes: nodes[:3]}.ApplyDefaults()
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &grownCluster{machine: newMachine(time.Hour), t: t}
+	c.applyCommand(commandCreate, createCommand{ReplicationFactor: 3, Placement: *initial.computePlacement()})
+	c.runSeconds(1)
+	for _, node := range nodes {
+		for suffix, role := range map[string]Role{"": RoleLog, "-query": RoleQuery, "-compactor": RoleCompactor} {
+			c.state.storeNode(Node{Name: node.Name + suffix, Role: role, Address: node.Address, Zone: node.Zone, Machine: node.Name}, StateActive)
+		}
+	}
+	return c
+}
+
+func (c *grownCluster) applyCommand(kind statemachine.Kind, command any) {
+	if _, err := c.Apply(&statemachine.Command{Kind: kind, Body: wire.Marshal(command), Time: c.now}); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *grownCluster) readBody(kind statemachine.Kind, body []byte) []byte {
+	reply, err := c.Read(&statemachine.Query{Kind: kind, Body: body, Time: c.now, Version: version.Binary})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return reply.Body
+}
+
+func (c *grownCluster) encodeHeartbeats() (bodies [][]byte) {
+	reports := map[string][]ShardReport{}
+	for shard, target := range c.state.Targets {
+		report := ShardReport{Shard: statemachine.ShardID(shard), Term: 1, Voters: target, RequestRate: new(500.0), Version: version.Binary}
+		reports[target[0]] = append(reports[target[0]], report)
+	}
+	for name, registered := range c.state.Nodes {
+		report := LogReport{Shards: reports[name], Process: placement.Process{Incarnation: 1}}
+		bodies = append(bodies, wire.Marshal(heartbeat{Node: registered.Node, Build: version.GetBuild(), LogReport: report}))
+	}
+	return bodies
+}
+
+// runSecond does the leader's work of one second.
+func (c *grownCluster) runSecond(heartbeats [][]byte) {
+	for _, body := range heartbeats {
+		c.readBody(readHeartbeat, body)
+	}
+	for range time.Second / planInterval {
+		c.now += statemachine.Time(planInterval)
+		if body := c.readBody(readPlan, wire.Marshal(1)); body != nil {
+			c.applyCommand(commandApplyPlan, cbor.RawMessage(body))
+		}
+	}
+	var growth Growth
+	if err := wire.Unmarshal(c.readBody(readGrowth, wire.Marshal(0)), &growth); err != nil {
+		c.t.Fatal(err)
+	}
+	if growth.DueTarget != nil {
+		c.applyCommand(commandSetShardTarget, targetCommand{Target: *growth.DueTarget})
+	}
+	if growth.DueChange != nil {
+		c.applyCommand(commandAddShards, growth.DueChange)
+	}
+}
+
+func (c *grownCluster) runSeconds(secondCount int) {
+	for range secondCount {
+		c.runSecond(c.encodeHeartbeats())
+	}
+}
+
+func TestShardTargetFollowsJoinsAndDrainsUnlessItIsManual(t *testing.T) {
+	c := newGrownCluster(t, 24)
+	requireTarget := func(secondCount, expectedCount int) {
+		t.Helper()
+		if c.runSeconds(secondCount); c.state.Growth.Target.ShardCount != expectedCount || len(c.state.Targets) <= expectedCount {
+			t.Fatalf("target=%+v with %d shards, expected shard_count=%d", c.state.Growth.Target, len(c.state.Targets)-1, expectedCount)
+		}
+	}
+	setStates := func(state NodeState, nodes []Node) {
+		for _, node := range nodes {
+			c.state.storeNode(node, state)
+		}
+	}
+	requireTarget(25, 30)
+	requireTarget(15, 96)
+	for shard, target := range c.state.Targets[31:] {
+		zones := map[string]bool{}
+		for _, name := range target {
+			zones[c.state.Nodes[name].Node.Zone] = true
+		}
+		if len(zones) != 3 || len(c.state.Growth.Founders) > 0 {
+			t.Fatalf("shard=%d has replicas=%v; founders=%v", 31+shard, target, c.state.Growth.Founders)
+		}
+	}
+	nodes := c.state.listNodes(RoleLog)
+	setStates(StateDead, nodes[12:])
+	requireTarget(35, 96)
+	setStates(StateDraining, nodes[12:])
+	requireTarget(35, 48)
+	c.applyCommand(commandSetShardTarget, targetCommand{Target: ShardTarget{ShardCount: 100, IsManual: true}})
+	setStates(StateDraining, nodes[6:])
+	requireTarget(35, 100)
+	c.applyCommand(commandSetShardTarget, targetCommand{})
+	requireTarget(0, 30)
+}
+
+// BenchmarkGrownCluster measures what grows with the cluster, after three servers have become many.
+func BenchmarkGrownCluster(b *testing.B) {
+	for _, serverCount := range []int{10, 100, 1000} {
+		c := newGrownCluster(b, serverCount)
+		c.runSeconds(60)
+		var runs []slottable.Run
+		for _, move := range placement.PlanSlotMoves(c.state.getSlotTable(), c.state.Growth.Target.ShardCount) {
+			runs = append(runs, slottable.NewRun(move.Slots, move.Target, 1))
+		}
+		slices.Reverse(runs)
+		c.applyCommand(commandRecordSlots, runs)
+		heartbeats, state := c.encodeHeartbeats(), c.state.buildMapState()
+		observed, previous := c.buildObservationLocked(c.collectReportsLocked(c.now), c.now), placement.NewMap(state, nil)
+		for _, step := range []struct {
+			name string
+			run  func()
+		}{
+			{"plan", func() { c.observations.planner.PlanLayout(&c.state.Layout, observed) }},
+			{"leader_second", func() { c.runSecond(heartbeats) }},
+			{"publish_map", func() {
+				request := mapRequest{Checksum: c.publishLocked().checksum}
+				c.applyCommand(commandRecordSlots, runs[:0])
+				c.encodeUpdate(request)
+			}},
+			{"receive_map", func() { placement.NewMap(state, previous) }},
+		} {
+			b.Run(fmt.Sprintf("servers=%d/shards=%d/%s", serverCount, len(c.state.Targets)-1, step.name), func(b *testing.B) {
+				for b.Loop() {
+					step.run()
+				}
+				b.ReportMetric(float64(len(wire.Marshal(&state))), "map_bytes")
+			})
+		}
+	}
+}
