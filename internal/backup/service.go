@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
@@ -208,7 +209,7 @@ func (s *service) sweepBackups(ctx context.Context, cluster Cluster, state *regi
 }
 
 // sweepHolds reports the age of every hold to expiry, and releases those that isReleased selects.
-// A shard first starts history, whose hold succeeds the released ones.
+// It waits until each shard has started history, whose hold succeeds the released ones.
 func (s *service) sweepHolds(
 	ctx context.Context, shards *shardclient.Client, history statemachine.HistoryNumber, expiry expiryTracker,
 	isReleased func(ID) bool,
@@ -220,8 +221,11 @@ func (s *service) sweepHolds(
 	}
 	for shardID := statemachine.ShardID(1); int(shardID) <= shardCount && ctx.Err() == nil; shardID++ {
 		holds, shardErr := shards.ListHolds(ctx, shardID)
-		if shardErr == nil && holds.History < history {
-			shardErr = shards.StartHistory(ctx, shardID, history)
+		for deadline := time.Now().Add(statemachine.RequestTimeout); shardErr == nil && holds.History < history; {
+			if time.Now().After(deadline) || !clock.SleepFor(ctx, pollInterval) {
+				return errcode.Errorf(errcode.Unavailable, "shard=%d has not started history=%d", shardID, history)
+			}
+			holds, shardErr = shards.ListHolds(ctx, shardID)
 		}
 		if shardErr != nil {
 			err = errors.Join(err, shardErr)

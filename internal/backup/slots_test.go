@@ -2,20 +2,29 @@ package backup_test
 
 import (
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/log/logclient"
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/shard/policy"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func (c *testCluster) setShardCount(shardCount int) {
@@ -123,7 +132,10 @@ func TestRollbackToBeforeReshardingLeavesNoMoveAndNoBlobBehind(t *testing.T) {
 
 		// The query node keeps running, with the slots of the lost history.
 		c.acceptRollback(earlierDisks)
-		time.Sleep(3 * time.Second)
+		nodetest.WaitUntil(t, "the lost shards exist again", func() bool {
+			status, _ := c.api.SendRequest(t.Context(), http.MethodGet, nodetest.DefaultCollectionsPath, nil, nil)
+			return status != http.StatusServiceUnavailable
+		})
 		c.requireDatabase(expected)
 		writeAll("new")
 		nodetest.WaitUntil(t, "the blobs of the lost shards are deleted", func() bool {
@@ -132,4 +144,75 @@ func TestRollbackToBeforeReshardingLeavesNoMoveAndNoBlobBehind(t *testing.T) {
 			return !slices.ContainsFunc(c.listKeys(""), func(key string) bool { return slices.Contains(lostKeys, key) })
 		})
 	})
+}
+
+func TestShardWithoutAMoveRefusesTheCollectionOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := startCluster(t, nil, backup.Policy{}).backups.Log
+		other := shardclient.NewClient(log).SelectShard(collection.ID{})%3 + 1
+		_, err := shardproto.CallControl[shardproto.Empty](t.Context(), log.Propose, other, shardproto.CommandCreateCollection, shardproto.CollectionSpec{})
+		if errcode.GetCode(err) != errcode.Moved {
+			t.Errorf("error=%v, expected code=%d", err, errcode.Moved)
+		}
+	})
+}
+
+func TestRollbackOfTheSourcesKeepsTheCollectionsOfIntactTargets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disks := logDisks{}
+		cluster := nodetest.New(t, nodetest.Options{LogNodeCount: 6, ShardCount: 2, ConfigureLog: func(config *node.LogConfig) {
+			config.FS, config.InitialCluster.CellSize = disks[config.Name], 3
+			config.Policy = shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay}
+		}, ConfigureCompactor: func(config *node.CompactorConfig) { config.Compactor.SweepInterval = 100 * time.Millisecond }})
+		for _, name := range cluster.Names[:6] {
+			disks[name] = vfs.NewCrashableMem()
+		}
+		cluster.StartNodes(cluster.Names...)
+		cluster.WaitUntilReady()
+		log, err := logclient.Connect(t.Context(), logclient.Config{Seeds: cluster.GetSeeds(), Network: cluster.Network.GetHost("operator")})
+		requireNoError(t, err)
+		defer log.Close()
+		c := &testCluster{Cluster: cluster, t: t, api: cluster.GetAPI(0), backups: backup.Cluster{Log: log}}
+		writeAll := func(start int) {
+			for index := range 8 {
+				c.writeRecords(fmt.Sprint("notes-", index), start, start+1, "document")
+			}
+		}
+		writeAll(0)
+		time.Sleep(6 * time.Second)
+		earlierDisks := disks.cloneDisks()
+		writeAll(1)
+		time.Sleep(10 * time.Second) // The merges end, so the target keeps these blobs.
+		c.setShardCount(1)
+		c.waitForSlots(func() { time.Sleep(time.Second) })
+		status, err := membership.NewClient(log).GetStatus(t.Context())
+		requireNoError(t, err)
+
+		sourceNames := status.Shards[2].Replicas
+		for _, name := range sourceNames {
+			c.CrashNode(name)
+			disks[name] = earlierDisks[name]
+		}
+		_, err = rollback.StartHistory(t.Context(), c.Store, slog.Default(), rollback.AcceptAllLosses)
+		requireNoError(t, err)
+		c.StartNodes(sourceNames...)
+		// A new client asks the founding shard first.
+		for _, info := range c.scanShard(1) {
+			tail, err := shardclient.NewClient(struct{ statemachine.Client }{log}).ReadTail(t.Context(), shardproto.TailRequest{Reference: info.Reference, OmitBatches: true})
+			if err != nil || tail.HeadOffset != 2 {
+				t.Fatalf("head_offset=%d, expected 2; error=%v", tail.HeadOffset, err)
+			}
+		}
+		requireNoError(t, shardclient.NewClient(log).ReleaseHolds(t.Context(), 2, shardproto.GetHistoryHoldID(1)))
+		time.Sleep(10 * time.Second)
+		if report := c.checkCluster(c.Store); report.GetError() != nil || report.CollectionCount != 8 {
+			t.Fatalf("report=%+v", report)
+		}
+	})
+}
+
+func (c *testCluster) scanShard(shardID statemachine.ShardID) []shardproto.CollectionInfo {
+	infos, err := shardclient.NewClient(c.backups.Log).ScanCollections(c.t.Context(), shardID, collection.ID{}, 100)
+	requireNoError(c.t, err)
+	return infos
 }

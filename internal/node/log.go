@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rawsocket"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/reshard"
 	"github.com/nerola/logvec/internal/state/shard"
@@ -75,7 +77,11 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 	}
 	leaseDuration := backup.ComputeLeaseDuration(config.Policy.PurgeAge)
 	backupFlow := config.controller.GetFlow(overload.ClassMaintenance)
+	resharding := reshard.Config{IsPaused: backup.IsReadingShards, Store: config.Store, Logger: config.Logger}
 	config.Policy.MoveFlow = backupFlow
+	if cmp.Or(config.Build, version.GetBuild()).BinaryVersion >= version.SlotMoves {
+		config.Policy.PrepareHistory = resharding.PrepareHistory
+	}
 	backups := backup.NewService(backup.ServiceConfig{
 		Policy: config.Backup, Network: config.Network, Store: config.Store, Logger: config.Logger, Registerer: config.Registerer,
 		MaxSweepInterval: purgeInterval, LeaseDuration: leaseDuration, Flow: backupFlow,
@@ -100,9 +106,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		Services: []statemachine.Service{
 			shard.NewService(config.Policy), catalog.NewService(recycleAge), catalog.NewTenantService(recycleAge), backups,
 		},
-		RunResharding: func(ctx context.Context, log statemachine.Client) {
-			reshard.RunController(ctx, log, reshard.Config{IsPaused: backup.IsReadingShards, Store: config.Store, Logger: config.Logger})
-		},
+		RunResharding:   resharding.RunController,
 		LoadInitialKeys: restored.LoadKeys,
 		ClaimFounding:   node.store.ClaimFounding,
 		RegisterHandlers: func(logNode *lognode.Node, server *rpc.Server) {

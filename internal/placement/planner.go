@@ -87,6 +87,8 @@ type ShardObservation struct {
 	RequestRate *float64
 	// HasBulkLoad keeps the shard with a busy leader, which hands over its other shards instead. The load would saturate a successor too.
 	HasBulkLoad bool
+	// IsUnused is set for a shard that has neither slots nor a catalog, and gets none.
+	IsUnused bool
 }
 
 // Planner computes each Layout from the previous one. Its results depend only on the sequence of its arguments.

@@ -11,9 +11,9 @@ import (
 // transfers a snapshot. Moves off dead and draining nodes are not limited.
 const maxMovingShardCount = 2
 
-// getWeight returns 0 for the system shard, and 1 for a data shard.
+// getWeight returns 0 for the system shard and an unused one, and otherwise 1.
 func (s *draftShard) getWeight() int {
-	if s.id == statemachine.SystemShard {
+	if s.id == statemachine.SystemShard || s.IsUnused {
 		return 0
 	}
 	return 1

@@ -50,13 +50,18 @@ func (d *draft) assignShardsToCells() {
 		return best
 	}
 	for _, shard := range d.shards[1:] {
-		selectCell(shard).addShard(shard)
+		if shard.getWeight() > 0 {
+			selectCell(shard).addShard(shard)
+		}
 	}
 	for !d.followsLoad && len(receivers) > 0 && d.balanceShardCounts(findEmptiestCell(receivers)) {
 	}
 	d.balanceCellLoads(receivers)
-	system := d.shards[statemachine.SystemShard]
-	selectCell(system).addShard(system)
+	for _, shard := range d.shards {
+		if shard.getWeight() == 0 {
+			selectCell(shard).addShard(shard)
+		}
+	}
 }
 
 // compareShardCounts compares the shards per node of two cells after the given numbers of shards are added.

@@ -180,6 +180,12 @@ type Retainer interface {
 	GetRetainedIndex() (RaftIndex, bool)
 }
 
+// ShardCountUser is a Machine that needs the result of Client.GetShardCount.
+type ShardCountUser interface {
+	// SetFoundingShardCount precedes the first command.
+	SetFoundingShardCount(shardCount int)
+}
+
 // LeaderTimeKeeper is a Machine whose Admit or Read keeps values of Time, which can be ahead of a later leadership's clock.
 type LeaderTimeKeeper interface {
 	// ResetLeaderTimes is called before each leadership of this replica.

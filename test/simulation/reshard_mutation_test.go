@@ -4,7 +4,6 @@ import "testing"
 
 var moveMutations = []mutation{
 	{"frozen_append", "state/shard/registry/registry.go", []string{"if r.slots.IsFrozen(reference.ID) {", "if false {"}},
-	{"moved_before_not_found", "state/shard/registry/registry.go", []string{"cmp.Or(r.slots.CheckOwned(reference.ID), ", "cmp.Or("}},
 	{"grant", "state/shard/move.go", []string{"m.blobs.GrantBlob(entry.Object, run.Owner)", "_ = entry"}},
 	{"end_of_grant", "state/shard/move.go", []string{"m.blobs.EndGrants(&update, now)", ""}},
 	{"release_after_install", "state/shard/mover.go", []string{"plan.FoundingShardCount, false)", "plan.FoundingShardCount, true)"}},
@@ -13,6 +12,7 @@ var moveMutations = []mutation{
 
 // scriptedMoveMutations matter only in races that random faults rarely reach.
 var scriptedMoveMutations = []mutation{
+	{"moved_before_not_found", "state/shard/registry/registry.go", []string{"cmp.Or(r.slots.CheckOwned(reference.ID), ", "cmp.Or("}},
 	{"frozen_commit", "state/shard/jobs.go", []string{"m.slots.IsFrozen(task.ID)", "false"}},
 	{"frozen_slots_are_not_reached", "state/shard/wrapped.go", []string{"Frozen: ownership.Frozen, ", ""}},
 	{"wrapped_deletion", "state/shard/wrapped.go", []string{"if m.slots.HasTable() && isShardWideCommand(command) {", "if false {"}},

@@ -215,6 +215,11 @@ func (r *replica) advanceHeaderLocked(header shardHeader) {
 	r.results.expireBuckets(r.header.time)
 	if r.header.shardCount == 0 {
 		r.header.shardCount = header.shardCount
+		for _, machine := range r.machines {
+			if user, usesShardCount := machine.(statemachine.ShardCountUser); usesShardCount {
+				user.SetFoundingShardCount(header.shardCount)
+			}
+		}
 		// A mismatch is reported through Node.Failed. The entry itself is valid.
 		_ = r.node.recordShardCount(header.shardCount)
 	}

@@ -247,6 +247,14 @@ func (m *machine) buildObservationLocked(reports []leaderReport, now statemachin
 		})
 	}
 	slots := m.state.getSlotTable()
+	for shard := max(m.state.Growth.Target.ShardCount, m.state.getFoundingShardCount()) + 1; shard < len(reports); shard++ {
+		observed.Shards[shard].IsUnused = true
+	}
+	for _, run := range slots {
+		if int(run.Owner) < len(reports) {
+			observed.Shards[run.Owner].IsUnused = false
+		}
+	}
 	for id, assignment := range m.state.Collections {
 		if shard := slots.FindOwner(id); assignment.Demand.IsLoading() && int(shard) < len(reports) {
 			observed.Shards[shard].HasBulkLoad = true

@@ -34,7 +34,7 @@ const (
 	// minUndersizedNodeCount exempts small clusters that were founded with fewer shards than nodes on purpose.
 	minUndersizedNodeCount = 15
 	// maxFoundingsPerNode bounds the shards that are being created, each of which costs its nodes a few syncs.
-	maxFoundingsPerNode = 2
+	maxFoundingsPerNode = 4
 )
 
 // ShardTarget says how many shards should have slots.
@@ -82,8 +82,8 @@ type Growth struct {
 	// Slots is nil while no slot has been due to move.
 	Slots    slottable.Table     `cbor:",omitempty"`
 	HotShard *placement.HotShard `cbor:",omitempty"`
-	// HasAcceptedLoss says that Slots may differ from what the shards own.
-	HasAcceptedLoss bool `cbor:",omitempty"`
+	// From a new History on, Slots may differ from what the shards own.
+	History statemachine.HistoryNumber `cbor:",omitempty"`
 	// IsShardReady is nil while the fields above are empty. It is indexed by ShardID.
 	// A ready shard has a leader, all its voters and the cluster's version.
 	IsShardReady []bool `cbor:",omitempty"`
@@ -189,7 +189,7 @@ func (m *machine) buildGrowthLocked(lastShard statemachine.ShardID, query *state
 	if query.Version < version.SlotMoves {
 		return growth
 	}
-	growth = Growth{Target: m.state.Growth.Target, Slots: m.state.Growth.Slots, HasAcceptedLoss: query.Log.History > 0}
+	growth = Growth{Target: m.state.Growth.Target, Slots: m.state.Growth.Slots, History: query.Log.History}
 	if due := m.planTargetLocked(query.Time); due != growth.Target {
 		growth.DueTarget = &due
 	}
@@ -200,7 +200,7 @@ func (m *machine) buildGrowthLocked(lastShard statemachine.ShardID, query *state
 	change := ShardChange{FirstShard: statemachine.ShardID(len(reports))}
 	change.Added = m.planShardsLocked(reports, max(int(lastShard), growth.Target.ShardCount), query.Time)
 	growth.HotShard = m.state.findHotShard(reports)
-	if growth.Slots == nil && change.Added == nil && growth.HotShard == nil && !growth.HasAcceptedLoss {
+	if growth.Slots == nil && change.Added == nil && growth.HotShard == nil && growth.History == 0 {
 		return growth
 	}
 	for shard, report := range reports {

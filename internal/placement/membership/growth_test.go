@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -128,7 +129,14 @@ func TestShardTargetFollowsJoinsAndDrainsUnlessItIsManual(t *testing.T) {
 	setStates(StateDraining, nodes[6:])
 	requireTarget(35, 100)
 	c.applyCommand(commandSetShardTarget, targetCommand{})
-	requireTarget(0, 30)
+	requireTarget(60, 30)
+	leaderCounts := map[string]int{}
+	for _, target := range c.state.Targets[1:31] {
+		leaderCounts[target[0]]++
+	}
+	if counts := slices.Collect(maps.Values(leaderCounts)); len(counts) != 6 || slices.Max(counts) > 6 {
+		t.Errorf("leader_counts=%v of the shards with slots, expected about 5 on each of 6 nodes", leaderCounts)
+	}
 }
 
 // BenchmarkGrownCluster measures what grows with the cluster, after three servers have become many.

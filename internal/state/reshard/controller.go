@@ -30,8 +30,7 @@ const (
 	activeInterval = 250 * time.Millisecond
 	idleInterval   = time.Second
 	// surveyInterval separates two reads of all shards, which find the moves of an earlier controller, and accepted losses.
-	surveyInterval   = 30 * time.Second
-	surveyRetryDelay = 2 * time.Second
+	surveyInterval = 30 * time.Second
 	// requestTimeout keeps an unavailable shard from delaying the moves of the others.
 	requestTimeout     = time.Second
 	requestConcurrency = 256
@@ -39,7 +38,7 @@ const (
 	maxOrdersPerNode = 2
 )
 
-// Config holds the dependencies of RunController.
+// Config holds the dependencies of resharding on one log node.
 type Config struct {
 	// IsPaused reports whether a backup or an export is running. Those start again if a slot moves.
 	IsPaused func(context.Context, statemachine.Client) bool
@@ -55,15 +54,15 @@ type controller struct {
 	// watchedShards are polled at the next step. A value is true until a poll has found neither an order nor a move.
 	watchedShards  map[statemachine.ShardID]bool
 	nextSurveyTime time.Time
-	// isConsistent is set if the last survey of all shards has needed no repair.
-	isConsistent bool
-	// lastLostShard is a result of findLastShardWithBlobs.
-	lastLostShard statemachine.ShardID
-	hotShard      hotShardTracker
+	// repairedHistory is the last in which a survey of all shards has needed no repair.
+	repairedHistory statemachine.HistoryNumber
+	// markedShard is the result of readMarker, or 0 if that is unknown.
+	markedShard statemachine.ShardID
+	hotShard    hotShardTracker
 }
 
 // RunController works until ctx ends.
-func RunController(ctx context.Context, log statemachine.Client, config Config) {
+func (config Config) RunController(ctx context.Context, log statemachine.Client) {
 	c := &controller{
 		Config: config, log: log, membership: membership.NewClient(log), shards: shardclient.NewClient(log),
 		watchedShards: map[statemachine.ShardID]bool{},
@@ -79,7 +78,7 @@ func RunController(ctx context.Context, log statemachine.Client, config Config) 
 }
 
 func (c *controller) executeStep(ctx context.Context) error {
-	growth, err := c.membership.GetGrowth(ctx, c.lastLostShard)
+	growth, err := c.membership.GetGrowth(ctx, c.markedShard)
 	switch {
 	case err != nil:
 		return err
@@ -94,7 +93,7 @@ func (c *controller) executeStep(ctx context.Context) error {
 		return err
 	}
 	recorded := slottable.NewFoundingTable(c.log.GetShardCount()).MergeRuns(growth.Slots)
-	isSurvey := growth.IsShardReady != nil && !time.Now().Before(c.nextSurveyTime)
+	isSurvey := growth.IsShardReady != nil && (growth.History > c.repairedHistory || !time.Now().Before(c.nextSurveyTime))
 	orders := c.planOrders(ctx, &growth, recorded)
 	for shardID := 1; isSurvey && shardID < len(growth.IsShardReady); shardID++ {
 		if _, isWatched := c.watchedShards[statemachine.ShardID(shardID)]; !isWatched {
@@ -118,7 +117,7 @@ func (c *controller) executeStep(ctx context.Context) error {
 func (c *controller) planOrders(
 	ctx context.Context, growth *membership.Growth, table slottable.Table,
 ) map[statemachine.ShardID]shardproto.MoveOrder {
-	if c.nextSurveyTime.IsZero() || growth.HasAcceptedLoss && !c.isConsistent {
+	if c.nextSurveyTime.IsZero() || growth.IsShardReady == nil || growth.History > c.repairedHistory {
 		return nil
 	}
 	moves := placement.PlanSlotMoves(table, growth.Target.ShardCount)
@@ -129,6 +128,15 @@ func (c *controller) planOrders(
 	}
 	if len(moves) == 0 || c.IsPaused(ctx, c.log) {
 		return nil
+	}
+	if lastShard := statemachine.ShardID(len(growth.IsShardReady) - 1); lastShard > c.markedShard {
+		ctx, cancel := statemachine.LimitDeadline(ctx)
+		defer cancel()
+		if err := writeMarker(ctx, c.Store, lastShard); err != nil {
+			c.Logger.Warn("slot moves wait for the object store", "error", err)
+			return nil
+		}
+		c.markedShard = lastShard
 	}
 	return selectOrders(moves, growth)
 }
@@ -199,10 +207,13 @@ func callShards(ctx context.Context, shardIDs iter.Seq[statemachine.ShardID], ca
 func (c *controller) finishSurvey(
 	ctx context.Context, growth *membership.Growth, statuses map[statemachine.ShardID]*shardproto.SlotStatus, hints slottable.Table,
 ) {
-	if c.nextSurveyTime = time.Now().Add(surveyInterval); !growth.HasAcceptedLoss {
+	if c.nextSurveyTime = time.Now().Add(surveyInterval); growth.History == 0 {
 		return
 	}
 	shardCount := len(growth.IsShardReady) - 1
+	maps.DeleteFunc(statuses, func(_ statemachine.ShardID, status *shardproto.SlotStatus) bool {
+		return status.History < growth.History
+	})
 	var repairs map[statemachine.ShardID]*shardproto.Assignment
 	if len(statuses) == shardCount {
 		repairs = planRepairs(statuses, hints)
@@ -211,10 +222,12 @@ func (c *controller) finishSurvey(
 		repairs[shardID].FoundingShardCount = c.log.GetShardCount()
 		_ = c.shards.AssignSlots(ctx, shardID, *repairs[shardID]) // The next survey repeats it.
 	})
-	if c.isConsistent = len(statuses) == shardCount && len(repairs) == 0; !c.isConsistent {
-		c.nextSurveyTime = time.Now().Add(surveyRetryDelay)
+	if len(statuses) == shardCount && len(repairs) == 0 {
+		c.repairedHistory = growth.History
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	// A lost shard must exist again, to answer PrepareHistory and to delete its blobs.
+	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
-	c.lastLostShard = findLastShardWithBlobs(ctx, c.Store, statemachine.ShardID(shardCount))
+	markedShard, _ := readMarker(ctx, c.Store) // The next survey repeats it.
+	c.markedShard = max(c.markedShard, markedShard)
 }

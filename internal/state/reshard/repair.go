@@ -2,23 +2,19 @@ package reshard
 
 import (
 	"cmp"
-	"context"
-	"fmt"
 	"maps"
 	"slices"
 
-	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/slottable"
-	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // After an accepted loss, any shard may have forgotten a move that others remember. The shards that claim a slot have its
 // collections, so their claims outrank every hint:
 //
 //	claims  repair
-//	two     The higher epoch keeps the slot.
+//	two     The higher epoch keeps the slot. PrepareHistory does that first, before either accepts a request.
 //	one     If a hint of the lost history has a higher epoch, the owner takes an epoch above that.
 //	none    The shard in the highest hint gets the slot, with its copy if it has one.
 //
@@ -62,21 +58,4 @@ func planRepairs(
 		}
 	}
 	return repairs
-}
-
-// findLastShardWithBlobs returns the shard of some blob above lastShard, or 0. Such a shard was lost with a rollback,
-// and must exist again for its blobs to be deleted.
-func findLastShardWithBlobs(ctx context.Context, store objectstore.Store, lastShard statemachine.ShardID) (found statemachine.ShardID) {
-	for {
-		objects, err := store.ListObjects(ctx, collection.SegmentKeyPrefix, collection.FormatShardPrefix(uint32(lastShard)+1), 1)
-		if err != nil || len(objects) == 0 {
-			return found
-		}
-		var next statemachine.ShardID
-		_, err = fmt.Sscanf(objects[0].Key, collection.SegmentKeyPrefix+"%x/", &next)
-		if err != nil || next <= lastShard || !slottable.IsDataShard(next) {
-			return found
-		}
-		found, lastShard = next, next
-	}
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/version"
@@ -19,6 +20,24 @@ func (m *Machine) getPendingHistory(query *statemachine.Query) statemachine.Hist
 		return query.Log.History
 	}
 	return 0
+}
+
+// isHistoryPending reports whether the shard may have forgotten a move, so that another shard serves some of its slots.
+func (m *Machine) isHistoryPending(log statemachine.LogStatus) bool {
+	return log.History > m.blobs.GetHistory() && m.config.PrepareHistory != nil
+}
+
+// historyPollInterval is the interval at which a command that waits for a history asks for admission again.
+const historyPollInterval = 20 * time.Millisecond
+
+// mayPrecedeHistory is true for the commands that change no collection for a client, and release no blob.
+func mayPrecedeHistory(kind statemachine.Kind) bool {
+	switch kind {
+	case shardproto.CommandStartHistory, shardproto.CommandRestoreGrants, shardproto.CommandMaintain,
+		shardproto.CommandDecideMove, shardproto.CommandAssignSlots, shardproto.CommandFinishMove:
+		return true
+	}
+	return false
 }
 
 // startHistory follows an accepted loss. The lost entries may have committed the running jobs, issued further epochs

@@ -127,6 +127,9 @@ func newMachine(shardID statemachine.ShardID, config *policy.Config, metrics *me
 
 // Admit implements statemachine.Admitter.
 func (m *Machine) Admit(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
+	if m.isHistoryPending(log) && !mayPrecedeHistory(command.Kind) {
+		return statemachine.Admission{Retry: true, Delay: historyPollInterval}, nil
+	}
 	switch command.Kind {
 	case shardproto.CommandWithSlots:
 		inner, err := unwrapCommand(command)
@@ -142,6 +145,9 @@ func (m *Machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	return m.admitter.Admit(command, log)
 }
 
+// SetFoundingShardCount implements statemachine.ShardCountUser.
+func (m *Machine) SetFoundingShardCount(shardCount int) { m.slots.SetFoundingShardCount(shardCount) }
+
 // ResetLeaderTimes implements statemachine.LeaderTimeKeeper.
 func (m *Machine) ResetLeaderTimes() {
 	m.admitter.ResetLeaderTimes()
@@ -156,6 +162,9 @@ func rejectConditionalAppend(command *statemachine.Command) ([]byte, error) {
 // Read implements statemachine.Machine.
 func (m *Machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	switch kind := query.Kind; {
+	case m.isHistoryPending(query.Log) &&
+		(kind == shardproto.ReadTail || kind == shardproto.ReadDescriptions || kind == shardproto.ReadKeyStatus):
+		return statemachine.Reply{}, errcode.Errorf(errcode.Moved, "shard=%d has not checked its slots since a loss", m.shardID)
 	case isShardWideRead(kind) && m.slots.HasTable():
 		return statemachine.Reply{}, m.newUnwrappedError(kind)
 	case kind == shardproto.ReadPlan || kind == shardproto.ReadDueClassesInScope:

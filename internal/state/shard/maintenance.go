@@ -92,6 +92,9 @@ func (r *maintainer) runLeader(ctx context.Context, shardID statemachine.ShardID
 		if err == nil && reply.HasMoveWork {
 			moves.TryGo(func() error { mover.runMoves(ctx); return nil })
 		}
+		if err == nil && reply.PendingHistory != 0 && r.config.PrepareHistory != nil {
+			err = r.config.PrepareHistory(ctx, client, shardID, reply.PendingHistory)
+		}
 		if err == nil && reply.PendingHistory != 0 {
 			err = shardclient.NewClient(client).StartHistory(ctx, shardID, reply.PendingHistory)
 		}

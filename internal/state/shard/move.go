@@ -172,9 +172,11 @@ func (m *Machine) importSlots(installed *slots.Copy, now statemachine.Time) {
 	m.writeKeys.ImportKeys(transfer.WriteKeys, shift)
 }
 
-// retainGrants ignores a list that the borrower may have made before it activated a later move.
+// retainGrants ignores a list that the borrower may have made before it activated a later move, or after a loss
+// that this shard has not repaired yet.
 func (m *Machine) retainGrants(update shardproto.GrantUpdate, now statemachine.Time) (shardproto.Empty, error) {
-	if plan := m.slots.GetMovePlan(); plan.Move == nil && plan.LastSequence == update.LastSequence {
+	if plan := m.slots.GetMovePlan(); plan.Move == nil && plan.LastSequence == update.LastSequence &&
+		update.History <= m.blobs.GetHistory() {
 		m.blobs.EndGrants(&update, now)
 	}
 	return shardproto.Empty{}, nil

@@ -172,7 +172,8 @@ func TestRequestAtEachMoveStepTakesEffectOnce(t *testing.T) {
 			return err
 		}, func(*moveFixture) {}},
 	} {
-		for requestStep := range policy.MoveStepCount {
+		// At policy.MoveStepCount, the request precedes the move.
+		for requestStep := range policy.MoveStepCount + 1 {
 			t.Run(fmt.Sprint(name, " after step ", requestStep), func(t *testing.T) {
 				runWithMoveFixture(t, func(f *moveFixture) {
 					f.appendRecords(f.createCollection(1, "tenant"), 3)
@@ -182,6 +183,9 @@ func TestRequestAtEachMoveStepTakesEffectOnce(t *testing.T) {
 					_, err := f.client.ReadCurrentTable(f.Context())
 					f.expectCode(err, errcode.OK)
 					result := make(chan error, 1)
+					if requestStep == policy.MoveStepCount {
+						result <- test.send(f)
+					}
 					f.onStep.Store(new(func(step policy.MoveStep) {
 						f.cluster.Restart()
 						if f.cluster.Truncate(); step == requestStep {
@@ -240,6 +244,27 @@ func TestReturnedCollectionIsNotTrimmedByItsEarlierFlush(t *testing.T) {
 		if tail := f.readTail(shardproto.TailRequest{Reference: reference, Cursor: 3}); tail.Offsets.End != 5 || len(tail.Batches) == 0 {
 			f.Fatalf("tail=%+v, expected the offsets 3 and 4", tail)
 		}
+	})
+}
+
+// logWithAddedShard makes the last shard one that was added after the founding.
+type logWithAddedShard struct{ statemachine.Client }
+
+func (logWithAddedShard) GetShardCount() int { return moveShardCount - 1 }
+
+func TestDeletionByAClientThatKnowsNoMoveReachesAnAddedShard(t *testing.T) {
+	runWithMoveFixture(t, func(f *moveFixture) {
+		f.client = shardclient.NewClient(logWithAddedShard{f.cluster})
+		reference := f.createCollection(1, "tenant")
+		_, err := f.client.OrderMove(f.Context(), f.client.SelectShard(reference.ID), f.makeOrder(reference.ID, moveShardCount))
+		f.expectCode(err, errcode.OK)
+		time.Sleep(time.Second)
+		if f.appendRecords(reference, 1); f.client.SelectShard(reference.ID) != moveShardCount {
+			f.Fatal("the collection has not moved")
+		}
+		err = shardclient.NewClient(logWithAddedShard{f.cluster}).DeleteDatabase(f.Context(), makeSpec(1, "tenant").DatabaseID)
+		f.expectCode(err, errcode.OK)
+		f.expectCode(f.tryAppend(reference, record.OperationAdd, 1), errcode.NotFound)
 	})
 }
 

@@ -47,7 +47,7 @@ func (m *Machine) AdoptBlobs(now statemachine.Time) (originalIDs map[collection.
 		}
 	}
 	for _, borrower := range m.blobs.ListBorrowers() {
-		m.blobs.EndGrants(&shardproto.GrantUpdate{Borrower: borrower}, now)
+		m.blobs.EndGrants(&shardproto.GrantUpdate{BorrowedBlobs: shardproto.BorrowedBlobs{Borrower: borrower}}, now)
 	}
 	m.slots.ResetState()
 	return originalIDs

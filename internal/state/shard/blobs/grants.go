@@ -75,22 +75,38 @@ func (t *Table) ListLentBlobs() []collection.ObjectID {
 	return slices.SortedFunc(maps.Keys(t.lentObjects), collection.CompareObjectIDs)
 }
 
-func (t *Table) listBorrowedBlobs(
-	lender statemachine.ShardID, _ *statemachine.Query,
-) (borrowed []collection.ObjectID, _ error) {
+func (t *Table) listBorrowedBlobs(lender statemachine.ShardID, query *statemachine.Query) (shardproto.BorrowedBlobs, error) {
+	borrowed := shardproto.BorrowedBlobs{Borrower: t.shardID, History: query.Log.History}
 	for id, object := range t.objects {
-		if object.lender == lender {
-			borrowed = append(borrowed, id)
+		if object.lender == lender || id.Shard == uint32(lender) {
+			borrowed.Blobs = append(borrowed.Blobs, shardproto.BorrowedBlob{ID: id, Size: object.size})
 		}
 	}
 	return borrowed, nil
 }
 
-// ListEndedGrants returns the blobs that are granted to update.Borrower, and not in update.Objects.
+// restoreGrants precedes StartHistory. The loss may include a grant, a commit, or the state of a shard in between.
+func (t *Table) restoreGrants(borrowed shardproto.BorrowedBlobs, now statemachine.Time) (shardproto.Empty, error) {
+	for _, blob := range borrowed.Blobs {
+		if blob.ID.Shard != uint32(t.shardID) || borrowed.History <= t.history.Number {
+			continue
+		}
+		if t.objects[blob.ID] == nil {
+			t.AddObject(blob.ID, blob.Size, now)
+		}
+		t.objects[blob.ID].unreferencedTime = now
+		t.changes.objects = append(t.changes.objects, blob.ID)
+		delete(t.heldObjects, blob.ID)
+		t.GrantBlob(blob.ID, borrowed.Borrower)
+	}
+	return shardproto.Empty{}, nil
+}
+
+// ListEndedGrants returns the blobs that are granted to update.Borrower, and not in update.Blobs.
 func (t *Table) ListEndedGrants(update *shardproto.GrantUpdate) []collection.ObjectID {
-	isBorrowed := make(map[collection.ObjectID]bool, len(update.Objects))
-	for _, id := range update.Objects {
-		isBorrowed[id] = true
+	isBorrowed := make(map[collection.ObjectID]bool, len(update.Blobs))
+	for _, blob := range update.Blobs {
+		isBorrowed[blob.ID] = true
 	}
 	return slices.DeleteFunc(t.ListLentBlobs(), func(id collection.ObjectID) bool {
 		return isBorrowed[id] || !slices.Contains(t.objects[id].borrowers, update.Borrower)

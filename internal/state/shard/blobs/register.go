@@ -16,6 +16,7 @@ func (t *Table) Register(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandReleaseHolds, version.Base, t.releaseHolds)
 	table.AddCommand(shardproto.CommandOpenHold, version.Base, statemachine.HandleControl(t.openHold))
 	dispatch.AddRead(table, shardproto.ReadHolds, t.listHolds)
+	dispatch.AddCommand(table, shardproto.CommandRestoreGrants, version.SlotMoves, t.restoreGrants)
 	dispatch.AddRead(table, shardproto.ReadBorrowedBlobs, t.listBorrowedBlobs)
 	table.AddLoader(checkpoint.KeyBorrowedObject, version.SlotMoves, borrowedIdentifierLength, t.loadObject)
 	table.AddLoader(checkpoint.KeyObject, version.Base, 12, t.loadObject)

@@ -4,6 +4,7 @@ package policy
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"time"
 
@@ -63,6 +64,8 @@ type Config struct {
 
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
+	// PrepareHistory, if not nil, must succeed before a shard starts a history, and so before it serves after a loss.
+	PrepareHistory func(context.Context, statemachine.Client, statemachine.ShardID, statemachine.HistoryNumber) error
 	// MoveFlow paces slot moves. It may be nil.
 	MoveFlow *overload.Flow
 	// OnMoveStep is for tests. It runs on the source's leader after each step of a slot move.

@@ -1,6 +1,7 @@
 package shardclient
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
 )
 
 // maxMergedDatabaseCount bounds the time for which one shardproto.CommandMergeDatabases holds the machine's lock.
@@ -121,14 +123,48 @@ func (c *Client) FinishMove(ctx context.Context, source statemachine.ShardID, se
 func (c *Client) UpdateGrants(
 	ctx context.Context, lender, borrower statemachine.ShardID, lastSequence shardproto.MoveSequence,
 ) error {
-	objects, err := shardproto.CallControl[[]collection.ObjectID](
-		ctx, c.log.ReadBulk, borrower, shardproto.ReadBorrowedBlobs, lender)
+	borrowed, err := c.readBorrowedBlobs(ctx, lender, borrower)
 	if err != nil {
 		return err
 	}
-	update := shardproto.GrantUpdate{Borrower: borrower, Objects: objects, LastSequence: lastSequence}
+	update := shardproto.GrantUpdate{BorrowedBlobs: borrowed, LastSequence: lastSequence}
 	if err := c.proposeToShard(ctx, lender, shardproto.CommandRetainGrants, update); errcode.GetCode(err) != errcode.AlreadyExists {
 		return err
 	}
 	return nil
+}
+
+func (c *Client) readBorrowedBlobs(ctx context.Context, lender, borrower statemachine.ShardID) (shardproto.BorrowedBlobs, error) {
+	return shardproto.CallControl[shardproto.BorrowedBlobs](ctx, c.log.ReadBulk, borrower, shardproto.ReadBorrowedBlobs, lender)
+}
+
+// RecoverMoves tells a shard whose history is pending which of its slots and blobs another shard has.
+func (c *Client) RecoverMoves(ctx context.Context, shardID, other statemachine.ShardID, history statemachine.HistoryNumber) error {
+	status, err := c.ReadSlots(ctx, other)
+	if err != nil {
+		return err
+	}
+	claims := status.Table.ListOwnedRuns(other)
+	if move := status.Move; move != nil && move.Phase == shardproto.PhaseReleased {
+		claims = append(claims, move.Run)
+		slices.SortFunc(claims, func(left, right slottable.Run) int { return cmp.Compare(left.Start, right.Start) })
+	}
+	own, err := c.ReadSlots(ctx, shardID)
+	if err != nil {
+		return err
+	}
+	lost := slices.DeleteFunc(own.Table.ListNewerRuns(claims), func(run slottable.Run) bool {
+		return own.Table.FindRun(run.Start).Owner != shardID
+	})
+	if len(lost) > 0 {
+		if err := c.AssignSlots(ctx, shardID, shardproto.Assignment{Runs: lost, FoundingShardCount: c.log.GetShardCount()}); err != nil {
+			return err
+		}
+	}
+	borrowed, err := c.readBorrowedBlobs(ctx, shardID, other)
+	if err != nil || len(borrowed.Blobs) == 0 {
+		return err
+	}
+	borrowed.History = history
+	return c.proposeToShard(ctx, shardID, shardproto.CommandRestoreGrants, borrowed)
 }

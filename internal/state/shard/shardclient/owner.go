@@ -116,7 +116,8 @@ func (t *retryTimer) waitForAttempt(ctx context.Context) error {
 	if elapsed < statemachine.RequestTimeout && clock.SleepFor(ctx, delay) {
 		return nil
 	}
-	err := errcode.Errorf(errcode.Unavailable, "a move between two shards did not finish before the request's deadline")
+	err := errcode.Errorf(errcode.Unavailable,
+		"a move between two shards, or the recovery from an accepted loss, did not finish before the request's deadline")
 	err.RetryAfter = time.Second
 	return err
 }

@@ -19,6 +19,7 @@ const (
 	CommandMergeDatabases                               // DatabaseMarks
 	CommandRetainGrants                                 // GrantUpdate
 	CommandWithSlots                                    // WrappedRequest -> WrappedReply
+	CommandRestoreGrants                                // BorrowedBlobs
 )
 
 // The reads of a slot move.
@@ -28,7 +29,7 @@ const (
 	ReadSlotTransfer                                // TransferRequest -> EncodeTransfer and the tails
 	ReadDatabaseMarks                               // DatabaseDigest -> DatabaseMarks
 	ReadTargetStatus                                // slottable.Range -> DatabaseDigest
-	ReadBorrowedBlobs                               // the lender's ShardID -> []collection.ObjectID
+	ReadBorrowedBlobs                               // the lender's ShardID -> BorrowedBlobs
 	ReadWithSlots                                   // WrappedRequest -> WrappedReply
 	ReadSlotLoads                                   // SampleRequest -> the share of the requests of each busy slot
 )
@@ -130,10 +131,23 @@ type MovePlan struct {
 	FoundingShardCount int
 }
 
-// GrantUpdate ends the grants of Borrower other than Objects, unless a move has started since LastSequence.
+// BorrowedBlobs lists the blobs of Borrower that it has from one lender, or whose keys name that lender.
+type BorrowedBlobs struct {
+	Borrower statemachine.ShardID
+	Blobs    []BorrowedBlob
+	// History is the latest that the borrower knows.
+	History statemachine.HistoryNumber `cbor:",omitempty"`
+}
+
+// BorrowedBlob is an element of BorrowedBlobs.
+type BorrowedBlob struct {
+	ID   collection.ObjectID
+	Size uint64
+}
+
+// GrantUpdate ends the borrower's other grants, unless a move has started since LastSequence.
 type GrantUpdate struct {
-	Borrower     statemachine.ShardID
-	Objects      []collection.ObjectID
+	BorrowedBlobs
 	LastSequence MoveSequence
 }
 

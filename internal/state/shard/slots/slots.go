@@ -63,17 +63,21 @@ type Copy struct {
 	TimeShift shardproto.TimeShift
 }
 
-// Table is the slot state of one shard. Before its first move a shard has no table, and accepts every collection: no
-// client then sends it one of another shard.
+// Table is the slot state of one shard. Before its first move a shard stores no table, and has its founding slots.
 type Table struct {
 	shardID statemachine.ShardID
 	state   storedState
-	isDirty bool
-	sample  atomic.Pointer[loadSample]
+	// hostShardCount is 0 without a host. The shard then accepts every collection until it has a table.
+	hostShardCount int
+	isDirty        bool
+	sample         atomic.Pointer[loadSample]
 }
 
 // NewTable returns the state of a shard that has taken part in no move.
 func NewTable(shardID statemachine.ShardID) *Table { return &Table{shardID: shardID} }
+
+// SetFoundingShardCount implements statemachine.ShardCountUser.
+func (t *Table) SetFoundingShardCount(shardCount int) { t.hostShardCount = shardCount }
 
 // GetOwnership returns the table and the frozen slots.
 func (t *Table) GetOwnership() shardproto.Ownership {
@@ -106,7 +110,13 @@ func (t *Table) HasTable() bool { return t.state.Table != nil }
 
 // CheckOwned returns errcode.Moved unless the shard answers the reads of id.
 func (t *Table) CheckOwned(id collection.ID) error {
-	if t.HasTable() && t.state.Table.FindOwner(id) != t.shardID {
+	owner := t.shardID
+	if t.HasTable() {
+		owner = t.state.Table.FindOwner(id)
+	} else if t.hostShardCount > 0 {
+		owner = statemachine.ShardID(id.GetHashSlot(t.hostShardCount)) + 1
+	}
+	if owner != t.shardID {
 		return shardproto.NewMovedError(t.shardID, id)
 	}
 	return nil
