@@ -29,3 +29,17 @@ The options below were compared by reading the code. Only the chosen ones were b
 ## Found by the simulation
 
 - Seed 252: a collection left a shard and returned while the shard still listed its earlier flush. Trimming that flush crashed every replica. Other code that assumes that an ID never returns was then reviewed.
+
+## Found by an independent test
+
+| Fault | Cause | Fix |
+|---|---|---|
+| After `accept-loss` across a move, a running query node wrote new collections into the wrong shard | Its table only took higher epochs, and a shard without a table accepted every ID | Each map replaces a node's table. Every shard checks the slot |
+| A source that was rolled back deleted blobs of its intact target | It had forgotten the grants. My first repair ran later and only fixed ownership, so it would also have dropped the writes that the source had acknowledged meanwhile | A shard asks all others before it starts a history. A marker in the object store spares clusters that never moved a slot |
+| A collection with 200,000 idempotency keys stalled its writes | All keys were in the copy of the frozen slot | They are copied in pages before the freeze |
+
+## Not built: removing an emptied Raft group
+
+An emptied shard still owns blobs, until packs are rewritten, large segments are merged and backups expire: two days with the defaults, or never for an idle large collection.
+Its ID would then have to stay unused, which exhausts the 4,096 IDs, or start again above every term, index, replica ID and fencing epoch that a commit record, a receipt or a stopped node remembers.
+The group stays instead. The planner gives it no weight, and the next growth uses it.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -22,16 +23,24 @@ func (m *Machine) registerMoveHandlers(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandDecideMove, version.SlotMoves, m.decideMove)
 	dispatch.AddCommand(table, shardproto.CommandAssignSlots, version.SlotMoves, m.assignSlots)
 	dispatch.AddCommand(table, shardproto.CommandRetainGrants, version.SlotMoves, m.retainGrants)
+	dispatch.AddCommand(table, shardproto.CommandMergeKeys, version.SlotMoves, m.mergeKeys)
+	table.AddCommand(shardproto.CommandInstallSlots, version.SlotMoves, m.installSlots)
+	dispatch.AddRead(table, shardproto.ReadKeyPage, m.readKeyPage)
 	dispatch.AddRead(table, shardproto.ReadSlots, m.readSlots)
 	dispatch.AddRead(table, shardproto.ReadMovePlan, m.planMove)
 	dispatch.AddRead(table, shardproto.ReadTargetStatus, m.readTargetStatus)
 	table.AddRawRead(shardproto.ReadSlotTransfer, m.readTransfer)
 }
 
-func (m *Machine) readTargetStatus(moved slottable.Range, query *statemachine.Query) (shardproto.DatabaseDigest, error) {
-	return m.registry.ComputeDatabaseDigest(), cmp.Or(
-		version.CheckActive(query.Version, version.SlotMoves, "a slot move"),
-		m.slots.CheckInstallable(moved, query.Time), checkWALSpace(m.shardID, query.Log),
+func (m *Machine) readTargetStatus(order shardproto.MoveOrder, query *statemachine.Query) (shardproto.TargetStatus, error) {
+	table, err := m.slots.SelectTable(order.FoundingShardCount)
+	status := shardproto.TargetStatus{
+		Digest:     m.registry.ComputeDatabaseDigest(),
+		KeyCursors: m.writeKeys.ListCursors(func(id collection.ID) bool { return order.Slots.ContainsSlot(table.GetSlot(id)) }),
+	}
+	return status, cmp.Or(
+		err, version.CheckActive(query.Version, version.SlotMoves, "a slot move"),
+		m.slots.CheckInstallable(order.Slots, query.Time), checkWALSpace(m.shardID, query.Log),
 	)
 }
 
@@ -62,7 +71,10 @@ func (m *Machine) readTransfer(query *statemachine.Query) (statemachine.Reply, e
 	}
 	transfer, batches := m.exportSlots(move.Run, m.slots.GetMovePlan().FoundingShardCount, query.Time)
 	transfer.Sequence = move.Sequence
-	transfer.Databases = m.registry.ExportDatabaseMarks(&request.TargetDigest, query.Time)
+	transfer.Databases = m.registry.ExportDatabaseMarks(&request.Target.Digest, query.Time)
+	for _, id := range transfer.ListCollectionIDs() {
+		m.writeKeys.ExportKeys(&transfer.Keys, id, request.Target.KeyCursors, math.MaxInt, query.Time)
+	}
 	if m.isEmptiedBy(move) {
 		transfer.RecordsWritten = m.registry.ExportRecordsWritten()
 	}
@@ -95,7 +107,6 @@ func (m *Machine) exportSlots(
 		}
 		moved, tail := c.ExportState()
 		transfer.Collections, batches = append(transfer.Collections, moved), append(batches, tail...)
-		transfer.WriteKeys = m.writeKeys.ExportKeys(transfer.WriteKeys, c.ID)
 		for _, entry := range c.GetEntries() {
 			if !isListed[entry.Object] {
 				isListed[entry.Object], transfer.Blobs = true, append(transfer.Blobs, m.blobs.ExportBlob(entry.Object))
@@ -104,6 +115,19 @@ func (m *Machine) exportSlots(
 	}
 	m.registry.ExportDeletions(transfer, newSlotFilter(run, slotCount))
 	return transfer, batches
+}
+
+func (m *Machine) installSlots(command *statemachine.Command) ([]byte, error) {
+	transfer, tailPosition, err := shardproto.DecodeTransfer(command.Body)
+	if err == nil {
+		err = m.writeKeys.CheckCursors(&transfer.Keys)
+	}
+	if err != nil {
+		return nil, err
+	}
+	tails := command.Location
+	tails.Position, tails.Length = tails.Position+uint32(tailPosition), uint32(len(command.Body)-tailPosition)
+	return nil, m.slots.InstallSlots(transfer, tails, command.Time)
 }
 
 func (m *Machine) decideMove(decision shardproto.Decision, now statemachine.Time) (shardproto.Move, error) {
@@ -129,10 +153,11 @@ func (m *Machine) releaseSlots(run slottable.Run, foundingShardCount int, now st
 		for _, entry := range c.GetEntries() {
 			m.blobs.GrantBlob(entry.Object, run.Owner)
 		}
-		m.writeKeys.RemoveKeys(c.ID)
 		// The feed omits the removal, because the disk caches of a large collection still need its segments.
 		m.replaceReferences(c, c.GetEntries(), nil, now)
+		id := c.ID
 		m.removeCollection(c, now)
+		m.writeKeys.UpdateTenant(id)
 	}
 	for _, epoch := range m.jobs.CancelTasks(isMoved) {
 		_, _ = m.revokeJob(epoch, now) // It cannot fail.
@@ -169,7 +194,7 @@ func (m *Machine) importSlots(installed *slots.Copy, now statemachine.Time) {
 	})
 	m.registry.ImportDeletions(transfer, shift)
 	m.registry.ImportRecordsWritten(transfer.RecordsWritten)
-	m.writeKeys.ImportKeys(transfer.WriteKeys, shift)
+	m.writeKeys.ImportKeys(&transfer.Keys, transfer.ListCollectionIDs(), shift)
 }
 
 // retainGrants ignores a list that the borrower may have made before it activated a later move, or after a loss

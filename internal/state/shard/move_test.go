@@ -268,6 +268,37 @@ func TestDeletionByAClientThatKnowsNoMoveReachesAnAddedShard(t *testing.T) {
 	})
 }
 
+func TestManyKeysPrecedeTheirMoveAndSurviveDelayedPages(t *testing.T) {
+	runWithMoveFixture(t, func(f *moveFixture) {
+		const keyCount = 2*keyPageLength + 10
+		reference := f.createCollection(1, "tenant")
+		for index := range keyCount {
+			_, err := f.cancelKey(reference, fmt.Sprint(index))
+			f.expectCode(err, errcode.OK)
+		}
+		var pages []func() ([]byte, error)
+		f.cluster.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+			if isCommand && address.Kind == shardproto.CommandMergeKeys {
+				pages = append(pages, execute)
+			}
+			reply, err := execute()
+			if !isCommand && address.Kind == shardproto.ReadSlotTransfer && len(reply) > 20*movedKeyBytes {
+				f.Errorf("the copy of the frozen slot has %d bytes, expected only 10 keys", len(reply))
+			}
+			return reply, err
+		})
+		f.onStep.Store(new(func(step policy.MoveStep) {
+			if f.cluster.Restart(); step != policy.MoveStepFrozen || len(pages) == 2 {
+				_, _ = pages[0]() // Before the install, this aborts the move.
+			}
+		}))
+		f.moveSlot(reference.ID, f.getNextShard(reference.ID))
+		for _, index := range []int{0, keyPageLength, keyCount - 1} {
+			f.expectCode(f.appendWithKey(reference, fmt.Sprint(index), shardproto.IssueTime{}), errcode.AlreadyExists)
+		}
+	})
+}
+
 func TestShardWithoutSlotsLearnsOfDeletedDatabases(t *testing.T) {
 	runWithMoveFixture(t, func(f *moveFixture) {
 		deleted, hidden := makeSpec(1, "deleted"), makeSpec(1, "hidden")

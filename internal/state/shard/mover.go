@@ -78,13 +78,13 @@ func (m *mover) runMoves(ctx context.Context) {
 
 // executeMove takes all steps of one move, and returns the pause before the next.
 func (m *mover) executeMove(ctx context.Context, order shardproto.MoveOrder) time.Duration {
-	digest, err := m.shards.PrepareTarget(ctx, m.shardID, order)
+	target, err := m.shards.PrepareTarget(ctx, m.shardID, order)
 	if err != nil {
 		return 5 * moveRetryDelay
 	}
 	// The preparation may have taken long enough for the tails to grow, or for the order to end.
 	plan, err := m.shards.PlanMove(ctx, m.shardID)
-	if err != nil || plan.Next == nil || plan.Next.Target != order.Target {
+	if err != nil || plan.Next == nil || plan.Next.Target != order.Target || plan.Next.Slots.End != order.Slots.End {
 		return moveRetryDelay
 	}
 	startTime := time.Now()
@@ -94,7 +94,7 @@ func (m *mover) executeMove(ctx context.Context, order shardproto.MoveOrder) tim
 	}
 	m.reportStep(policy.MoveStepFrozen)
 	installContext, cancel := context.WithTimeout(ctx, m.installTimeout)
-	request := shardproto.TransferRequest{Sequence: move.Sequence, TargetDigest: digest}
+	request := shardproto.TransferRequest{Sequence: move.Sequence, Target: target}
 	isInstalled := m.shards.CopySlots(installContext, m.shardID, order.Target, &request) == nil
 	cancel()
 	m.reportStep(policy.MoveStepInstalled)

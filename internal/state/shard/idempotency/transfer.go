@@ -1,23 +1,27 @@
 package idempotency
 
 import (
+	"time"
+
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// isVacant is true for the position of a key that has moved to another shard. It expires like a key.
+// One collection can have megabytes of keys, so a target receives them before the move freezes their slot. The copy of
+// the frozen slot then has only the keys after the target's shardproto.KeyCursors. A table may therefore have keys of a
+// collection that is in another shard. No request reads those, and they expire like others.
+
+// isVacant is true for the position of a key that was removed early. It expires like a key.
 func (e *entry) isVacant() bool {
 	return e.collectionID == collection.ID{} && e.hash == shardproto.KeyHash{}
 }
 
-// listPositions returns the positions of the keys of a collection, oldest first.
-func (t *Table) listPositions(id collection.ID) []uint64 {
-	clock := t.clocks[id]
-	if clock == nil {
-		return nil
-	}
-	positions := make([]uint64, t.CountKeys(id))
+// listPositions returns the positions of the keys of clock from firstSequence on, oldest first.
+func (t *Table) listPositions(clock *collectionClock, firstSequence uint64) []uint64 {
+	positions := make([]uint64, clock.nextSequence-firstSequence)
 	for index, position := len(positions)-1, clock.lastPosition; index >= 0; index-- {
 		positions[index], position = position, t.queue[position-t.firstPosition].previousPosition
 	}
@@ -32,18 +36,78 @@ func (t *Table) CountKeys(id collection.ID) int {
 	return 0
 }
 
-// ExportKeys appends the keys of a collection for a slot move.
-func (t *Table) ExportKeys(destination []byte, id collection.ID) []byte {
-	for _, position := range t.listPositions(id) {
-		destination = t.encodeEntry(destination, &t.queue[position-t.firstPosition])
+// ListCursors describes the keys of the collections for which isSelected is true.
+func (t *Table) ListCursors(isSelected func(collection.ID) bool) shardproto.KeyCursors {
+	cursors := shardproto.KeyCursors{}
+	for id, clock := range t.clocks {
+		if isSelected(id) {
+			cursors[id] = clock.getCursor()
+		}
 	}
-	return destination
+	return cursors
 }
 
-// ImportKeys adds the result of ExportKeys, after their collections. The keys join the end of the queue, so they may
-// outlast their retention by as much again.
-func (t *Table) ImportKeys(encoded []byte, shift shardproto.TimeShift) {
-	for reader := wire.NewReader(encoded); reader.Len() > 0; {
+func (c *collectionClock) getCursor() shardproto.KeyCursor {
+	return shardproto.KeyCursor{Generation: c.generation, FirstSequence: c.firstSequence, NextSequence: c.nextSequence}
+}
+
+// ExportKeys adds to moved up to maxKeyCount of the keys of a collection that a target with cursors lacks, and returns
+// their number.
+func (t *Table) ExportKeys(
+	moved *shardproto.MovedKeys, id collection.ID, cursors shardproto.KeyCursors, maxKeyCount int, now statemachine.Time,
+) int {
+	clock := t.clocks[id]
+	if clock == nil {
+		return 0
+	}
+	firstSequence := clock.firstSequence
+	if cursor := cursors[id]; t.canContinue(clock, cursor, now) {
+		if moved.Cursors == nil {
+			moved.Cursors = shardproto.KeyCursors{}
+		}
+		moved.Cursors[id], firstSequence = cursor, cursor.NextSequence
+	}
+	positions := t.listPositions(clock, firstSequence)
+	positions = positions[:min(len(positions), maxKeyCount)]
+	for _, position := range positions {
+		moved.Entries = t.encodeEntry(moved.Entries, &t.queue[position-t.firstPosition])
+	}
+	return len(positions)
+}
+
+// canContinue reports whether cursor has a prefix of the keys of clock, apart from keys whose retention has ended.
+func (t *Table) canContinue(clock *collectionClock, cursor shardproto.KeyCursor, now statemachine.Time) bool {
+	if cursor.Generation != clock.generation || cursor.FirstSequence >= cursor.NextSequence ||
+		cursor.NextSequence < clock.firstSequence || cursor.NextSequence > clock.nextSequence {
+		return false
+	}
+	if cursor.FirstSequence <= clock.firstSequence {
+		return true
+	}
+	lastMissing := &t.queue[t.listPositions(clock, cursor.FirstSequence-1)[0]-t.firstPosition]
+	return time.Duration(now-lastMissing.storeTime) >= t.config.IdempotencyAge
+}
+
+// CheckCursors returns errcode.Fenced unless the table still has exactly the keys that moved omits.
+func (t *Table) CheckCursors(moved *shardproto.MovedKeys) error {
+	for id, cursor := range moved.Cursors {
+		if clock := t.clocks[id]; clock == nil || clock.getCursor() != cursor {
+			return errcode.Errorf(errcode.Fenced, "the idempotency keys of a moving collection have changed in its target")
+		}
+	}
+	return nil
+}
+
+// ImportKeys follows CheckCursors. It replaces the keys of each of ids, unless moved continues them. The keys join the
+// end of the queue, so they may outlast their retention by as much again.
+func (t *Table) ImportKeys(moved *shardproto.MovedKeys, ids []collection.ID, shift shardproto.TimeShift) {
+	for _, id := range ids {
+		if _, isContinued := moved.Cursors[id]; !isContinued {
+			t.removeKeys(id)
+		}
+		t.UpdateTenant(id)
+	}
+	for reader := wire.NewReader(moved.Entries); reader.Len() > 0; {
 		imported, generation := decodeEntry(&reader)
 		imported.storeTime = shift.ConvertTime(imported.storeTime)
 		t.markPosition(t.getEndPosition())
@@ -53,9 +117,26 @@ func (t *Table) ImportKeys(encoded []byte, shift shardproto.TimeShift) {
 	}
 }
 
-// RemoveKeys drops the keys of a collection that has moved, so that they cannot conflict with those of its return.
-func (t *Table) RemoveKeys(id collection.ID) {
-	for _, position := range t.listPositions(id) {
+// UpdateTenant charges the keys of a collection to its tenant, or to none if the collection has left the shard.
+func (t *Table) UpdateTenant(id collection.ID) {
+	previous := t.clocks[id]
+	if previous == nil {
+		return
+	}
+	if t.countsByTenant[previous.tenantName] -= t.CountKeys(id); t.countsByTenant[previous.tenantName] == 0 {
+		delete(t.countsByTenant, previous.tenantName)
+	}
+	clock := t.startClock(id, previous.generation, previous.firstSequence)
+	clock.nextSequence, clock.lastPosition = previous.nextSequence, previous.lastPosition
+	t.countsByTenant[clock.tenantName] += t.CountKeys(id)
+}
+
+func (t *Table) removeKeys(id collection.ID) {
+	clock := t.clocks[id]
+	if clock == nil {
+		return
+	}
+	for _, position := range t.listPositions(clock, clock.firstSequence) {
 		removed := &t.queue[position-t.firstPosition]
 		t.forgetEntry(removed)
 		*removed = entry{storeTime: removed.storeTime}

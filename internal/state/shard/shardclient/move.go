@@ -39,25 +39,39 @@ func (c *Client) PlanMove(ctx context.Context, source statemachine.ShardID) (sha
 	return shardproto.CallControl[shardproto.MovePlan](ctx, c.log.ReadHint, source, shardproto.ReadMovePlan, shardproto.Empty{})
 }
 
-// PrepareTarget checks that the target of order can receive its slots, and gives it the deleted databases of source, so that the copy
-// of frozen slots needs only the latest ones. It returns the digest of target.
+// PrepareTarget checks that the target of order can receive its slots. It gives it the deleted databases and the
+// idempotency keys, so that the copy of the frozen slots needs only the latest ones.
 func (c *Client) PrepareTarget(
 	ctx context.Context, source statemachine.ShardID, order shardproto.MoveOrder,
-) (shardproto.DatabaseDigest, error) {
-	target := order.Target
-	readDigest := func() (shardproto.DatabaseDigest, error) {
-		return shardproto.CallControl[shardproto.DatabaseDigest](
-			ctx, c.log.Read, target, shardproto.ReadTargetStatus, order.Slots)
+) (shardproto.TargetStatus, error) {
+	for isFirst := true; ; isFirst = false {
+		status, err := shardproto.CallControl[shardproto.TargetStatus](ctx, c.log.Read, order.Target, shardproto.ReadTargetStatus, order)
+		hasCopied := false
+		if err == nil && isFirst {
+			hasCopied, err = c.copyDatabaseMarks(ctx, source, order.Target, &status.Digest)
+		}
+		if err == nil && !hasCopied {
+			hasCopied, err = c.copyKeyPage(ctx, source, shardproto.KeyPageRequest{Order: order, Cursors: status.KeyCursors})
+		}
+		if err != nil || !hasCopied {
+			return status, err
+		}
 	}
-	digest, err := readDigest()
-	if err != nil {
-		return digest, err
+}
+
+func (c *Client) copyKeyPage(ctx context.Context, source statemachine.ShardID, request shardproto.KeyPageRequest) (hasCopied bool, _ error) {
+	page, err := shardproto.CallControl[shardproto.KeyPage](ctx, c.log.ReadBulkHint, source, shardproto.ReadKeyPage, request)
+	if err != nil || len(page.IDs) == 0 {
+		return false, err
 	}
+	return true, c.proposeToShard(ctx, request.Order.Target, shardproto.CommandMergeKeys, page)
+}
+
+func (c *Client) copyDatabaseMarks(
+	ctx context.Context, source, target statemachine.ShardID, digest *shardproto.DatabaseDigest,
+) (hasCopied bool, _ error) {
 	marks, err := shardproto.CallControl[shardproto.DatabaseMarks](
 		ctx, c.log.ReadBulkHint, source, shardproto.ReadDatabaseMarks, digest)
-	if err != nil || len(marks.Deleted)+len(marks.Hidden) == 0 {
-		return digest, err
-	}
 	var pages []shardproto.DatabaseMarks
 	for deleted := range slices.Chunk(marks.Deleted, maxMergedDatabaseCount) {
 		pages = append(pages, shardproto.DatabaseMarks{Deleted: deleted})
@@ -65,12 +79,10 @@ func (c *Client) PrepareTarget(
 	for hidden := range slices.Chunk(marks.Hidden, maxMergedDatabaseCount) {
 		pages = append(pages, shardproto.DatabaseMarks{Time: marks.Time, Hidden: hidden})
 	}
-	for _, page := range pages {
-		if err := c.proposeToShard(ctx, target, shardproto.CommandMergeDatabases, page); err != nil {
-			return digest, err
-		}
+	for index := 0; index < len(pages) && err == nil; index++ {
+		err = c.proposeToShard(ctx, target, shardproto.CommandMergeDatabases, pages[index])
 	}
-	return readDigest()
+	return len(pages) > 0, err
 }
 
 func (c *Client) proposeToShard(ctx context.Context, shardID statemachine.ShardID, kind statemachine.Kind, request any) error {

@@ -20,6 +20,7 @@ const (
 	CommandRetainGrants                                 // GrantUpdate
 	CommandWithSlots                                    // WrappedRequest -> WrappedReply
 	CommandRestoreGrants                                // BorrowedBlobs
+	CommandMergeKeys                                    // KeyPage
 )
 
 // The reads of a slot move.
@@ -28,10 +29,11 @@ const (
 	ReadMovePlan                                    // Empty -> MovePlan
 	ReadSlotTransfer                                // TransferRequest -> EncodeTransfer and the tails
 	ReadDatabaseMarks                               // DatabaseDigest -> DatabaseMarks
-	ReadTargetStatus                                // slottable.Range -> DatabaseDigest
+	ReadTargetStatus                                // MoveOrder -> TargetStatus
 	ReadBorrowedBlobs                               // the lender's ShardID -> BorrowedBlobs
 	ReadWithSlots                                   // WrappedRequest -> WrappedReply
 	ReadSlotLoads                                   // SampleRequest -> the share of the requests of each busy slot
+	ReadKeyPage                                     // KeyPageRequest -> KeyPage
 )
 
 // SampleRequest makes a leader count the requests of each slot for up to Duration.

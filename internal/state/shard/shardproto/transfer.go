@@ -31,10 +31,17 @@ type Transfer struct {
 	FinishedBefore map[statemachine.ShardID]uint64 `cbor:",omitempty"`
 	Databases      DatabaseMarks                   `cbor:",omitzero"`
 	Locks          []deletelock.Lock               `cbor:",omitempty"`
-	// WriteKeys has idempotency keys in the format of their checkpoint pages.
-	WriteKeys []byte `cbor:",omitempty"`
+	Keys           MovedKeys                       `cbor:",omitzero"`
 	// RecordsWritten has the counts of all tenants if the source passes its last slots.
 	RecordsWritten map[string]uint64 `cbor:",omitempty"`
+}
+
+// ListCollectionIDs returns the IDs of Collections.
+func (t *Transfer) ListCollectionIDs() (ids []collection.ID) {
+	for index := range t.Collections {
+		ids = append(ids, t.Collections[index].ID)
+	}
+	return ids
 }
 
 // MovedCollection is the stored state of a collection.
@@ -95,10 +102,44 @@ type HiddenDatabase struct {
 // DatabaseDigest hashes the DatabaseMarks of a shard, by the first byte of the ID. A source omits the equal parts.
 type DatabaseDigest [256]uint64
 
+// TargetStatus says what a target already has.
+type TargetStatus struct {
+	Digest     DatabaseDigest
+	KeyCursors KeyCursors `cbor:",omitempty"`
+}
+
+// KeyCursor describes the idempotency keys of one collection.
+type KeyCursor struct{ Generation, FirstSequence, NextSequence uint64 }
+
+// KeyCursors has no entry for a collection without keys.
+type KeyCursors map[collection.ID]KeyCursor
+
+// MovedKeys holds idempotency keys.
+type MovedKeys struct {
+	// Entries has the format of their checkpoint pages. It omits the keys in Cursors.
+	Entries []byte     `cbor:",omitempty"`
+	Cursors KeyCursors `cbor:",omitempty"`
+}
+
+// KeyPageRequest is the request of ReadKeyPage.
+type KeyPageRequest struct {
+	Order   MoveOrder
+	Cursors KeyCursors
+}
+
+// KeyPage has keys of the collections IDs, which precede the move of Order.
+type KeyPage struct {
+	Order MoveOrder
+	IDs   []collection.ID
+	Keys  MovedKeys
+	// Time is a reading of the source's clock.
+	Time statemachine.Time
+}
+
 // TransferRequest is the request of ReadSlotTransfer.
 type TransferRequest struct {
-	Sequence     MoveSequence
-	TargetDigest DatabaseDigest
+	Sequence MoveSequence
+	Target   TargetStatus
 }
 
 // EncodeTransfer returns the length-prefixed transfer.

@@ -16,6 +16,7 @@
 package slots
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -196,37 +197,35 @@ func (t *Table) CheckInstallable(slots slottable.Range, now statemachine.Time) e
 	return nil
 }
 
-// installSlots is step 2.
-func (t *Table) installSlots(command *statemachine.Command) ([]byte, error) {
-	transfer, tailPosition, err := shardproto.DecodeTransfer(command.Body)
-	if err != nil {
-		return nil, err
+// CheckForeign returns errcode.Fenced if the shard owns one of the slots of order, or has their copy.
+func (t *Table) CheckForeign(order shardproto.MoveOrder) error {
+	table, err := t.SelectTable(order.FoundingShardCount)
+	runs := table.ListOwnedRuns(t.shardID)
+	for _, installed := range t.state.Copies {
+		runs = append(runs, installed.Transfer.Run)
 	}
+	if slices.ContainsFunc(runs, func(run slottable.Run) bool { return run.GetRange().IntersectRange(order.Slots).GetLength() > 0 }) {
+		return errcode.Errorf(errcode.Fenced, "shard=%d has one of slots=%+v", t.shardID, order.Slots)
+	}
+	return err
+}
+
+// InstallSlots is step 2. tails locates the batches of transfer.
+func (t *Table) InstallSlots(transfer *shardproto.Transfer, tails statemachine.PayloadLocation, now statemachine.Time) error {
 	table, err := t.SelectTable(transfer.FoundingShardCount)
-	if err != nil {
-		return nil, err
+	if err = cmp.Or(err, t.CheckInstallable(transfer.Run.GetRange(), now)); err != nil {
+		return err
 	}
-	installed := t.state.Copies[transfer.Source]
-	switch {
-	case installed != nil && installed.Transfer.Sequence == transfer.Sequence:
-		return nil, nil
-	case installed != nil || transfer.Sequence <= t.state.DecidedSequences[transfer.Source]:
-		return nil, errcode.Errorf(errcode.Fenced,
+	if t.state.Copies[transfer.Source] != nil || transfer.Sequence <= t.state.DecidedSequences[transfer.Source] {
+		return errcode.Errorf(errcode.Fenced,
 			"shard=%d refuses the copy with sequence=%d of shard=%d", t.shardID, transfer.Sequence, transfer.Source)
 	}
-	if err := t.CheckInstallable(transfer.Run.GetRange(), command.Time); err != nil {
-		return nil, err
-	}
-	tails := command.Location
-	tails.Position, tails.Length = tails.Position+uint32(tailPosition), uint32(len(command.Body)-tailPosition)
 	if t.state.Copies == nil {
 		t.state.Copies = map[statemachine.ShardID]*Copy{}
 	}
-	t.state.Copies[transfer.Source] = &Copy{
-		Transfer: transfer, Tails: tails, TimeShift: shardproto.TimeShift(command.Time - transfer.Time),
-	}
+	t.state.Copies[transfer.Source] = &Copy{Transfer: transfer, Tails: tails, TimeShift: shardproto.TimeShift(now - transfer.Time)}
 	t.storeTable(table, transfer.FoundingShardCount)
-	return nil, nil
+	return nil
 }
 
 // DecideMove is step 3 for a move in shardproto.PhaseFrozen.
@@ -331,7 +330,6 @@ func (t *Table) ResetState() { t.state, t.isDirty = storedState{}, true }
 
 // Register adds the handlers of t to table.
 func (t *Table) Register(table *dispatch.Table) {
-	table.AddCommand(shardproto.CommandInstallSlots, version.SlotMoves, t.installSlots)
 	dispatch.AddCommand(table, shardproto.CommandFinishMove, version.SlotMoves, t.finishMove)
 	dispatch.AddRead(table, shardproto.ReadSlotLoads, t.sampleLoads)
 	table.AddLoader(checkpoint.KeySlots, version.SlotMoves, 0, func(_, value []byte) error {
