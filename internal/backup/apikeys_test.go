@@ -50,3 +50,19 @@ func TestRestoreRevivesNoRevokedKey(t *testing.T) {
 		requireStatus(source.restoreBackup(second.ID), http.StatusOK, map[string]apiKey{"kept": kept, "newest": newest})
 	})
 }
+
+func TestRestoredRecycleBinHasNoKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startCluster(t, objectstore.NewMemory(), backup.Policy{})
+		source.api.RequireSuccess(t, http.MethodPost, "/tenants", object{"name": "leaving"}, nil)
+		source.api.RequireSuccess(t, http.MethodPost, "/tenants/leaving/keys", object{}, nil)
+		source.api.RequireSuccess(t, http.MethodDelete, "/tenants/leaving", nil, nil)
+		restored := source.restoreBackup(source.createBackup(time.Hour).ID)
+		var entries, keys []struct{ ID string }
+		restored.api.RequireSuccess(t, http.MethodGet, "/deleted_tenants", nil, &entries)
+		restored.api.RequireSuccess(t, http.MethodPost, "/deleted_tenants/"+entries[0].ID+"/restore", object{"restore_keys": true}, nil)
+		if restored.api.RequireSuccess(t, http.MethodGet, "/tenants/leaving/keys", nil, &keys); len(keys) > 0 {
+			t.Errorf("keys=%v, expected none", keys)
+		}
+	})
+}

@@ -31,9 +31,11 @@ func (i *Image) IsRecycled(incarnation uint64) bool {
 }
 
 // AbortRestores leaves the tenants with an unfinished restore in the bin. Their successors then count as deleted.
+// Every tenant in the bin loses its keys, which the source may since have restored and revoked.
 func (i *Image) AbortRestores() {
 	for _, recycled := range i.machine.bin {
-		aborted := *recycled
+		aborted, keyless := *recycled, *recycled.Tenant
+		aborted.Tenant, keyless.Keys = &keyless, nil
 		aborted.Successor, aborted.Seed = nil, [16]byte{}
 		i.machine.storeBinEntry(aborted)
 	}
