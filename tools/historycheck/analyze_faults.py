@@ -14,6 +14,10 @@ READ_KINDS = {
     "get",
     "query",
     "count",
+    "count_groups",
+    "get_ordered",
+    "get_versions",
+    "search",
     "page",
     "scan",
     "lookup",
@@ -62,7 +66,7 @@ def print_report(directory: Path) -> None:
         fault, is_success = overlapping[0], status // 100 == 2
         if is_success and operation["workload"] == "group":
             success_times[
-                operation["collection"], operation["kind"] in ("get", "query")
+                operation["collection"], operation["kind"] in READ_KINDS
             ].append(end)
         if operation["kind"] == "use_rate_quota" and status in (200, 429):
             fault["admitted"] += is_success

@@ -362,6 +362,7 @@ func (c *checker) checkStatus(o *Operation) {
 	case (o.Workload == "catalog" || o.Workload == "family") && isCatalogResult(o):
 	// A late attempt can follow its cancellation, or the deletion of a lineage's collection.
 	case o.Workload == "attempt" && (o.Status == 409 || o.Status == 404):
+	case o.Kind == "conditional/commit" && o.Status == 412:
 	default:
 		c.reportViolation("unexpected_status", o, "status=%d", o.Status)
 	}

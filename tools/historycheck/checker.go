@@ -68,9 +68,8 @@ func checkHistory(header Header, operations []*Operation) *Summary {
 			continue
 		}
 		c.checkResponse(o)
-		isNameResult := o.Workload == "name" && (o.Status == 404 || o.Status == 409)
 		switch {
-		case !o.isSuccess() && !isNameResult && (!o.isWrite() || o.isRefused()):
+		case !o.isSuccess() && !o.isStateRejection() && (!o.isWrite() || o.isRefused()):
 		case o.Key >= 0:
 			c.addToKey(o)
 		default:
@@ -114,11 +113,10 @@ func (c *checker) addToKey(o *Operation) {
 
 // checkResponse applies the checks that need no ordering of operations.
 func (c *checker) checkResponse(o *Operation) {
-	isNameResult := o.Workload == "name" && (o.Status == 404 || o.Status == 409)
 	switch {
 	case o.Malformed != "":
 		c.reportViolation(cmp.Or(o.Violation, "corrupt_response"), o, "%s", o.Malformed)
-	case o.isSuccess() || isNameResult || o.isCanceled():
+	case o.isSuccess() || o.isStateRejection() || o.isCanceled() || o.SnapshotStart != 0 && o.Status == 412:
 	case o.IsAudit:
 		c.reportViolation("audit_incomplete", o, "final read failed")
 	case !o.isTransientError():
@@ -185,6 +183,7 @@ func (c *checker) searchLinearization(model porcupine.Model, history []porcupine
 		return true
 	case porcupine.Unknown:
 		// Many concurrent reads make the search exponential. All writes with any subset of the reads must be linearizable too.
+		// Conditions need the reads of their versions.
 		if !isReduced {
 			c.mutex.Lock()
 			c.summary.ReducedKeyCount++
@@ -193,7 +192,7 @@ func (c *checker) searchLinearization(model porcupine.Model, history []porcupine
 				var reducedHistory []porcupine.Operation
 				var reducedOperations []*Operation
 				for i, o := range operations {
-					if o.isWrite() || i%readSubsetCount == subset {
+					if o.isWrite() || o.Kind == "get_versions" || i%readSubsetCount == subset {
 						reducedHistory, reducedOperations = append(reducedHistory, history[i]), append(reducedOperations, o)
 					}
 				}
@@ -270,6 +269,9 @@ func (c *checker) checkCollectionReads(name string, reads []*Operation) {
 					lowest, highest = min(lowest, write.version), max(highest, write.version)
 				}
 			}
+			if o.Kind == "count_groups" || o.Kind == "scan" {
+				c.checkBlockCount(o, key, lowest == 0, highest != 0)
+			}
 			if highest != 0 {
 				maximumCount += blockSize
 			}
@@ -288,6 +290,7 @@ func (c *checker) checkCollectionReads(name string, reads []*Operation) {
 			if o.RowCount < minimumCount || o.RowCount > maximumCount {
 				c.reportViolation("count_mismatch", o, "expected a count from %d to %d", minimumCount, maximumCount)
 			}
+		case o.Query == nil:
 		case len(o.Returned) < min(resultCount, minimumCount):
 			c.reportViolation("short_result", o, "collection has at least %d rows", minimumCount)
 		case isRandomQuery(o):

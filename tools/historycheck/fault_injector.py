@@ -213,6 +213,12 @@ class FaultInjector:
             ),
         )
 
+    def inject_damage_two_checkpoints(self) -> None:
+        self.crash_nodes(
+            [self.select_node("log"), self.select_node("log")],
+            lambda name: self.damage_files(name, "state/checkpoint/*.sst"),
+        )
+
     def inject_damage_caches(self) -> None:
         self.crash_nodes(
             [self.select_node("query"), self.select_node("compactor")],

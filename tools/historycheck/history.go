@@ -34,13 +34,15 @@ type Header struct {
 // Row is a record as sent or as returned. Vector, Document and Metadata hold the ID of the
 // operation that wrote the field, or 0 if the field is absent.
 type Row struct {
-	Key      int                     `json:"key,omitempty"`
-	Index    int                     `json:"index"`
-	Vector   int64                   `json:"vector,omitempty"`
-	Document int64                   `json:"document,omitempty"`
-	Metadata [metadataKeyCount]int64 `json:"metadata,omitzero"`
-	Label    int64                   `json:"label,omitempty"`
-	Distance float64                 `json:"distance,omitempty"`
+	Key           int                     `json:"key,omitempty"`
+	Index         int                     `json:"index"`
+	Vector        int64                   `json:"vector,omitempty"`
+	Document      int64                   `json:"document,omitempty"`
+	Metadata      [metadataKeyCount]int64 `json:"metadata,omitzero"`
+	Label         int64                   `json:"label,omitempty"`
+	Counter       int64                   `json:"counter,omitempty"`
+	RecordVersion int64                   `json:"record_version,omitempty"`
+	Distance      float64                 `json:"distance,omitempty"`
 }
 
 // Operation is one request and its response. Times are nanoseconds of one monotonic clock.
@@ -65,6 +67,10 @@ type Operation struct {
 	Query      *Row  `json:"query,omitempty"`      // Vector and Index determine the query vector
 
 	Limit int `json:"limit,omitempty"` // limit of a delete by filter, or the tenant's max_collections
+	// IfVersions has the required Row.RecordVersion by Row.Index, or 0 for a record that must be absent.
+	IfVersions map[int]int64 `json:"if_versions,omitempty"`
+	// SnapshotStart is the start of the read whose token a transaction has.
+	SnapshotStart int64 `json:"snapshot_start,omitempty"`
 	// ExpectedStatus is the only status, apart from transient errors, that a key request may get.
 	ExpectedStatus int `json:"expected_status,omitempty"`
 	// Violation is the kind of violation that Malformed describes, if an online check has found it.
@@ -76,14 +82,16 @@ type Operation struct {
 	headers map[string]string
 	timeout time.Duration
 
-	Returned []Row   `json:"returned,omitempty"`
-	Versions []int64 `json:"versions,omitempty"` // distinct writers of a block read or name read
-	RowCount int     `json:"row_count,omitempty"`
+	Returned []Row       `json:"returned,omitempty"`
+	Versions []int64     `json:"versions,omitempty"` // distinct writers of a block read or name read
+	RowCount int         `json:"row_count,omitempty"`
+	Counts   map[int]int `json:"counts,omitempty"` // row counts by label or block
 }
 
 func (o *Operation) isWrite() bool {
 	switch o.Kind {
 	case "get", "query", "count", "lookup", "lookup_id", "list", "list_bin", "list_databases", "usage", "page", "scan",
+		"get_versions", "get_ordered", "count_groups", "search",
 		"use_key", "use_revoked_key", "use_foreign_key", "use_foreign_id", "use_rate_quota":
 		return false
 	}
@@ -103,6 +111,11 @@ func (o *Operation) isTransientError() bool {
 }
 
 func (o *Operation) isCanceled() bool { return o.IsKeyed && o.Status == 409 }
+
+// isStateRejection reports whether the status of o states a fact that the model must confirm.
+func (o *Operation) isStateRejection() bool {
+	return o.Workload == "name" && (o.Status == 404 || o.Status == 409) || o.IfVersions != nil && o.Status == 409 && !o.IsKeyed
+}
 
 func (o *Operation) setViolation(kind, format string, arguments ...any) {
 	o.Violation, o.Malformed = kind, fmt.Sprintf(format, arguments...)

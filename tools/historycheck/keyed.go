@@ -21,6 +21,8 @@ type keyedWrite struct {
 	settlement settlement
 }
 
+type writeResponse struct{ Deleted, Patched int }
+
 // settlement combines the answers to the attempts and cancellations of one keyed write.
 type settlement struct {
 	// endTime is the end of the first answer that settled the outcome, or 0.
@@ -118,11 +120,11 @@ func (w *workload) sendKeyedWrite(o *Operation, collectionPath, route string, bo
 		o.Status = statusNoResponse
 		o.setViolation("unsettled_write", "no attempt settled the outcome within %v", 3*w.auditTimeout)
 	case result.isApplied:
-		var response struct{ Deleted int }
+		var response writeResponse
 		if err := json.Unmarshal([]byte(result.body), &response); err != nil {
 			o.Malformed = err.Error()
 		}
-		o.End, o.Status, o.RowCount = result.endTime, result.status, response.Deleted
+		o.End, o.Status, o.RowCount = result.endTime, result.status, response.Deleted+response.Patched
 	default:
 		o.End, o.Status = result.endTime, 409
 	}
@@ -134,7 +136,11 @@ func (w *workload) sendWrite(o *Operation, collectionID, route string, body obje
 		w.sendKeyedWrite(o, "/"+collectionID, route, body)
 		return
 	}
-	var response struct{ Deleted int }
-	w.sendRequest(o, "POST", "/"+collectionID+"/"+route, body, &response)
-	o.RowCount = response.Deleted
+	w.sendUnkeyedWrite(o, collectionID, route, body)
+}
+
+func (r *recorder) sendUnkeyedWrite(o *Operation, collectionID, route string, body object) {
+	var response writeResponse
+	r.sendRequest(o, "POST", "/"+collectionID+"/"+route, body, &response)
+	o.RowCount = response.Deleted + response.Patched
 }

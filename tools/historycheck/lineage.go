@@ -214,7 +214,11 @@ func (l *lineageClient) runStep() {
 		l.finishOperation(o)
 	}
 	l.lookUpIDs()
-	l.verifyRows(l.copies[rand.IntN(len(l.copies))])
+	verified := l.copies[rand.IntN(len(l.copies))]
+	if l.verifyRows(verified); l.hasExtensions {
+		l.verifyOrderedPages(verified)
+		l.verifyKeywordSearch(verified)
+	}
 }
 
 func (w *workload) runLineageClient(ctx context.Context) {

@@ -249,11 +249,13 @@ class LocalCluster:
             return False
         return True
 
-    def run_command(self, *arguments: str) -> str:
-        result = subprocess.run(
+    def run_process(
+        self, arguments: list[str], timeout_seconds: int
+    ) -> subprocess.CompletedProcess[str]:
+        return subprocess.run(
             [
                 "timeout",
-                "90",
+                str(timeout_seconds),
                 self.binary,
                 *arguments,
                 "--data-dir",
@@ -263,6 +265,9 @@ class LocalCluster:
             check=False,
             text=True,
         )
+
+    def run_command(self, *arguments: str) -> str:
+        result = self.run_process(list(arguments), 90)
         return result.stdout + result.stderr
 
     def start_recorder(self, flags: list[str]) -> None:

@@ -26,7 +26,7 @@ type options struct {
 	laneReadDelay, readPause                   time.Duration
 	lineageRowCount                            int
 	recycleAge                                 time.Duration
-	hasTenants, hasKeyedWrites                 bool
+	hasTenants, hasKeyedWrites, hasExtensions  bool
 }
 
 func exitWithError(err error) {
@@ -81,6 +81,7 @@ func main() {
 	flag.IntVar(&settings.lineageRowCount, "lineage-rows", 16000, "rows of the collection that is forked and restored")
 	flag.DurationVar(&settings.recycleAge, "recycle-age", 12*time.Hour, "the cluster's --recycle-age")
 	flag.BoolVar(&settings.hasKeyedWrites, "keyed", true, "send keyed writes; --idempotency-age must outlast every fault")
+	flag.BoolVar(&settings.hasExtensions, "extensions", true, "send filtered counts, ordered gets, searches, patches, conditional writes and transactions")
 	flag.Parse()
 
 	if *endpoints != "" {

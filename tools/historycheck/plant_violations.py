@@ -18,13 +18,15 @@ from typing import Any
 
 from local_cluster import LocalCluster
 
-PLANT_COUNT = 20
+PLANT_COUNT = 200
 Response = tuple[int, bytes]
-Plant = Callable[[Callable[[], Response]], Response]
+# A Forward takes an optional function that modifies the decoded request.
+Forward = Callable[..., Response]
+Plant = Callable[[Forward], Response]
 
 
 def change_response(change: Callable[[Any], Any]) -> Plant:
-    def plant(forward: Callable[[], Response]) -> Response:
+    def plant(forward: Forward) -> Response:
         status, content = forward()
         response = json.loads(content)
         return (
@@ -36,9 +38,17 @@ def change_response(change: Callable[[Any], Any]) -> Plant:
     return plant
 
 
+def raise_scores(response: Any) -> None:
+    response["scores"] = [[score + 0.01 for score in response["scores"][0]]]
+
+
 def drop_nearest_rows(response: Any) -> None:
     for column in ("ids", "documents", "metadatas", "distances"):
         del response[column][0][:1]
+
+
+def change_request(change: Callable[[Any], Any]) -> Plant:
+    return lambda forward: forward(change)
 
 
 # name: (expected violation prefix, method, path suffix, body part, function of the call that forwards the request)
@@ -139,6 +149,89 @@ PLANTS: dict[str, tuple[str, str, str, bytes, Plant]] = {
         b"lineage-",
         lambda forward: (200, b"{}"),
     ),
+}
+# These run with blocks and -extensions, which would leave the others too few requests.
+EXTENSION_PLANTS: dict[str, tuple[str, str, str, bytes, Plant]] = {
+    "extension_control": PLANTS["control"],
+    "double_increment": (
+        "not_linearizable_group",
+        "POST",
+        "/patch",
+        b"",
+        change_request(lambda request: request.update(increment={"counter": 2})),
+    ),
+    "ignored_condition": (
+        "not_linearizable_group",
+        "POST",
+        "",
+        b"if_versions",
+        change_request(lambda request: request.pop("if_versions")),
+    ),
+    "ignored_read_token": (
+        "not_linearizable_group",
+        "POST",
+        "/commit",
+        b"",
+        change_request(lambda request: request.update(read_token=None, read_ids=[])),
+    ),
+    "false_conflict": (
+        "not_linearizable_group",
+        "POST",
+        "",
+        b"if_versions",
+        lambda forward: (409, b"{}"),
+    ),
+    "unrepeatable_read": (
+        "snapshot_mismatch",
+        "POST",
+        "/conditional/get",
+        b"read_token",
+        change_request(lambda request: request.pop("read_token")),
+    ),
+    "ignored_count_filter": (
+        "not_linearizable_group",
+        "POST",
+        "/count",
+        b'{"label":',
+        change_request(lambda request: request.pop("where")),
+    ),
+    "missing_group": (
+        "invalid_groups",
+        "POST",
+        "/count",
+        b"group_by",
+        change_response(
+            lambda response: response.update(groups=response["groups"][1:])
+        ),
+    ),
+    "ignored_order": (
+        "not_linearizable_group",
+        "POST",
+        "/get",
+        b'"key":"label"',
+        change_request(lambda request: request.pop("order_by")),
+    ),
+    "skipped_cursor_row": (
+        "scan_mismatch",
+        "POST",
+        "/get",
+        b'"key":"#id"',
+        change_response(lambda response: response.update(ids=response["ids"][1:])),
+    ),
+    "bm25_score": (
+        "bm25_mismatch",
+        "POST",
+        "/search",
+        b"$bm25",
+        change_response(raise_scores),
+    ),
+    "knn_score": (
+        "distance_mismatch",
+        "POST",
+        "/search",
+        b"$knn",
+        change_response(raise_scores),
+    ),
     "status_500": (
         "unexpected_status",
         "POST",
@@ -147,6 +240,7 @@ PLANTS: dict[str, tuple[str, str, str, bytes, Plant]] = {
         lambda forward: (500, b"{}"),
     ),
 }
+PLANTS.update(EXTENSION_PLANTS)
 
 
 def run_plant(cluster: LocalCluster, name: str, port: int) -> bool:
@@ -157,11 +251,16 @@ def run_plant(cluster: LocalCluster, name: str, port: int) -> bool:
         def handle_request(self) -> None:
             body = self.rfile.read(int(self.headers.get("content-length", 0)))
 
-            def forward() -> tuple[int, bytes]:
+            def forward(change: Callable[[Any], Any] | None = None) -> Response:
+                content = body
+                if change:
+                    change(request := json.loads(body))
+                    content = json.dumps(request).encode()
+                    self.headers.replace_header("content-length", str(len(content)))
                 connection = http.client.HTTPConnection(
                     cluster.endpoints[0].removeprefix("http://")
                 )
-                connection.request(self.command, self.path, body, dict(self.headers))
+                connection.request(self.command, self.path, content, dict(self.headers))
                 response = connection.getresponse()
                 return response.status, response.read()
 
@@ -187,7 +286,9 @@ def run_plant(cluster: LocalCluster, name: str, port: int) -> bool:
         ).serve_forever,
         daemon=True,
     ).start()
-    flags = f"-endpoints 127.0.0.1:{port} -duration 8s -small-collections 1 -large-collections 0 -lanes 1x300 -abandoning-clients 0 -delay 30ms"
+    flags = f"-endpoints 127.0.0.1:{port} -duration 15s -small-collections 1 -lanes 1x300 -abandoning-clients 0 -delay 30ms"
+    has_extensions = name in EXTENSION_PLANTS
+    flags += f" -extensions={has_extensions} -large-collections {int(has_extensions)} -blocks 10"
     output = subprocess.run(
         [
             os.environ["HISTORY_BINARY"],

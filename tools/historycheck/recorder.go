@@ -153,6 +153,7 @@ type getResponse struct {
 	Embeddings [][]float32
 	Documents  []string
 	Metadatas  []map[string]int64
+	Versions   []int64
 }
 
 // decodeRows sets o.Malformed if an embedding differs from the one that its metadata names.
@@ -165,6 +166,9 @@ func (r *recorder) decodeRows(o *Operation, response getResponse) (rows []Row) {
 	for i, id := range response.IDs {
 		metadata := response.Metadatas[i]
 		row := Row{Vector: metadata["vector"], Label: metadata["label"], Metadata: [...]int64{metadata["m0"], metadata["m1"], metadata["m2"]}}
+		if row.Counter = metadata["counter"]; i < len(response.Versions) {
+			row.RecordVersion = response.Versions[i]
+		}
 		_, err := fmt.Sscanf(id, o.Workload+"-%d-%d", &row.Key, &row.Index)
 		if err == nil && response.Documents[i] != "" {
 			_, err = fmt.Sscanf(response.Documents[i], "document %d", &row.Document)
@@ -202,33 +206,36 @@ func (r *recorder) sendGet(o *Operation, collectionID string, body object) {
 	}
 }
 
+// sendQuery uses the route that o.Kind names: query or search.
 func (r *recorder) sendQuery(o *Operation, collectionID string, where any) {
 	var response struct {
-		IDs        [1][]string
-		Embeddings [1][][]float32
-		Documents  [1][]string
-		Metadatas  [1][]map[string]int64
-		Distances  [1][]float64
+		IDs               [1][]string
+		Embeddings        [1][][]float32
+		Documents         [1][]string
+		Metadatas         [1][]map[string]int64
+		Distances, Scores [1][]float64
 	}
+	vector := generateVector(o.Query.Vector, o.Query.Index, r.dimension)
 	body := object{
-		"query_embeddings": [][]float32{generateVector(o.Query.Vector, o.Query.Index, r.dimension)}, "n_results": resultCount,
+		"query_embeddings": [][]float32{vector}, "n_results": resultCount,
 		"where": where, "include": []string{"embeddings", "documents", "metadatas", "distances"},
 	}
-	if !r.sendRequest(o, "POST", "/"+collectionID+"/query", body, &response) {
+	distances := &response.Distances[0]
+	if o.Kind == "search" {
+		distances, body = &response.Scores[0], object{"searches": []object{{
+			"filter": where, "rank": object{"$knn": object{"query": vector, "limit": resultCount}},
+			"select": object{"keys": []string{"#embedding", "#document", "#metadata", "#score"}},
+		}}}
+	}
+	if !r.sendRequest(o, "POST", "/"+collectionID+"/"+o.Kind, body, &response) {
 		return
 	}
-	o.Returned = r.decodeRows(o, getResponse{response.IDs[0], response.Embeddings[0], response.Documents[0], response.Metadatas[0]})
-	if len(response.Distances[0]) != len(o.Returned) {
+	o.Returned = r.decodeRows(o, getResponse{response.IDs[0], response.Embeddings[0], response.Documents[0], response.Metadatas[0], nil})
+	if len(*distances) != len(o.Returned) {
 		o.Malformed = "distances and ids have different lengths"
 		return
 	}
 	for i := range o.Returned {
-		o.Returned[i].Distance = response.Distances[0][i]
+		o.Returned[i].Distance = (*distances)[i]
 	}
-}
-
-func (r *recorder) sendDelete(o *Operation, collectionID string, body object) {
-	var response struct{ Deleted int }
-	r.sendRequest(o, "POST", "/"+collectionID+"/delete", body, &response)
-	o.RowCount = response.Deleted
 }

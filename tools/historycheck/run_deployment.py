@@ -14,6 +14,7 @@ from pathlib import Path
 import analyze_faults
 from fault_injector import FaultInjector
 from local_cluster import LocalCluster, log_event
+from resharder import Resharder
 
 DEPLOYMENTS = {
     "servers": "--servers 6 --pool-servers 2",
@@ -42,6 +43,7 @@ def run_deployment() -> int:
     parser.add_argument("--proxy", action="store_true")
     parser.add_argument("--tmpfs", action="store_true")
     parser.add_argument("--faults")
+    parser.add_argument("--reshard", type=int, metavar="MAXIMUM_SHARD_COUNT")
     parser.add_argument("--cluster-flags", default="")
     parser.add_argument("--recorder-flags", default="")
     arguments = parser.parse_args()
@@ -81,9 +83,13 @@ def run_deployment() -> int:
         ]
     )
     time.sleep(3)
+    resharder = Resharder(cluster, arguments.reshard) if arguments.reshard else None
     counts, error = injector.run_schedule(
         arguments.seconds, arguments.faults.split(",") if arguments.faults else kinds
     )
+    if resharder:
+        resharder.stop_commands()
+        error = error or resharder.finish_moves()
     log_event(f"faults={dict(counts)} error={error}")
     (cluster.directory / "status.txt").write_text(
         cluster.run_command("cluster", "status")

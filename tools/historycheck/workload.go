@@ -172,6 +172,13 @@ func (w *workload) writeGroup(c *collection, endpoint int) *Operation {
 	return o
 }
 
+func (w *workload) selectQueryRoute() string {
+	if w.hasExtensions && rand.IntN(2) == 0 {
+		return "search"
+	}
+	return "query"
+}
+
 func (w *workload) readGroup(c *collection, endpoint int) *Operation {
 	o := w.createOperation(c.name, "group", c.groups.selectKey(false), "get", endpoint)
 	switch rand.IntN(3) {
@@ -181,7 +188,7 @@ func (w *workload) readGroup(c *collection, endpoint int) *Operation {
 		o.Label = rand.Int64N(3)
 		w.sendGet(o, c.id, object{"where": buildGroupFilter(o)})
 	default:
-		o.Kind, o.Label, o.Query = "query", rand.Int64N(2), &Row{Vector: o.ID}
+		o.Kind, o.Label, o.Query = w.selectQueryRoute(), rand.Int64N(2), &Row{Vector: o.ID}
 		w.sendQuery(o, c.id, buildGroupFilter(o))
 	}
 	return o
@@ -194,7 +201,7 @@ func (w *workload) selectBlock() int {
 }
 
 func (w *workload) queryBlocks(c *collection, endpoint int, target *Row) *Operation {
-	o := w.createOperation(c.name, "block", -1, "query", endpoint)
+	o := w.createOperation(c.name, "block", -1, w.selectQueryRoute(), endpoint)
 	if o.Query = target; target == nil {
 		o.Query = &Row{Vector: o.ID}
 	}
@@ -325,6 +332,14 @@ func (w *workload) runLoad(ctx context.Context) {
 					startClient(w.delay, func() *Operation { return w.writeGroup(c, endpoint) })
 					startClient(w.delay, func() *Operation { return w.readGroup(c, endpoint) })
 				}
+			}
+			if c.hasGroups && w.hasExtensions {
+				startClient(4*w.delay, func() *Operation { return w.patchGroup(c, endpoint) })
+				startClient(w.delay, func() *Operation { return w.readThenWriteGroup(c, endpoint) })
+				startClient(2*w.delay, func() *Operation { return w.countOrSortGroup(c, endpoint) })
+			}
+			if c.hasBlocks && w.hasExtensions {
+				startClient(8*w.delay, func() *Operation { return w.countOrScanBlocks(c, endpoint) })
 			}
 			if c.hasBlocks {
 				startClient(8*w.delay, func() *Operation { return w.writeBlock(c, endpoint) })
