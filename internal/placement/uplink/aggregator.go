@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -21,7 +22,11 @@ const (
 	MaxRepeatInterval = BatchInterval - 2*lingerDuration
 	// lingerDuration lets the senders of one batch join the next.
 	lingerDuration = 10 * time.Millisecond
+	// rootLingerDuration lets the linearizable reads of one phase share a read of the system shard.
+	rootLingerDuration = time.Millisecond
 )
+
+var errBatchFailed = errors.New("a batch of reads of the system shard has failed")
 
 // batch holds distinct requests. It is sent after the last one has joined, so equal linearizable reads can share a reply.
 type batch struct {
@@ -56,13 +61,26 @@ func (a *aggregator) findParent() statemachine.ShardID {
 // handleRequests returns one reply per request, or nil after a failure.
 func (a *aggregator) handleRequests(ctx context.Context, requests []request) [][]byte {
 	if a.shard == statemachine.SystemShard {
-		return a.sendRequests(ctx, a.shard, requests)
+		return executeRequests(requests, func(executed request) ([]byte, error) {
+			if executed.Mode != modeLinearizable {
+				return executed.readDirectly(ctx, a.log)
+			}
+			if replies := a.sendInBatch(ctx, executed); replies != nil {
+				return replies[0], nil
+			}
+			return nil, errBatchFailed
+		})
 	}
 	if len(requests) == 1 && requests[0].Mode == modeWatch {
 		shared, _, _ := a.watches.Do(string(wire.Marshal(requests)), func() (any, error) { return a.sendRequests(ctx, a.findParent(), requests), nil })
 		replies, _ := shared.([][]byte)
 		return replies
 	}
+	return a.sendInBatch(ctx, requests...)
+}
+
+// sendInBatch has the result of handleRequests.
+func (a *aggregator) sendInBatch(ctx context.Context, requests ...request) [][]byte {
 	joined, indexes := a.joinBatch(requests)
 	select {
 	case <-joined.done:
@@ -79,24 +97,31 @@ func (a *aggregator) handleRequests(ctx context.Context, requests []request) [][
 	return replies
 }
 
-// sendRequests forwards requests to parent, or executes them if this is the root. It returns nil after a failure.
-func (a *aggregator) sendRequests(ctx context.Context, parent statemachine.ShardID, requests []request) (replies [][]byte) {
-	var err error
-	if parent != a.shard {
-		replies, err = forwardRequests(ctx, a.log, parent, requests...)
-	} else {
-		var reads errgroup.Group
-		replies = make([][]byte, len(requests))
-		for index := range requests {
-			reads.Go(func() (err error) {
-				replies[index], err = requests[index].readDirectly(ctx, a.log)
-				return err
-			})
-		}
-		err = reads.Wait()
+// sendRequests forwards requests to parent, or executes them if this is the root. It returns nil after a failure. Each
+// sender then repeats its read directly, and gets its own error.
+func (a *aggregator) sendRequests(ctx context.Context, parent statemachine.ShardID, requests []request) [][]byte {
+	if parent == a.shard || a.shard == statemachine.SystemShard {
+		return executeRequests(requests, func(executed request) ([]byte, error) { return executed.readDirectly(ctx, a.log) })
 	}
+	replies, err := forwardRequests(ctx, a.log, parent, requests...)
 	if err != nil {
-		return nil // Each sender repeats its read directly, and gets its own error.
+		return nil
+	}
+	return replies
+}
+
+// executeRequests runs requests concurrently, and returns nil if one fails.
+func executeRequests(requests []request, execute func(request) ([]byte, error)) [][]byte {
+	var reads errgroup.Group
+	replies := make([][]byte, len(requests))
+	for index := range requests {
+		reads.Go(func() (err error) {
+			replies[index], err = execute(requests[index])
+			return err
+		})
+	}
+	if reads.Wait() != nil {
+		return nil
 	}
 	return replies
 }
@@ -133,7 +158,9 @@ func (a *aggregator) runBatches(ctx context.Context) {
 			return
 		}
 		parent, delay := a.findParent(), lingerDuration
-		if parent == statemachine.SystemShard {
+		if a.shard == statemachine.SystemShard {
+			delay = rootLingerDuration
+		} else if parent == statemachine.SystemShard {
 			// Cells with synchronized clocks share one phase, and so one confirmation of the system shard's leadership.
 			delay = time.Until(sendTime.Add(BatchInterval - time.Duration(sendTime.UnixNano())%BatchInterval))
 		}
