@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/identity"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -94,7 +96,7 @@ func newAcceptLossCommand(connection *connectionFlags) *cobra.Command {
 		"all log nodes and compactors are stopped: accept whatever the log disks lack at their next start")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		data.connectionFlags = *connection
-		acceptance.output = command.OutOrStdout()
+		acceptance.startTime, acceptance.output = time.Now(), command.OutOrStdout()
 		acceptance.logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 		if isOffline {
 			return acceptance.acceptAllLosses(command.Context(), data)
@@ -108,6 +110,7 @@ func newAcceptLossCommand(connection *connectionFlags) *cobra.Command {
 
 // lossAcceptance runs `cluster accept-loss`.
 type lossAcceptance struct {
+	startTime         time.Time
 	output            io.Writer
 	logger            *slog.Logger
 	skipsVerification bool
@@ -200,6 +203,9 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 // finishRecovery waits until the system shard serves, and then verifies the collections.
 func (a lossAcceptance) finishRecovery(ctx context.Context, cluster backup.Cluster) error {
 	_, err := statemachine.ReadVersion(ctx, cluster.Log, statemachine.SystemShard)
+	if err == nil && !a.skipsVerification {
+		err = waitForSlotOwners(ctx, shardclient.NewClient(cluster.Log))
+	}
 	if err != nil {
 		return fmt.Errorf("the cluster still waits; see 'logvec cluster status': %w", err)
 	}
@@ -207,7 +213,7 @@ func (a lossAcceptance) finishRecovery(ctx context.Context, cluster backup.Clust
 		return nil
 	}
 	a.printLine("The cluster serves again. Checking for unreadable collections; an interrupt stops only this check.")
-	return verifyCluster(ctx, cluster, "", a.output)
+	return verifyCluster(ctx, cluster, "", a.startTime, a.output)
 }
 
 func announceHistory(

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -38,13 +39,15 @@ func newVerifyCommand() *cobra.Command {
 				return writeVerifyReport(output, &report, err)
 			})
 		}
-		return data.runWithCluster(ctx, func(cluster backup.Cluster) error { return verifyCluster(ctx, cluster, tenantName, output) })
+		return data.runWithCluster(ctx, func(cluster backup.Cluster) error {
+			return verifyCluster(ctx, cluster, tenantName, time.Time{}, output)
+		})
 	}
 	return command
 }
 
-// verifyCluster checks every tenant if tenantName is empty.
-func verifyCluster(ctx context.Context, cluster backup.Cluster, tenantName string, output io.Writer) error {
+// verifyCluster checks every tenant if tenantName is empty. lossTime is that of listLostCollections.
+func verifyCluster(ctx context.Context, cluster backup.Cluster, tenantName string, lossTime time.Time, output io.Writer) error {
 	tenants, names := tenant.NewClient(tenant.Config{Client: cluster.Log}), catalog.NewClient(cluster.Log)
 	defer tenants.Close()
 	if tenantName != "" {
@@ -62,7 +65,15 @@ func verifyCluster(ctx context.Context, cluster backup.Cluster, tenantName strin
 			report.Damages[index].CollectionName = found.Name
 		}
 	}
-	return writeVerifyReport(output, &report, err)
+	var lost []verify.Damage
+	if err == nil {
+		lost, err = listLostCollections(ctx, cluster.Log, tenants, tenantName, lossTime)
+	}
+	err = writeVerifyReport(output, &report, errors.Join(err, writeDamages(output, "LOST", lost)))
+	if len(lost) > 0 {
+		err = errors.Join(err, fmt.Errorf("%d collections are lost", len(lost)))
+	}
+	return err
 }
 
 func writeDamages(output io.Writer, outcome string, damages []verify.Damage) (err error) {

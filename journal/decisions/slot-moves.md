@@ -36,6 +36,7 @@ The options below were compared by reading the code. Only the chosen ones were b
 |---|---|---|
 | After `accept-loss` across a move, a running query node wrote new collections into the wrong shard | Its table only took higher epochs, and a shard without a table accepted every ID | Each map replaces a node's table. Every shard checks the slot |
 | A source that was rolled back deleted blobs of its intact target | It had forgotten the grants. My first repair ran later and only fixed ownership, so it would also have dropped the writes that the source had acknowledged meanwhile | A shard asks all others before it starts a history. A marker in the object store spares clusters that never moved a slot |
+| A target that was rolled back lost its collections silently | `verify` only read what the shards had | A shard records the slots that it gets without a copy, and `accept-loss` names their collections from the catalogs |
 | A collection with 200,000 idempotency keys stalled its writes | All keys were in the copy of the frozen slot | They are copied in pages before the freeze |
 
 ## Not built: removing an emptied Raft group

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -95,6 +96,28 @@ func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, data
 			return collections, nil
 		}
 	}
+}
+
+// VisitCollections visits the collections of all databases of a tenant, without a request to their data shards.
+func (c *Client) VisitCollections(
+	ctx context.Context, owner *tenant.Tenant, visit func(reference collection.Reference, name string) error,
+) error {
+	databases, err := c.ListDatabases(ctx, owner, 0, -1)
+	for _, database := range databases {
+		pages := newListing(newRequest(owner, database.Name), 0, -1)
+		for result := (reply{IsIncomplete: true}); err == nil && result.IsIncomplete; {
+			result, err = c.sendLargeRead(ctx, readCollectionPage, &pages.next)
+			for index := 0; err == nil && index < len(result.Collections); index++ {
+				listed := &result.Collections[index]
+				pages.next.AfterName = listed.Name
+				err = visit(collection.Reference{Tenant: owner.Name, Database: database.Name, ID: listed.ID}, listed.Name)
+			}
+		}
+		if errcode.GetCode(err) == errcode.NotFound {
+			err = nil // The database was deleted meanwhile.
+		}
+	}
+	return err
 }
 
 // describePage is completeCollections, except that a collection stays in the page if its creation cannot be finished now.

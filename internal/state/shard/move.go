@@ -165,7 +165,7 @@ func (m *Machine) releaseSlots(run slottable.Run, foundingShardCount int, now st
 }
 
 func (m *Machine) assignSlots(assignment shardproto.Assignment, now statemachine.Time) (shardproto.Empty, error) {
-	activated, lost, err := m.slots.AssignSlots(&assignment, m.blobs.GetHistory())
+	activated, lost, err := m.slots.AssignSlots(&assignment, m.blobs.GetHistory(), now)
 	for _, run := range lost {
 		m.releaseSlots(run, assignment.FoundingShardCount, now)
 	}

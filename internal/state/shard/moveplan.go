@@ -66,7 +66,7 @@ func (m *Machine) readSlots(poll shardproto.SlotPoll, query *statemachine.Query)
 		defer o.mutex.Unlock()
 		o.order, o.endTime = *poll.Order, query.Time+orderLifetime
 	}
-	status := m.slots.GetStatus()
+	status := m.slots.GetStatus(query.Time)
 	status.History = m.blobs.GetHistory()
 	return status, nil
 }

@@ -20,6 +20,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -45,13 +46,15 @@ type storedState struct {
 	LastSequence       shardproto.MoveSequence `cbor:",omitempty"`
 	Move               *shardproto.Move        `cbor:",omitempty"`
 	// Releases includes those of the last returnDelay.
-	Releases []release `cbor:",omitempty"`
+	Releases []timedRange `cbor:",omitempty"`
+	// Losses are the slots that the shard has got without their state.
+	Losses []timedRange `cbor:",omitempty"`
 	// Copies and DecidedSequences are keyed by the source.
 	Copies           map[statemachine.ShardID]*Copy                   `cbor:",omitempty"`
 	DecidedSequences map[statemachine.ShardID]shardproto.MoveSequence `cbor:",omitempty"`
 }
 
-type release struct {
+type timedRange struct {
 	Slots slottable.Range
 	Time  statemachine.Time
 }
@@ -90,12 +93,16 @@ func (t *Table) GetOwnership() shardproto.Ownership {
 }
 
 // GetStatus answers shardproto.ReadSlots.
-func (t *Table) GetStatus() shardproto.SlotStatus {
+func (t *Table) GetStatus(now statemachine.Time) shardproto.SlotStatus {
 	sequences := map[statemachine.ShardID]shardproto.MoveSequence{}
 	for source, installed := range t.state.Copies {
 		sequences[source] = installed.Transfer.Sequence
 	}
-	return shardproto.SlotStatus{Ownership: t.GetOwnership(), Move: t.state.Move, InstalledSequences: sequences}
+	status := shardproto.SlotStatus{Ownership: t.GetOwnership(), Move: t.state.Move, InstalledSequences: sequences}
+	for _, lost := range t.state.Losses {
+		status.Losses = append(status.Losses, shardproto.SlotLoss{Slots: lost.Slots, Age: time.Duration(now - lost.Time)})
+	}
+	return status
 }
 
 // GetMovePlan returns the replicated part of the plan.
@@ -234,8 +241,8 @@ func (t *Table) DecideMove(isInstalled bool, now statemachine.Time) shardproto.M
 	move.Phase, t.isDirty = shardproto.PhaseAborted, true
 	if isInstalled {
 		move.Phase = shardproto.PhaseReleased
-		isExpired := func(released release) bool { return now-released.Time >= returnDelay }
-		t.state.Releases = append(slices.DeleteFunc(t.state.Releases, isExpired), release{move.Run.GetRange(), now})
+		isExpired := func(released timedRange) bool { return now-released.Time >= returnDelay }
+		t.state.Releases = append(slices.DeleteFunc(t.state.Releases, isExpired), timedRange{move.Run.GetRange(), now})
 		t.state.Table = t.state.Table.ReplaceRuns([]slottable.Run{move.Run})
 	}
 	return *move
@@ -244,7 +251,7 @@ func (t *Table) DecideMove(isInstalled bool, now statemachine.Time) shardproto.M
 // AssignSlots is step 4. It returns the copies to import, and the runs that the shard has lost. Only after an accepted
 // loss can it lose slots, or gain slots without a copy.
 func (t *Table) AssignSlots(
-	assignment *shardproto.Assignment, history statemachine.HistoryNumber,
+	assignment *shardproto.Assignment, history statemachine.HistoryNumber, now statemachine.Time,
 ) (activated []*Copy, lost []slottable.Run, _ error) {
 	table, err := t.SelectTable(assignment.FoundingShardCount)
 	if err != nil {
@@ -275,6 +282,12 @@ func (t *Table) AssignSlots(
 		}
 		if installed.Transfer.Sequence <= t.state.DecidedSequences[source] {
 			delete(t.state.Copies, source)
+		}
+	}
+	for _, run := range newer {
+		hasCopy := slices.ContainsFunc(activated, func(installed *Copy) bool { return installed.isActivatedBy(run) })
+		if run.Owner == t.shardID && table.FindRun(run.Start).Owner != t.shardID && !hasCopy {
+			t.state.Losses = append(t.state.Losses, timedRange{run.GetRange(), now})
 		}
 	}
 	t.storeTable(merged, assignment.FoundingShardCount)
