@@ -47,7 +47,9 @@ func (n *Node) collectLogReport() membership.LogReport {
 	logReport := membership.LogReport{Delay: health.Delay, CPUUsage: health.CPUUsage, SlowCause: string(health.SlowCause)}
 	logReport.Process = placement.Process(n.host.GetProcess())
 	for shard, replica := range n.getReplicas() {
-		logReport.LastShard = max(logReport.LastShard, shard)
+		if int64(shard) > n.shardCount.Load() {
+			logReport.AddedShards = append(logReport.AddedShards, shard)
+		}
 		status := replica.handle.GetStatus()
 		if !status.IsLeader {
 			continue

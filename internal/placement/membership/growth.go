@@ -198,7 +198,7 @@ func (m *machine) buildGrowthLocked(lastShard statemachine.ShardID, query *state
 		lastShard = max(lastShard, run.Owner)
 	}
 	change := ShardChange{FirstShard: statemachine.ShardID(len(reports))}
-	change.Added = m.planShardsLocked(reports, max(int(lastShard), growth.Target.ShardCount), query.Time)
+	change.Added = m.planShardsLocked(reports, lastShard, query.Time)
 	growth.HotShard = m.state.findHotShard(reports)
 	if growth.Slots == nil && change.Added == nil && growth.HotShard == nil && growth.History == 0 {
 		return growth
@@ -248,31 +248,39 @@ func (m *machine) planTargetLocked(now statemachine.Time) ShardTarget {
 	return automatic
 }
 
-// planShardsLocked returns the shards to add next, up to shardCount.
-func (m *machine) planShardsLocked(reports []leaderReport, shardCount int, now statemachine.Time) []placement.Assignment {
+// planShardsLocked returns the shards to add next. After an accepted loss, the system shard may lack shards up to
+// lastUsedShard. One that still exists must not get other founders.
+func (m *machine) planShardsLocked(
+	reports []leaderReport, lastUsedShard statemachine.ShardID, now statemachine.Time,
+) []placement.Assignment {
 	s, o := &m.state, &m.observations
-	// After an accepted loss, the system shard may lack a shard that exists. It must not get other founders.
-	isUnregistered := func(report ShardReport) bool { return int(report.Shard) >= len(reports) }
-	hasUnregistered := false
+	nextShard, endShard := len(reports), max(int(lastUsedShard), s.Growth.Target.ShardCount)+1
 	for name, received := range o.heartbeats {
 		for _, report := range received.Shards {
-			if int(report.Shard) == len(reports) && len(report.Voters) == s.ReplicationFactor {
+			if int(report.Shard) == nextShard && len(report.Voters) == s.ReplicationFactor {
 				return []placement.Assignment{{Cell: s.NodeCells[name], Replicas: report.Voters}}
 			}
 		}
-		hasUnregistered = hasUnregistered || slices.ContainsFunc(received.Shards, isUnregistered)
+		for _, shard := range received.AddedShards {
+			if int(shard) >= nextShard {
+				endShard = min(endShard, int(shard))
+			}
+		}
 	}
-	missingCount := min(shardCount+1-len(reports), maxFoundingsPerNode*s.countLogNodes()-len(s.Growth.Founders))
-	if missingCount <= 0 || hasUnregistered {
+	missingCount := min(endShard-nextShard, maxFoundingsPerNode*s.countLogNodes()-len(s.Growth.Founders))
+	if missingCount <= 0 {
 		return nil
 	}
-	nodes := m.buildObservationLocked(reports, now).Nodes
+	nodes, silentCount := m.buildObservationLocked(reports, now).Nodes, 0
 	for index := range nodes {
-		received, isKnown := o.heartbeats[nodes[index].Name]
-		if int(received.LastShard) >= len(reports) || !isKnown && !o.isDownLocked(s.Nodes[nodes[index].Name], now) {
-			return nil
+		node := &nodes[index]
+		if node.IsLive = node.IsLive && o.heartbeats[node.Name].Process != (placement.Process{}); !node.IsLive &&
+			s.Nodes[node.Name].State != StateDraining {
+			silentCount++
 		}
-		nodes[index].IsLive = nodes[index].IsLive && received.Process != placement.Process{}
+	}
+	if nextShard <= int(lastUsedShard) && silentCount >= s.ReplicationFactor {
+		return nil // Those nodes may have all of its replicas.
 	}
 	added := placement.PlanNewShards(&s.Layout, nodes, missingCount)
 	for index := range added {

@@ -139,6 +139,24 @@ func TestShardTargetFollowsJoinsAndDrainsUnlessItIsManual(t *testing.T) {
 	}
 }
 
+func TestLostShardsAreAddedAgainWithoutReplacingOneThatExists(t *testing.T) {
+	c := newGrownCluster(t, 3)
+	c.runSeconds(1)
+	voters := c.state.Targets[1]
+	survivor := heartbeat{Node: c.state.Nodes[voters[0]].Node, Build: version.GetBuild(), LogReport: LogReport{
+		Process: placement.Process{Incarnation: 1}, AddedShards: []statemachine.ShardID{32},
+		Shards: []ShardReport{{Shard: 32, Term: 1, Voters: voters}},
+	}}
+	c.readBody(readHeartbeat, wire.Marshal(survivor))
+	for range 3 {
+		growth := c.buildGrowthLocked(33, &statemachine.Query{Time: c.now, Version: version.Binary})
+		c.applyCommand(commandAddShards, growth.DueChange)
+	}
+	if founders := c.state.Growth.Founders; len(c.state.Targets) != 34 || founders[31] == nil || founders[32] != nil || founders[33] == nil {
+		t.Errorf("shard_count=%d with founders=%v, expected 33, and new shards 31 and 33", len(c.state.Targets)-1, founders)
+	}
+}
+
 // BenchmarkGrownCluster measures what grows with the cluster, after three servers have become many.
 func BenchmarkGrownCluster(b *testing.B) {
 	for _, serverCount := range []int{10, 100, 1000} {

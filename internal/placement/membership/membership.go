@@ -80,9 +80,9 @@ type ShardReport struct {
 type LogReport struct {
 	// Shards holds the shards that the node leads.
 	Shards []ShardReport `cbor:",omitempty"`
-	// Process lets the node found a shard. LastShard is the highest of which it has a replica.
-	Process   placement.Process    `cbor:",omitzero"`
-	LastShard statemachine.ShardID `cbor:",omitempty"`
+	// Process lets the node found a shard. AddedShards are those of its replicas that the cluster was not founded with.
+	Process     placement.Process      `cbor:",omitzero"`
+	AddedShards []statemachine.ShardID `cbor:",omitempty"`
 	// Delay and CPUUsage are those of placement.NodeObservation.
 	Delay    time.Duration `cbor:",omitempty"`
 	CPUUsage float64       `cbor:",omitempty"`

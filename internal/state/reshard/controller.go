@@ -85,7 +85,7 @@ func (c *controller) executeStep(ctx context.Context) error {
 	case growth.DueTarget != nil:
 		c.Logger.Info("setting the shard count", "shard_count", growth.DueTarget.ShardCount, "log_node_count", growth.DueTarget.NodeCount)
 		return c.membership.ReplaceShardTarget(ctx, growth.Target, *growth.DueTarget)
-	case growth.DueChange != nil:
+	case growth.DueChange != nil && (growth.History == 0 || !c.nextSurveyTime.IsZero()): // The survey reads the marker.
 		err = c.membership.ChangeShards(ctx, growth.DueChange)
 	}
 	if growth.IsShardReady == nil && len(c.watchedShards) == 0 {
