@@ -14,6 +14,8 @@ import (
 // a node with an empty disk.
 const lossPollInterval, maxLossPollCount = time.Second, 10
 
+var errNoRollback = errors.New("no log node waits with the reason 'rollback'; see 'logvec cluster status'")
+
 // collectLosses fails unless a log node reports a rollback. losses is empty if only the commit records are missing.
 // A shard reports its loss only after all nodes of its last recorded configuration have answered, also those that the
 // rolled-back disks do not know. undecided has the shards that still wait for one after maxLossPollCount polls.
@@ -34,7 +36,7 @@ func collectLosses(ctx context.Context, fetchWaitingReplicas func() []multiraft.
 		}
 		switch {
 		case !hasRollback:
-			return nil, nil, errors.New("no log node waits with the reason 'rollback'; see 'logvec cluster status'")
+			return nil, nil, errNoRollback
 		case pollCount > 0 && len(undecided) == 0 || pollCount == maxLossPollCount:
 			return losses, undecided, nil
 		case !clock.SleepFor(ctx, lossPollInterval):

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -168,7 +169,12 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 		replies, _ := callLogNodes(ctx, cluster.Network, addresses, multiraft.FetchWaitingReplicas)
 		return slices.Concat(replies...)
 	})
-	if err != nil {
+	points, _, readErr := rollback.ReadPoints(ctx, cluster.Store, slog.New(slog.DiscardHandler)) // startHistory logs the same.
+	lostShards := findLostShards(ctx, cluster.Network, addresses, points)
+	if len(lostShards) > 0 && errors.Is(err, errNoRollback) {
+		err = nil // A shard without a replica cannot report its loss.
+	}
+	if err = cmp.Or(err, readErr); err != nil {
 		return err
 	}
 	for index, err := range announceHistory(ctx, cluster.Network, addresses, 0) {
@@ -176,7 +182,7 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 			return fmt.Errorf("the log node at %s runs a release without histories; upgrade it first", addresses[index])
 		}
 	}
-	isLossAccepted := func(shard statemachine.ShardID) bool { return losses[shard] != nil }
+	isLossAccepted := func(shard statemachine.ShardID) bool { return losses[shard] != nil || lostShards[shard] != nil }
 	history, err := a.startHistory(ctx, cluster.Store, isLossAccepted)
 	if err != nil {
 		return err
@@ -186,6 +192,9 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 		a.printLine("Shard %s has lost entries up to index %d of term %d. It continues from index %d of term %d.",
 			formatShard(shard), recorded.Index, recorded.Term, last.Index, last.Term)
 	}
+	for _, shard := range slices.Sorted(maps.Keys(lostShards)) {
+		a.printLine("Shard %s has no replica on any disk. It is created again, empty.", formatShard(shard))
+	}
 	for _, shard := range slices.Sorted(maps.Keys(undecided)) {
 		a.printLine("Shard %s is not included: it waits for %s, which may have its writes. "+
 			"If it reports a rollback after their start, repeat this command.",
@@ -194,7 +203,10 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 	// A node that misses the announcement learns the history from a poll or from the object store.
 	announceHistory(ctx, cluster.Network, addresses, history)
 	a.printLine("Started history %d.", history)
-	if err := a.finishRecovery(ctx, cluster); err != nil {
+	if err = recreateShards(ctx, cluster.Log, history, lostShards); err == nil {
+		err = a.finishRecovery(ctx, cluster)
+	}
+	if err != nil {
 		return fmt.Errorf("the loss is accepted, but %w", err)
 	}
 	return nil

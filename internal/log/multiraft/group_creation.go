@@ -2,9 +2,14 @@ package multiraft
 
 import (
 	"cmp"
+	"context"
+	"maps"
+	"slices"
 
 	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/log/restart"
+	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -92,4 +97,31 @@ func (s *session) newInitialState(members []member) replicaState {
 func (s *session) loadInitialReplica(group statemachine.ShardID, state replicaState) (*Replica, error) {
 	r := s.newReplica(group, state)
 	return r, cmp.Or(r.loadApplication(), r.log.FinishRecovery(state.getNeededEntries()))
+}
+
+// DiskContent lists the groups of which a disk has a replica.
+type DiskContent struct {
+	Incarnation uint64
+	Groups      []statemachine.ShardID
+}
+
+// FetchDiskContent needs no quorum. It fails until the node at address has loaded its replicas.
+func FetchDiskContent(ctx context.Context, client *rpc.Client, address string) (content DiskContent, err error) {
+	body, err := client.Call(ctx, address, methodDiskContent)
+	if err == nil {
+		err = wire.Unmarshal(body, &content)
+	}
+	return content, err
+}
+
+func (s *session) handleDiskContentRequest([]byte) (reply []byte, _ error) {
+	if s.isRunning.Load() {
+		s.runLocked(func() {
+			reply = wire.Marshal(DiskContent{Incarnation: uint64(s.incarnation), Groups: slices.Collect(maps.Keys(s.replicas))})
+		})
+	}
+	if reply == nil {
+		return nil, errHostClosed
+	}
+	return reply, nil
 }

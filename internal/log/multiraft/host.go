@@ -58,6 +58,7 @@ const (
 	methodRequestSnapshot
 	methodAnnounceHistory
 	methodResumeWithoutRecords
+	methodDiskContent
 )
 
 const (

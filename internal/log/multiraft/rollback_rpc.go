@@ -16,6 +16,7 @@ func (h *Host) registerRollbackHandlers() {
 	h.handleInSession(methodRollbackNotice, (*session).handleRollbackNotice)
 	h.handleInSession(methodAnnounceHistory, (*session).handleHistoryAnnouncement)
 	h.handleInSession(methodResumeWithoutRecords, (*session).handleResumeRequest)
+	h.handleInSession(methodDiskContent, (*session).handleDiskContentRequest)
 }
 
 // startRollbackNotices suspends the deletions of all log nodes, because the operator may return to other disks, whose

@@ -19,9 +19,23 @@ func AcceptAllLosses(statemachine.ShardID) bool { return true }
 func StartHistory(
 	ctx context.Context, store objectstore.Store, logger *slog.Logger, isLossAccepted func(statemachine.ShardID) bool,
 ) (statemachine.HistoryNumber, error) {
+	points, history, err := ReadPoints(ctx, store, logger)
+	if err != nil {
+		return 0, err
+	}
+	maps.DeleteFunc(points, func(shard statemachine.ShardID, _ Point) bool { return isLossAccepted(shard) })
+	history++
+	if _, err := store.PutObjectIfMatch(ctx, formatHistoryKey(history), encodeRecord(0, points), ""); err != nil {
+		return 0, fmt.Errorf("create key=%q: %w", formatHistoryKey(history), err)
+	}
+	return history, nil
+}
+
+// ReadPoints returns the latest recorded point of each shard, and the current history.
+func ReadPoints(ctx context.Context, store objectstore.Store, logger *slog.Logger) (Points, statemachine.HistoryNumber, error) {
 	listing, err := recordReader{store: store, logger: logger}.readRecords(ctx, func(*Listing) {})
 	if listing == nil {
-		return 0, fmt.Errorf("list the commit records: %w", err)
+		return nil, 0, fmt.Errorf("list the commit records: %w", err)
 	}
 	if err != nil {
 		// One object that is permanently unreadable must not prevent the recovery.
@@ -31,10 +45,5 @@ func StartHistory(
 	for _, record := range listing.Records {
 		points.mergePoints(record.Points)
 	}
-	maps.DeleteFunc(points, func(shard statemachine.ShardID, _ Point) bool { return isLossAccepted(shard) })
-	history := listing.History + 1
-	if _, err := store.PutObjectIfMatch(ctx, formatHistoryKey(history), encodeRecord(0, points), ""); err != nil {
-		return 0, fmt.Errorf("create key=%q: %w", formatHistoryKey(history), err)
-	}
-	return history, nil
+	return points, listing.History, nil
 }

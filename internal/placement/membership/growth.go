@@ -20,6 +20,7 @@ const (
 	commandSetShardTarget statemachine.Kind = iota + 32 // targetCommand
 	commandAddShards                                    // ShardChange
 	commandRecordSlots                                  // slottable.Table
+	commandRecreateShards                               // recreationCommand
 )
 
 const readGrowth statemachine.Kind = 96 // the last ShardID that must exist -> Growth
@@ -55,7 +56,17 @@ type growthState struct {
 	// AddedShardCount is the number of shards beyond the founding ones.
 	AddedShardCount int `cbor:",omitempty"`
 	// Founders has each added shard until that has had a leader with all its voters.
-	Founders map[statemachine.ShardID][]placement.Founder `cbor:",omitempty"`
+	Founders ShardFounders `cbor:",omitempty"`
+	// FoundingHistories has the shards that were created after an accepted loss.
+	FoundingHistories map[statemachine.ShardID]statemachine.HistoryNumber `cbor:",omitempty"`
+}
+
+// ShardFounders has the initial voters of shards.
+type ShardFounders map[statemachine.ShardID][]placement.Founder
+
+type recreationCommand struct {
+	History  statemachine.HistoryNumber
+	Founders ShardFounders
 }
 
 type targetCommand struct {
@@ -69,8 +80,9 @@ type targetCommand struct {
 type ShardChange struct {
 	// FirstShard is the ID of Added[0].
 	FirstShard statemachine.ShardID
-	Added      []placement.Assignment `cbor:",omitempty"`
-	Founded    []statemachine.ShardID `cbor:",omitempty"`
+	History    statemachine.HistoryNumber `cbor:",omitempty"`
+	Added      []placement.Assignment     `cbor:",omitempty"`
+	Founded    []statemachine.ShardID     `cbor:",omitempty"`
 }
 
 // Growth is what the system shard's leader needs to change the shard count.
@@ -95,6 +107,7 @@ func (m *machine) registerGrowthCommands() {
 	m.AddCommand(commandSetShardTarget, version.SlotMoves, handleCommand(m.state.setShardTarget))
 	m.AddCommand(commandAddShards, version.SlotMoves, handleCommand(m.state.changeShards))
 	m.AddCommand(commandRecordSlots, version.SlotMoves, handleCommand(m.state.recordSlots))
+	m.AddCommand(commandRecreateShards, version.SlotMoves, handleCommand(m.state.recreateShards))
 }
 
 func (s *replicatedState) getFoundingShardCount() int {
@@ -162,15 +175,36 @@ func (s *replicatedState) changeShards(change ShardChange) error {
 	for _, shard := range change.Founded {
 		delete(s.Growth.Founders, shard)
 	}
-	if s.Growth.Slots = s.getSlotTable(); s.Growth.Founders == nil {
-		s.Growth.Founders = map[statemachine.ShardID][]placement.Founder{}
-	}
+	s.Growth.Slots = s.getSlotTable()
 	s.Targets, s.ShardCells = slices.Clip(s.Targets), slices.Clip(s.ShardCells)
 	for _, added := range change.Added {
-		s.Growth.Founders[statemachine.ShardID(len(s.Targets))] = added.Founders
+		s.setFounders(statemachine.ShardID(len(s.Targets)), added.Founders, change.History)
 		s.Targets, s.ShardCells = append(s.Targets, added.Replicas), append(s.ShardCells, added.Cell)
 		s.Growth.AddedShardCount++
-		s.PlacementVersion++
+	}
+	return nil
+}
+
+func (s *replicatedState) setFounders(shard statemachine.ShardID, founders []placement.Founder, history statemachine.HistoryNumber) {
+	if s.Growth.Founders == nil {
+		s.Growth.Founders = ShardFounders{}
+	}
+	if s.Growth.Founders[shard] = founders; history > 0 {
+		if s.Growth.FoundingHistories == nil {
+			s.Growth.FoundingHistories = map[statemachine.ShardID]statemachine.HistoryNumber{}
+		}
+		s.Growth.FoundingHistories[shard] = history
+	}
+	s.PlacementVersion++
+}
+
+// recreateShards creates a shard at most once per history. planShardsLocked adds those that are not registered.
+func (s *replicatedState) recreateShards(command recreationCommand) error {
+	for shard, founders := range command.Founders {
+		if slottable.IsDataShard(shard) && int(shard) < len(s.Targets) && s.Growth.Founders[shard] == nil &&
+			s.Growth.FoundingHistories[shard] < command.History {
+			s.setFounders(shard, founders, command.History)
+		}
 	}
 	return nil
 }
@@ -197,7 +231,7 @@ func (m *machine) buildGrowthLocked(lastShard statemachine.ShardID, query *state
 	for _, run := range growth.Slots {
 		lastShard = max(lastShard, run.Owner)
 	}
-	change := ShardChange{FirstShard: statemachine.ShardID(len(reports))}
+	change := ShardChange{FirstShard: statemachine.ShardID(len(reports)), History: growth.History}
 	change.Added = m.planShardsLocked(reports, lastShard, query.Time)
 	growth.HotShard = m.state.findHotShard(reports)
 	if growth.Slots == nil && change.Added == nil && growth.HotShard == nil && growth.History == 0 {
@@ -380,4 +414,13 @@ func (c *Client) ChangeShards(ctx context.Context, change *ShardChange) error {
 // RecordSlots merges sorted runs into the map's slot table.
 func (c *Client) RecordSlots(ctx context.Context, runs []slottable.Run) error {
 	return proposeCommand(ctx, c.client, commandRecordSlots, runs)
+}
+
+// RecreateShards creates shards again, empty. No disk may have had a replica of them when history started.
+func (c *Client) RecreateShards(ctx context.Context, history statemachine.HistoryNumber, founders ShardFounders) error {
+	err := new(statemachine.VersionCache).RequireVersion(ctx, c.client, statemachine.SystemShard, version.SlotMoves, "creating a lost shard")
+	if err != nil {
+		return err
+	}
+	return proposeCommand(ctx, c.client, commandRecreateShards, recreationCommand{History: history, Founders: founders})
 }

@@ -157,6 +157,19 @@ func TestLostShardsAreAddedAgainWithoutReplacingOneThatExists(t *testing.T) {
 	}
 }
 
+func TestShardIsCreatedAtMostOncePerHistory(t *testing.T) {
+	c := newGrownCluster(t, 3)
+	c.applyCommand(commandAddShards, ShardChange{FirstShard: 31, History: 1, Added: []placement.Assignment{{Replicas: c.state.Targets[1]}}})
+	founders := []placement.Founder{{Name: c.state.Targets[1][0]}}
+	for _, expected := range [][]statemachine.ShardID{{30}, nil} {
+		c.applyCommand(commandAddShards, ShardChange{FirstShard: 32, Founded: []statemachine.ShardID{30, 31}})
+		c.applyCommand(commandRecreateShards, recreationCommand{History: 1, Founders: ShardFounders{0: founders, 30: founders, 31: founders, 32: founders}})
+		if created := slices.Collect(maps.Keys(c.state.Growth.Founders)); !slices.Equal(created, expected) {
+			t.Errorf("created_shards=%v, expected %v", created, expected)
+		}
+	}
+}
+
 // BenchmarkGrownCluster measures what grows with the cluster, after three servers have become many.
 func BenchmarkGrownCluster(b *testing.B) {
 	for _, serverCount := range []int{10, 100, 1000} {

@@ -80,3 +80,27 @@ func recoverMoves(
 	}
 	return nil
 }
+
+// repeatDatabaseDeletions completes each deletion that some shards have lost and others have kept. Otherwise the
+// database would accept writes until a slot move spreads its deletion.
+func repeatDatabaseDeletions(ctx context.Context, shards *shardclient.Client, shardCount int) error {
+	const collector = 1
+	for _, isCollecting := range []bool{true, false} {
+		var calls errgroup.Group
+		calls.SetLimit(requestConcurrency)
+		for other := statemachine.ShardID(collector + 1); int(other) <= shardCount; other++ {
+			calls.Go(func() error {
+				ctx, cancel := statemachine.LimitDeadline(ctx)
+				defer cancel()
+				if isCollecting {
+					return shards.CopyDatabaseDeletions(ctx, other, collector)
+				}
+				return shards.CopyDatabaseDeletions(ctx, collector, other)
+			})
+		}
+		if err := calls.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

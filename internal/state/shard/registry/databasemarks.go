@@ -61,7 +61,8 @@ func (r *Registry) ExportDatabaseMarks(
 	return marks
 }
 
-// ImportDatabaseMarks is safe at any time, because each mark stands for a committed deletion.
+// ImportDatabaseMarks is safe at any time, because each mark stands for a committed deletion. After an accepted loss
+// that holds because package reshard repeats the deletions that a shard has lost.
 func (r *Registry) ImportDatabaseMarks(marks *shardproto.DatabaseMarks, shift shardproto.TimeShift) {
 	for _, id := range marks.Deleted {
 		if !r.IsDatabaseDeleted(id) {
@@ -90,4 +91,8 @@ func (r *Registry) readDatabaseMarks(
 func (r *Registry) mergeDatabases(marks shardproto.DatabaseMarks, now statemachine.Time) (shardproto.Empty, error) {
 	r.ImportDatabaseMarks(&marks, shardproto.TimeShift(now-marks.Time))
 	return shardproto.Empty{}, nil
+}
+
+func (r *Registry) readDatabaseDigest(shardproto.Empty, *statemachine.Query) (shardproto.DatabaseDigest, error) {
+	return r.ComputeDatabaseDigest(), nil
 }

@@ -67,6 +67,15 @@ func (c *Client) copyKeyPage(ctx context.Context, source statemachine.ShardID, r
 	return true, c.proposeToShard(ctx, request.Order.Target, shardproto.CommandMergeKeys, page)
 }
 
+// CopyDatabaseDeletions deletes or hides in target every database that source has deleted or hidden.
+func (c *Client) CopyDatabaseDeletions(ctx context.Context, source, target statemachine.ShardID) error {
+	digest, err := shardproto.CallControl[shardproto.DatabaseDigest](ctx, c.log.Read, target, shardproto.ReadDatabaseDigest, shardproto.Empty{})
+	if err == nil {
+		_, err = c.copyDatabaseMarks(ctx, source, target, &digest)
+	}
+	return err
+}
+
 func (c *Client) copyDatabaseMarks(
 	ctx context.Context, source, target statemachine.ShardID, digest *shardproto.DatabaseDigest,
 ) (hasCopied bool, _ error) {

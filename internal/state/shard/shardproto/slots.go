@@ -25,15 +25,16 @@ const (
 
 // The reads of a slot move.
 const (
-	ReadSlots         statemachine.Kind = iota + 70 // SlotPoll -> SlotStatus
-	ReadMovePlan                                    // Empty -> MovePlan
-	ReadSlotTransfer                                // TransferRequest -> EncodeTransfer and the tails
-	ReadDatabaseMarks                               // DatabaseDigest -> DatabaseMarks
-	ReadTargetStatus                                // MoveOrder -> TargetStatus
-	ReadBorrowedBlobs                               // the lender's ShardID -> BorrowedBlobs
-	ReadWithSlots                                   // WrappedRequest -> WrappedReply
-	ReadSlotLoads                                   // SampleRequest -> the share of the requests of each busy slot
-	ReadKeyPage                                     // KeyPageRequest -> KeyPage
+	ReadSlots          statemachine.Kind = iota + 70 // SlotPoll -> SlotStatus
+	ReadMovePlan                                     // Empty -> MovePlan
+	ReadSlotTransfer                                 // TransferRequest -> EncodeTransfer and the tails
+	ReadDatabaseMarks                                // DatabaseDigest -> DatabaseMarks
+	ReadTargetStatus                                 // MoveOrder -> TargetStatus
+	ReadBorrowedBlobs                                // the lender's ShardID -> BorrowedBlobs
+	ReadWithSlots                                    // WrappedRequest -> WrappedReply
+	ReadSlotLoads                                    // SampleRequest -> the share of the requests of each busy slot
+	ReadKeyPage                                      // KeyPageRequest -> KeyPage
+	ReadDatabaseDigest                               // Empty -> DatabaseDigest
 )
 
 // SampleRequest makes a leader count the requests of each slot for up to Duration.

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/log/multiraft"
+	"github.com/nerola/logvec/internal/log/rollback"
+	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// unknownBootID stands for an earlier process, so that a founder creates its replica as unconfirmed.
+const unknownBootID = 1
+
+// findLostShards returns the shards of which a rollback has left no replica. It is empty unless every node answers.
+func findLostShards(ctx context.Context, network rpc.Network, addresses []string, points rollback.Points) membership.ShardFounders {
+	addresses = slices.Clone(addresses)
+	for _, point := range points {
+		for _, member := range point.Config.Members {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	slices.Sort(addresses)
+	disks, callErrors := callLogNodes(ctx, network, slices.Compact(addresses), multiraft.FetchDiskContent)
+	if errors.Join(callErrors...) != nil {
+		return nil
+	}
+	return selectLostShards(points, disks)
+}
+
+// selectLostShards makes the last recorded voters the founders. It omits a shard if the disk of a member was replaced,
+// because that may still have the replica.
+func selectLostShards(points rollback.Points, disks []multiraft.DiskContent) membership.ShardFounders {
+	points, isMounted := maps.Clone(points), map[uint64]bool{}
+	delete(points, statemachine.SystemShard)
+	for _, disk := range disks {
+		isMounted[disk.Incarnation] = true
+		for _, shard := range disk.Groups {
+			delete(points, shard)
+		}
+	}
+	lostShards := membership.ShardFounders{}
+	for shard, point := range points {
+		for _, member := range point.Config.Members {
+			process := placement.Process{Incarnation: uint64(member.Incarnation), BootID: unknownBootID}
+			if !isMounted[process.Incarnation] {
+				delete(lostShards, shard)
+				break
+			}
+			if !member.IsLearner {
+				lostShards[shard] = append(lostShards[shard], placement.Founder{Name: member.Name, Address: member.Address, Process: process})
+			}
+		}
+	}
+	return lostShards
+}
+
+// recreateShards retries until the system shard serves again.
+func recreateShards(
+	ctx context.Context, log statemachine.Client, history statemachine.HistoryNumber, lostShards membership.ShardFounders,
+) error {
+	for deadline := time.Now().Add(slotRepairTimeout); len(lostShards) > 0; {
+		err := membership.NewClient(log).RecreateShards(ctx, history, lostShards)
+		if err == nil || time.Now().After(deadline) || !clock.SleepFor(ctx, statusPollInterval) {
+			return err
+		}
+	}
+	return nil
+}
