@@ -32,7 +32,7 @@ func (s *scatter) runRounds(ctx context.Context, op *operation) (plan.Output, er
 	case op.Vectors != nil:
 		lists, err := s.searchPartitions(ctx, op)
 		return plan.Output{Lists: lists}, err
-	case op.IsAggregate() || !op.needsLocation():
+	case op.IsAggregate() || op.Terms != nil || !op.needsLocation():
 		return s.runRound(ctx, *op)
 	case op.Order != nil:
 		return s.getPageByIDs(ctx, op)

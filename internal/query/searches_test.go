@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 
+	dto "github.com/prometheus/client_model/go"
+
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/text"
@@ -238,5 +240,29 @@ func TestSearchesOfOneRequestReadOneSnapshot(t *testing.T) {
 			})
 		}
 		readers.Wait()
+	})
+}
+
+// A page in insertion order is located by counts. That would cut a ranked list at an insertion offset.
+func TestLongRankedListTakesOneRound(t *testing.T) {
+	runClusterTest(t, partitionedOptions, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createCollection("tenant", 4)
+		cluster.growUntilSplit(model, 1, func() {})
+		cluster.waitUntilMoved(model)
+		countRounds := func() (roundCount float64) {
+			for _, node := range cluster.nodes {
+				var metric dto.Metric
+				requireNoError(t, node.metrics.roundCount.Write(&metric))
+				roundCount += metric.GetCounter().GetValue()
+			}
+			return roundCount
+		}
+		retriever := plan.Retriever{Terms: &text.Query{SparseKey: "sparse"}, Limit: 2 * maxUnlocatedIDCount}
+		search := plan.Search{Filter: createGroupFilter(1), Retrievers: []plan.Retriever{retriever}, Expression: []plan.Instruction{{Operator: plan.OperatorRetriever}}}
+		previousCount := countRounds()
+		requireNoError(t, cluster.nodes[0].RunSearches(t.Context(), model.reference, []plan.Search{search}, new(Result)))
+		if roundCount := countRounds() - previousCount; roundCount != 1 {
+			t.Errorf("round_count=%v, expected 1", roundCount)
+		}
 	})
 }

@@ -36,7 +36,7 @@ const (
 	// These bound the $knn and $bm25 nodes of one search, and of a request. maxResultCount bounds the sum of their limits.
 	maxRetrieverCount, maxTotalRetrieverCount = 32, 1024
 	maxQueryTextBytes                         = 64 << 10
-	// maxTermCount bounds the elements of a sparse vector.
+	// maxTermCount bounds the elements of a sparse vector, and those of all queries of a search request with their distinct tokens.
 	maxTermCount = 65_536
 
 	// A filter is evaluated on every row, so its size bounds the cost of a scan. A $in list is a hash set.

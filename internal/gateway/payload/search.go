@@ -65,11 +65,13 @@ func (p *Parser) ParseSearch(body []byte) (request SearchRequest, err error) {
 }
 
 func (r *SearchRequest) checkTotals() error {
-	retrieverCount, candidateCount, filterBytes := 0, 0, 0
+	retrieverCount, candidateCount, filterBytes, termCount := 0, 0, 0, 0
 	for _, search := range r.Searches {
 		retrieverCount, filterBytes = retrieverCount+len(search.Retrievers), filterBytes+len(search.Filter)
 		for _, retriever := range search.Retrievers {
-			candidateCount += retriever.Limit
+			if candidateCount += retriever.Limit; retriever.Terms != nil {
+				termCount += len(retriever.Terms.Terms)
+			}
 		}
 	}
 	switch {
@@ -77,6 +79,8 @@ func (r *SearchRequest) checkTotals() error {
 		return newInvalidError("searches: %d $knn and $bm25 nodes exceed the limit of %d in total", retrieverCount, maxTotalRetrieverCount)
 	case candidateCount > maxResultCount:
 		return newInvalidError("searches: the limits of the $knn and $bm25 nodes add up to %d, above the limit of %d", candidateCount, maxResultCount)
+	case termCount > maxTermCount:
+		return newInvalidError("searches: the queries have %d sparse elements and distinct tokens, above the limit of %d in total", termCount, maxTermCount)
 	case filterBytes > maxFilterBytes:
 		return newInvalidError("searches: the filters have %d encoded bytes, above the limit of %d in total", filterBytes, maxFilterBytes)
 	}
