@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard"
@@ -59,7 +60,11 @@ func startServer(t testing.TB, config Config) *testServer {
 }
 
 func startServerOn(t testing.TB, config Config, listener net.Listener, transport *http.Transport) *testServer {
-	log := statemachinetest.NewCluster(2, shard.NewService(shard.Config{}),
+	return startServerAtVersion(t, version.Binary, config, listener, transport)
+}
+
+func startServerAtVersion(t testing.TB, active version.Version, config Config, listener net.Listener, transport *http.Transport) *testServer {
+	log := statemachinetest.NewClusterAtVersion(active, 2, shard.NewService(shard.Config{}),
 		catalog.NewService(time.Hour), catalog.NewTenantService(time.Hour))
 	blobs, err := blobcache.Open(blobcache.Config{Store: objectstore.NewMemory()})
 	requireNoError(t, err)
