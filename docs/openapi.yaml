@@ -986,7 +986,7 @@ components:
             type: object
             required: [key]
             properties:
-              key: {type: string, description: "A metadata key, #id or #inserted"}
+              key: {type: string, description: "A metadata key, #id, #inserted or #written"}
               direction: {enum: [asc, desc], default: asc}
         cursor: {type: string, description: "Empty for the first page, or a next_cursor. Requires limit"}
         include: {$ref: "#/components/schemas/Include"}

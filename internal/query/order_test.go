@@ -16,6 +16,8 @@ func compareByOrderKey(key table.OrderKey, left, right *modelRecord) (order int)
 		order = strings.Compare(left.id, right.id)
 	case table.OrderByInsertion:
 		order = cmp.Compare(left.insertionIndex, right.insertionIndex)
+	case table.OrderByLastWrite:
+		order = cmp.Compare(left.writeIndex, right.writeIndex)
 	default:
 		countScalars := func(r *modelRecord) int {
 			class := classifyModelValue(r.metadata[string(key.MetadataKey)])
@@ -35,8 +37,8 @@ func compareByOrderKey(key table.OrderKey, left, right *modelRecord) (order int)
 func (m *recordModel) createOrderKeys() (keys []table.OrderKey) {
 	for range selectElement(m.random, []int{1, 1, 2, 3}) {
 		key := table.OrderKey{MetadataKey: []byte(selectElement(m.random, append(modelKeys, "mixed")))}
-		if m.random.IntN(4) == 0 {
-			key = table.OrderKey{Source: selectElement(m.random, []table.OrderSource{table.OrderByID, table.OrderByInsertion})}
+		if m.random.IntN(3) == 0 {
+			key = table.OrderKey{Source: selectElement(m.random, []table.OrderSource{table.OrderByID, table.OrderByInsertion, table.OrderByLastWrite})}
 		}
 		key.IsDescending = m.random.IntN(2) == 0
 		keys = append(keys, key)
@@ -78,5 +80,8 @@ func (m *recordModel) checkOrderedPages(node *testNode) {
 }
 
 func TestOrderedPagesMatchModelAcrossCompactionsAndSplits(t *testing.T) {
-	runRecordModelTest(t, (*recordModel).checkOrderedPages)
+	runRecordModelTest(t, func(model *recordModel, node *testNode) {
+		model.checkOrderedPages(node)
+		model.checkOrderedPages(node)
+	})
 }

@@ -18,11 +18,11 @@ import (
 
 // modelRecord has metadata of every type, as Go values.
 type modelRecord struct {
-	id, document   string
-	words          []string
-	vector         []float32
-	metadata       map[string]any
-	insertionIndex int
+	id, document               string
+	words                      []string
+	vector                     []float32
+	metadata                   map[string]any
+	insertionIndex, writeIndex int
 }
 
 // recordModel writes random records to a collection, and keeps them for exhaustive evaluation.
@@ -154,7 +154,8 @@ func (m *recordModel) writeRecords(operation record.Operation, ids []string) {
 		}
 		m.writeCount++
 		written := &modelRecord{
-			id: id, words: m.createWords(m.random.IntN(12)), vector: m.createVector(), metadata: m.createPatch(), insertionIndex: m.writeCount,
+			id: id, words: m.createWords(m.random.IntN(12)), vector: m.createVector(), metadata: m.createPatch(),
+			insertionIndex: m.writeCount, writeIndex: m.writeCount,
 		}
 		written.document = strings.Join(written.words, " ")
 		var fields []record.Field

@@ -52,7 +52,7 @@ def test_second_key_breaks_ties_before_offset_and_limit(database: Database) -> N
     assert list(page.items()) == [("c", {"value": 2}), ("a", {"value": 1})]
 
 
-def test_insertion_order_ignores_updates_and_ignores_skipped_adds(
+def test_written_order_follows_updates_and_ignores_skipped_adds(
     collection: Collection,
 ) -> None:
     collection.write_metadatas("add", build_metadatas(d=1))
@@ -63,6 +63,8 @@ def test_insertion_order_ignores_updates_and_ignores_skipped_adds(
         assert collection.get_ids(order_by=build_order("#inserted", "desc")) == list(
             "bdca"
         )
+        order_by = build_order("#written", "desc")
+        assert collection.get_ids(order_by=order_by) == list("abdc")
         collection.wait_until_flushed()
 
 

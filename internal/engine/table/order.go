@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/filter"
@@ -23,6 +24,7 @@ const (
 	OrderByMetadata OrderSource = iota
 	OrderByID
 	OrderByInsertion
+	OrderByLastWrite
 )
 
 // OrderKey is one key of an Order.
@@ -100,6 +102,8 @@ func (o *Order) appendFields(sortKey []byte, p *part, row uint32, stored *stored
 			sortKey = key.appendScalar(sortKey, findScalar(stored.getMetadata(), key.MetadataKey))
 		case OrderByID:
 			sortKey = key.applyDirection(filter.AppendStringSortKey(sortKey, stored.values[segment.ColumnID]), len(sortKey))
+		case OrderByLastWrite:
+			sortKey = key.appendOffset(sortKey, p.getWriteOffset(row))
 		default:
 			sortKey = key.appendOffset(sortKey, p.getInsertionOffset(row))
 		}
@@ -182,6 +186,20 @@ func (o *orderedPage) isAfterPage(prefix []byte) bool {
 // isOutsidePage is isAfterPage that also accepts the sort keys before After.
 func (o *orderedPage) isOutsidePage(prefix []byte) bool {
 	return o.isAfterPage(prefix) || bytes.Compare(prefix, o.After[:min(len(prefix), len(o.After))]) < 0
+}
+
+// getOffsetBounds returns the lowest and the highest offset that the page can have, if its first key is an offset.
+func (o *orderedPage) getOffsetBounds() (low, high collection.Offset) {
+	if high = math.MaxUint64; o.rows.isFull {
+		high = collection.Offset(binary.BigEndian.Uint64(o.rows.getThreshold().sortKey))
+	}
+	if len(o.After) >= 8 {
+		low = collection.Offset(binary.BigEndian.Uint64(o.After))
+	}
+	if o.Keys[0].IsDescending {
+		return ^high, ^low
+	}
+	return low, high
 }
 
 // offerRow copies sortKey. It returns false if isAfterPage is true for it.

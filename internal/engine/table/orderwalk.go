@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"iter"
+	"slices"
 	"sort"
 	"time"
 
@@ -39,6 +40,8 @@ func (w *orderedWalk) offerCandidates(ctx context.Context) error {
 		switch {
 		case first.Source == OrderByInsertion && p.segment.IsInInsertionOrder():
 			return w.readAndOfferRows(ctx, w.iterateByInsertion())
+		case first.Source == OrderByLastWrite:
+			return w.offerByLastWrite(ctx)
 		case first.Source == OrderByMetadata:
 			postings, isIndexed, err := p.segment.FetchScalarPostings(ctx, first.MetadataKey)
 			if err != nil {
@@ -109,6 +112,30 @@ func (w *orderedWalk) iterateByInsertion() iter.Seq[uint32] {
 			}
 		}
 	}
+}
+
+// offerByLastWrite scans the write offsets of a segment, in batches. They mostly ascend, so the first batch excludes most rows.
+func (w *orderedWalk) offerByLastWrite(ctx context.Context) error {
+	const batchRowCount = 512
+	batchCount, buffer := (w.part.rowCount+batchRowCount-1)/batchRowCount, make([]byte, 8*batchRowCount)
+	w.selection.convertToBitmap(w.s)
+	var rows []uint32
+	for batch := range batchCount {
+		if w.page.Keys[0].IsDescending {
+			batch = batchCount - 1 - batch
+		}
+		low, high := w.page.getOffsetBounds()
+		rows = w.part.segment.AppendRowsWrittenIn(rows[:0], buffer, batch*batchRowCount, min((batch+1)*batchRowCount, w.part.rowCount), low, high)
+		rows = slices.DeleteFunc(rows, func(row uint32) bool { return !hasBit(w.selection.bitmap, row) })
+		err := w.s.meter.Charge(batchRowCount * stepCost)
+		if err == nil && len(rows) > 0 {
+			err = w.readAndOfferRows(ctx, slices.Values(rows))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // offerIndexedRows offers the rows of each type of the first key, unless the page excludes that type.

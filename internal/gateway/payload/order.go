@@ -11,7 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
-var orderSourcesByKey = map[string]table.OrderSource{"#id": table.OrderByID, "#inserted": table.OrderByInsertion}
+var orderSourcesByKey = map[string]table.OrderSource{"#id": table.OrderByID, "#inserted": table.OrderByInsertion, "#written": table.OrderByLastWrite}
 
 func (p *Parser) readOrderKeys() (keys []table.OrderKey) {
 	p.requireVersion(version.QueryPlans, "order_by")
@@ -34,6 +34,8 @@ func (p *Parser) readOrderKey() (key table.OrderKey) {
 			if key.Source = orderSourcesByKey[string(text)]; key.Source == table.OrderByMetadata {
 				p.checkMetadataKey(text)
 				key.MetadataKey = text
+			} else if key.Source == table.OrderByLastWrite {
+				p.requireVersion(version.WriteOrder, "order_by #written")
 			}
 		},
 		"direction": func() {

@@ -37,6 +37,8 @@ const (
 	SlotMoves
 	// PagedIndexes makes compactors write vector indexes in format 3, whose 4-bit records have their own checksums.
 	PagedIndexes
+	// WriteOrder adds the order by last write between query nodes.
+	WriteOrder
 
 	endOfList
 )
