@@ -219,6 +219,9 @@ func (r *Recorder) convertToRows(a *getAnswer, groupIndex int) (list rowList, er
 
 // sendOperation sends a request on one group and stores the response in op.
 func (r *Recorder) sendOperation(endpoint, collectionPath string, groupIndex int, op *operation) (err error) {
+	if isAnswered, err := r.sendPlannedRead(endpoint, collectionPath, groupIndex, op); isAnswered {
+		return err
+	}
 	post := func(route string, body jsonObject, answer any) {
 		op.outcome, err = r.sendRequest(endpoint, http.MethodPost, collectionPath+"/"+route, body, answer)
 	}
