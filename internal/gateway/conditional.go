@@ -8,22 +8,17 @@ import (
 	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/query/mutation"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 )
 
 // These are the names of the routes of Chroma's transactions.
 const snapshotGetRoute, commitRoute = "conditional_get", "conditional_commit"
 
-func (g *Gateway) createTarget(e *exchange) mutation.Target {
-	return mutation.Target{Collection: e.reference, Key: e.writeKey, Append: g.appendRecords}
-}
-
 // writeBatch logs batch, on the conditions of the request's if_versions.
 func (g *Gateway) writeBatch(ctx context.Context, e *exchange, batch []byte) error {
 	preconditions := e.parser.GetPreconditions()
 	if len(preconditions) == 0 {
-		return g.appendBatch(ctx, e.reference, batch, e.writeKey)
+		return g.appendBatch(ctx, e, batch)
 	}
 	return g.config.Queries.GetMutations().WriteIfVersions(ctx, g.createTarget(e), batch, preconditions)
 }
@@ -97,9 +92,9 @@ func (g *Gateway) applyCommit(ctx context.Context, e *exchange) (offsets collect
 	case err != nil:
 		return offsets, err
 	case commit.RecordCount == 0:
-		return offsets, g.appendBatch(ctx, e.reference, nil, e.writeKey)
+		return offsets, g.appendBatch(ctx, e, nil)
 	case commit.Token == 0:
-		return g.appendRecords(ctx, e.reference, commit.Batch, shardclient.AppendOptions{Key: e.writeKey})
+		return g.appendRecords(ctx, e, commit.Batch, shardclient.AppendOptions{Key: e.writeKey})
 	default:
 		return g.config.Queries.GetMutations().CommitTransaction(ctx, g.createTarget(e), &commit.Transaction)
 	}

@@ -15,7 +15,7 @@ import (
 // collection in which compaction has found such a record. See journal/decisions/record-growth.md.
 func (g *Gateway) checkMergedSizes(ctx context.Context, reference collection.Reference, encodedBatch []byte) error {
 	batch, _, err := record.ReadBatch(encodedBatch)
-	if err != nil {
+	if err != nil || !batch.Operation.CanMerge() || batch.RecordCount == 0 {
 		return err
 	}
 	request := query.GetRequest{Collection: reference, Limit: query.NoLimit, Include: query.IncludeMetadata}

@@ -9,7 +9,6 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/query"
-	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
@@ -34,47 +33,6 @@ func (g *Gateway) createWriteHandler(operation record.Operation, successStatus i
 		_, err := g.writeAtMostOnce(ctx, e, writeRecords)
 		return err
 	}
-}
-
-// getAppendOverhead returns the spare capacity with which appendBatch does not copy the request's batch.
-func (e *exchange) getAppendOverhead() int {
-	if e.writeKey == nil {
-		return shardproto.GetAppendOverhead(e.reference)
-	}
-	return shardproto.GetAppendOverhead(e.reference) + shardproto.KeySuffixBytes
-}
-
-// appendBatch logs batch and key, which may be nil. Without either it only checks that the collection exists.
-func (g *Gateway) appendBatch(
-	ctx context.Context, reference collection.Reference, batch []byte, key *shardproto.WriteKey,
-) error {
-	if len(batch) == 0 && key != nil {
-		return g.config.Shards.StoreKey(ctx, reference, key)
-	}
-	if len(batch) == 0 {
-		_, err := g.describeCollection(ctx, reference)
-		return err
-	}
-	_, err := g.appendRecords(ctx, reference, batch, shardclient.AppendOptions{Key: key})
-	return err
-}
-
-// appendRecords is a mutation.AppendFunc.
-func (g *Gateway) appendRecords(
-	ctx context.Context, reference collection.Reference, batch []byte, options shardclient.AppendOptions,
-) (collection.OffsetRange, error) {
-	write := g.config.Queries.BeginWrite(reference, batch)
-	offsets, err := g.config.Shards.AppendWithOptions(ctx, reference, batch, options)
-	if errcode.GetCode(err) == errcode.CheckRequired {
-		if err = g.checkMergedSizes(ctx, reference, batch); err == nil {
-			options.IsChecked = true
-			offsets, err = g.config.Shards.AppendWithOptions(ctx, reference, batch, options)
-		}
-	}
-	if err == nil {
-		g.config.Queries.FinishWrite(write, offsets)
-	}
-	return offsets, err
 }
 
 func (g *Gateway) describeCollection(ctx context.Context, reference collection.Reference) (shardproto.Description, error) {

@@ -41,7 +41,8 @@ type LogConfig struct {
 	Policy                               shard.Config
 	Backup                               backup.Policy
 	// pollSchedule is shared with the gateway of a server.
-	pollSchedule *rawsocket.PollSchedule
+	pollSchedule  *rawsocket.PollSchedule
+	ReadWallClock func() time.Time
 }
 
 // StartLog recovers a log node and starts serving. It does not wait for a quorum. With a directory that has no
@@ -103,6 +104,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		RetentionPeriod: config.RetentionPeriod, PurgeInterval: purgeInterval, BatchInterval: config.BatchInterval, PollSchedule: config.pollSchedule,
 		GetCPUTime: config.GetCPUTime,
 		Controller: config.controller, Logger: config.Logger, Registerer: config.Registerer,
+		ReadWallClock: config.ReadWallClock,
 		Services: []statemachine.Service{
 			shard.NewService(config.Policy), catalog.NewService(recycleAge), catalog.NewTenantService(recycleAge), backups,
 		},

@@ -217,7 +217,8 @@ type Admission struct {
 // Urgent commands are the exception, so their admission must neither read nor change any state.
 type Admitter interface {
 	// Admit may run concurrently with Admit and Read, so it guards its in-flight counters itself. When it accepts
-	// a command, it may change its Kind and shorten its Body, and the host logs the result.
+	// a command, it may change its Kind, and shorten its Body or replace it with a short one, and
+	// the host logs the result.
 	Admit(command *Command, log LogStatus) (Admission, error)
 }
 

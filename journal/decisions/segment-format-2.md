@@ -51,6 +51,8 @@ Keeping tombstones at offset 0 needs no new layout. The offset below which they 
 
 ### Expiry (3)
 
+This design was dropped for [a logged delete](expiry.md), which needs no section.
+
 The time is not derived from the metadata when a segment is read, because a `logvec:` key that an earlier release stored must stay ordinary metadata. It is required, since skipping it returns expired rows.
 The order by time gives the dead rows as a prefix, and exact counts. The order by row lets an update inherit the time. The manifest entry gets the earliest time, to queue a merge.
 
@@ -73,7 +75,7 @@ IDs need value checksums for that, as a further required type.
 
 ## Record batches
 
-Batch format 2 is not built, since nothing writes it yet. A batch of an unknown format is already `NewerFormat`. A release ignores unknown record flags, so new ones need this format.
+Formats 2 and 3 now hold [transactions](conditional-writes.md) and [expiring records](expiry.md), and have none of the additions that were planned here. A batch of an unknown format is already `NewerFormat`. A release ignores unknown record flags, so new ones need this format.
 
 | Addition | Layout |
 |---|---|

@@ -104,6 +104,9 @@ func TestDeletedDataLeavesEveryDisk(t *testing.T) {
 	upsertRecord(livePath, "kept", "live record")
 	upsertRecord(livePath, "deleted", "deleted record")
 	upsertRecord(livePath, "overwritten", "overwritten record")
+	expiringPath := api.GetOrCreateCollection(t, "expiring")
+	upsertRecord(expiringPath, "expired", "expired record")
+	upsertRecord(expiringPath, "kept", "live record beside an expired one")
 	for index := range 10 {
 		upsertRecord(api.GetOrCreateCollection(t, fmt.Sprint("neighbour-", index)), "a", fmt.Sprint("live record ", index))
 	}
@@ -127,6 +130,10 @@ func TestDeletedDataLeavesEveryDisk(t *testing.T) {
 	api.RequireSuccess(t, http.MethodPost, livePath+"/fork", nodetest.Object{"new_name": "live-fork"}, nil)
 	api.RequireSuccess(t, http.MethodDelete, nodetest.DefaultCollectionsPath+"/"+markers["deleted collection name"], nil, nil)
 	api.RequireSuccess(t, http.MethodDelete, apiPrefix+databasePath+"/temporary", nil, nil)
+	api.RequireSuccess(t, http.MethodPost, expiringPath+"/update", nodetest.Object{
+		"ids": []string{"expired"}, "metadatas": []nodetest.Object{{"logvec:expires_at": time.Now().Unix() + 2}},
+	}, nil)
+	api.RequireSuccess(t, http.MethodPost, expiringPath+"/fork", nodetest.Object{"new_name": "expiring-fork"}, nil)
 	deleteTime := time.Now()
 
 	var remaining map[string][]string

@@ -143,3 +143,35 @@ func TestExportAndImportKeepSchemaAndSparseVectors(t *testing.T) {
 		}
 	}
 }
+
+func TestExportAndImportKeepExpiryTimesAndOrdinaryReservedKeys(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "--shards=1")
+	api, dataFlag := c.getAPI(0), "--data-dir="+c.dataDirectory
+	getMetadatas := func(name string) []nodetest.Object {
+		var result struct{ Metadatas []nodetest.Object }
+		api.RequireSuccess(t, http.MethodPost, api.GetOrCreateCollection(t, name)+"/get", nodetest.Object{}, &result)
+		return result.Metadatas
+	}
+	for name, ttlKey := range map[string]string{"current": "logvec:ttl_seconds", "earlier": "logvec:literal:ttl_seconds"} {
+		api.RequireSuccess(t, http.MethodPost, nodetest.DefaultCollectionsPath,
+			nodetest.Object{"name": name, "metadata": nodetest.Object{ttlKey: 3600}}, nil)
+		api.RequireSuccess(t, http.MethodPost, api.GetOrCreateCollection(t, name)+"/upsert", nodetest.Object{
+			"ids": []string{"a", "b", "c"}, "embeddings": [][]int{{1}, {1}, {1}},
+			"metadatas": []nodetest.Object{nil, {"logvec:expires_at": nil}, {"logvec:expires_at": nil, "logvec:literal:other": 1}},
+		}, nil)
+		api.RequireSuccess(t, http.MethodPost, api.GetOrCreateCollection(t, name)+"/update",
+			nodetest.Object{"ids": []string{"c"}, "metadatas": []nodetest.Object{{"logvec:literal:expires_at": 1}}}, nil)
+		path, copyName := filepath.Join(t.TempDir(), "export.jsonl"), name+"-copy"
+		requireCommand(t, "export", path, dataFlag, "--collection", name)
+		requireCommand(t, "import", path, dataFlag, "--collection", copyName)
+		if copied, expected := getMetadatas(copyName), getMetadatas(name); len(copied) != 3 || !reflect.DeepEqual(copied, expected) {
+			t.Fatalf("%s: metadatas=%v, expected %v", name, copied, expected)
+		}
+		api.RequireSuccess(t, http.MethodPost, api.GetOrCreateCollection(t, copyName)+"/add",
+			nodetest.Object{"ids": []string{"d"}, "embeddings": [][]int{{1}}}, nil)
+		if added := getMetadatas(copyName)[3]; (added != nil) != (name == "current") {
+			t.Errorf("%s: a record that was added to the copy has metadata=%v", name, added)
+		}
+	}
+}

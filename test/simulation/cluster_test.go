@@ -57,6 +57,8 @@ type cluster struct {
 	shards         *shardclient.Client
 	membership     *membership.Client
 
+	// clockStep is added to every wall clock.
+	clockStep atomic.Int64
 	// slowLinks holds an additional delay for what some hosts send.
 	slowLinks atomic.Pointer[map[string]time.Duration]
 	// redirections maps an address to the address that its new connections reach.

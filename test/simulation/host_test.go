@@ -52,6 +52,8 @@ type host struct {
 	wasDamaged bool
 
 	process atomic.Pointer[process]
+	// clockError is added to the host's wall clock.
+	clockError atomic.Int64
 	// hasOldBinary selects the build of the next process.
 	hasOldBinary atomic.Bool
 	// cacheGeneration names the disk cache's directory, so incrementing it gives the next process an empty cache.
@@ -280,6 +282,7 @@ func (p *process) createLogConfig(common node.Config) node.LogConfig {
 		Config: common, FS: newProcessFS(p), WALBytes: c.WALBytes, CacheBytes: c.EntryCacheBytes, CheckpointInterval: c.CheckpointInterval,
 		RetentionPeriod: c.RetentionPeriod, ReplacementDelay: c.ReplacementDelay, BatchInterval: c.BatchInterval, Policy: c.Policy,
 		FinalizationDelay: c.FinalizationDelay,
+		ReadWallClock:     func() time.Time { return time.Now().Add(time.Duration(p.host.clockError.Load() + c.clockStep.Load())) },
 	}
 	config.Policy.OnMoveStep = p.reachMoveStep
 	if p.host.isFounder {

@@ -33,9 +33,9 @@ func TestSimulation(t *testing.T) {
 	requiredCounters = append(requiredCounters, "deletion of collection success", "deletion of database success", "deletion of tenant success")
 	requiredCounters = append(requiredCounters,
 		"restored tenants", "restored databases", "restored collections", "purged source of a fork")
-	requiredCounters = slices.Concat(requiredCounters, countedMetrics, countedMessages, keyedWriteCounters)
+	requiredCounters = slices.Concat(requiredCounters, countedMetrics, countedMessages, keyedWriteCounters, expiryCounters)
 	requiredCounters = append(requiredCounters,
-		"patch success", "if_versions success", "if_versions 409", "commit success", "commit 409")
+		"patch success", "expire success", "if_versions success", "if_versions 409", "commit success", "commit 409")
 	for _, kind := range faultKinds {
 		requiredCounters = append(requiredCounters, kind.name)
 	}
@@ -83,11 +83,13 @@ func checkSimulation(t *testing.T, seed uint64, random *rand.Rand, totals *count
 
 func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 	model := c.createModelClient(deriveRandom(random), "model", pickValue(random, 30, 120))
+	expiring := c.createExpiringClient(deriveRandom(c.noise))
 	ctx, stopClients := context.WithCancel(c.t.Context())
 	var clients sync.WaitGroup
 	clients.Go(func() { recorder.Run(ctx) })
 	recycler := c.createRecyclingClient(deriveRandom(c.noise))
 	clients.Go(func() { recycler.sendRequests(ctx) })
+	clients.Go(func() { expiring.sendRequests(ctx) })
 	clients.Go(func() { c.monitorManifests(ctx) })
 	clients.Go(func() {
 		for clock.SleepFor(ctx, drawDuration(model.random, c.ThinkTime/2)) {
@@ -132,6 +134,7 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 		c.reportViolation("%v", err)
 	}
 	c.waitUntil(recycler.compareEveryRead)
+	c.waitUntil(expiring.compareRecords)
 	if c.auditOverflow != nil {
 		c.waitUntil(c.auditOverflow)
 	}

@@ -14,16 +14,19 @@ import (
 // and a range of a log is a concatenation of batches. The enclosing format carries the checksum.
 //
 //	uint32 length of the whole batch
-//	uint8  format version: 2 for OperationTransaction, and otherwise 1
+//	uint8  format version: 3 if a record expires, else 2 for OperationTransaction, and otherwise 1
 //	uint8  Operation
 //	uint32 record count
 //	uint32 dimension of every vector in the batch; 0 if it has none
+//	uint32 first expiry of the records; only in format 3
 //	bytes  filter, length-prefixed; empty except for OperationDeleteWhere
 //	       the records, as AppendRecord writes them
 const (
-	baseFormat, transactionFormat = 1, 2
-	recordCountIndex              = 6
-	dimensionIndex                = 10
+	baseFormat, transactionFormat, expiryFormat = 1, 2, 3
+	formatIndex                                 = 4
+	recordCountIndex                            = 6
+	dimensionIndex                              = 10
+	expiryIndex                                 = 14
 )
 
 func getFormat(operation Operation) byte {
@@ -69,6 +72,7 @@ type Batch struct {
 	Operation   Operation
 	RecordCount int
 	Dimension   int
+	FirstExpiry collection.ExpirySecond
 	Filter      []byte
 	records     []byte
 }
@@ -79,17 +83,20 @@ func ReadBatch(data []byte) (Batch, []byte, error) {
 	length := int(lengthReader.ReadUint32())
 	reader := wire.NewReader(lengthReader.ReadFixed(length - 4))
 	format := reader.ReadUint8()
-	if format > transactionFormat {
-		return Batch{}, nil, version.CheckFormat("a record batch", format, transactionFormat)
+	if format > expiryFormat {
+		return Batch{}, nil, version.CheckFormat("a record batch", format, expiryFormat)
 	}
 	batch := Batch{
 		Operation:   Operation(reader.ReadUint8()),
 		RecordCount: int(reader.ReadUint32()),
 		Dimension:   int(reader.ReadUint32()),
-		Filter:      reader.ReadBytes(),
-		records:     reader.PeekRemaining(),
 	}
-	if reader.Err() != nil || format != getFormat(batch.Operation) || batch.RecordCount > len(batch.records) ||
+	if format == expiryFormat {
+		batch.FirstExpiry = collection.ExpirySecond(reader.ReadUint32())
+	}
+	batch.Filter, batch.records = reader.ReadBytes(), reader.PeekRemaining()
+	isFormatValid := format == getFormat(batch.Operation) || batch.FirstExpiry != 0
+	if reader.Err() != nil || !isFormatValid || batch.RecordCount > len(batch.records) ||
 		batch.Operation < OperationAdd || batch.Operation > OperationTransaction {
 		return Batch{}, nil, errcode.Errorf(errcode.Corruption,
 			"malformed batch: length=%d of %d bytes, version=%d, operation=%d, record_count=%d",

@@ -19,6 +19,9 @@ const (
 	OperationTransaction
 )
 
+// IsDelete reports whether a batch of the operation only removes records.
+func (o Operation) IsDelete() bool { return o == OperationDelete || o == OperationDeleteWhere }
+
 // CanMerge reports whether a batch of the operation can merge a record into a stored one.
 func (o Operation) CanMerge() bool {
 	return o == OperationUpsert || o == OperationUpdate || o == OperationTransaction

@@ -19,7 +19,7 @@ const deltaHeaderSize = 8
 // WriteDelta writes the concatenated batches that start at startOffset as a delta segment. The caller
 // sets Object, Position and Hashes of the returned entry.
 func WriteDelta(output io.Writer, startOffset collection.Offset, batches []byte) (collection.Segment, error) {
-	offsetCount, err := countOffsets(batches)
+	offsetCount, firstExpiry, err := measureBatches(batches)
 	if err != nil {
 		return collection.Segment{}, err
 	}
@@ -32,7 +32,7 @@ func WriteDelta(output io.Writer, startOffset collection.Offset, batches []byte)
 	return writer.finishSegment(collection.Segment{
 		Kind:     collection.SegmentDelta,
 		Offsets:  collection.OffsetRange{Start: startOffset, End: startOffset + offsetCount},
-		RowCount: uint32(offsetCount),
+		RowCount: uint32(offsetCount), FirstExpiry: firstExpiry,
 	})
 }
 
@@ -46,7 +46,7 @@ func ReadDelta(entry *collection.Segment, data []byte) ([]byte, error) {
 		return nil, newCorruptionError(entry, "delta body_size=%d", len(body))
 	}
 	startOffset, batches := collection.Offset(binary.LittleEndian.Uint64(body)), body[deltaHeaderSize:]
-	offsetCount, err := countOffsets(batches)
+	offsetCount, _, err := measureBatches(batches)
 	if errcode.GetCode(err) == errcode.NewerFormat {
 		return nil, fmt.Errorf("object=%s position=%d: %w", entry.Object.FormatKey(), entry.Position, err)
 	}
@@ -59,15 +59,14 @@ func ReadDelta(entry *collection.Segment, data []byte) ([]byte, error) {
 	return batches, nil
 }
 
-func countOffsets(batches []byte) (collection.Offset, error) {
-	var offsetCount collection.Offset
+func measureBatches(batches []byte) (offsetCount collection.Offset, firstExpiry collection.ExpirySecond, _ error) {
 	for len(batches) > 0 {
 		batch, remaining, err := record.ReadBatch(batches)
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		offsetCount += batch.GetOffsetCount()
-		batches = remaining
+		batches, firstExpiry = remaining, firstExpiry.SelectEarlier(batch.FirstExpiry)
 	}
-	return offsetCount, nil
+	return offsetCount, firstExpiry, nil
 }

@@ -155,7 +155,7 @@ func TestUnknownFormatOrRequiredSectionIsANewerFormat(t *testing.T) {
 	sectionEntry, sectionData := writeSegmentWithSection(t, 101)
 	formatEntry, formatData := wrapBody(t, []byte("unknown"), newestFormat+1)
 	batches := makeTestBatches()
-	batches[4] = 3
+	batches[4] = 4
 	deltaEntry, deltaData := wrapBody(t, append(make([]byte, deltaHeaderSize), batches...), baseFormat)
 	for index, err := range []error{
 		getError(ReadDelta(&deltaEntry, deltaData)),
@@ -264,5 +264,20 @@ func TestTransactionFixture(t *testing.T) {
 	}
 	if !reflect.DeepEqual(decoded, operands) {
 		t.Errorf("records=%+v, expected %+v", decoded, operands)
+	}
+}
+
+func TestExpiryFixture(t *testing.T) {
+	const expiryTime = 1_800_000_000
+	builder := record.StartBatch(nil, record.OperationAdd, nil)
+	builder.AddRecord(&record.Record{ID: []byte("a"), Vector: []float32{1}})
+	expected, err := record.ActivateExpiry(builder.FinishBatch(), record.AppendFloatValue(nil, expiryTime-0.5))
+	requireNoError(t, err)
+	var output bytes.Buffer
+	written, err := WriteDelta(&output, 7, expected)
+	requireNoError(t, err)
+	entry, data := readFixture(t, "v1-expiry.segment", written, output.Bytes())
+	if batches, err := ReadDelta(&entry, data); !bytes.Equal(batches, expected) || entry != written || entry.FirstExpiry != expiryTime {
+		t.Errorf("entry=%+v batches=%x error=%v, expected %+v and %x", entry, batches, err, written, expected)
 	}
 }

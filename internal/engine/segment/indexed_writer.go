@@ -54,6 +54,7 @@ type indexedWriter struct {
 	// integers holds one value per row and tombstone for the section being written.
 	integers         []uint64
 	maxMetadataBytes int
+	firstExpiry      collection.ExpirySecond
 	// valueChecksum covers the written part of the current value.
 	valueChecksum uint32
 }
@@ -99,8 +100,8 @@ func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (co
 	w.output.writeBytes(appendDirectory(directoryBuffer[:0], d, w.output.format))
 	return w.output.finishSegment(collection.Segment{
 		Kind: collection.SegmentIndexed, Offsets: d.offsets, RowCount: uint32(d.rowCount), TombstoneCount: uint32(d.tombstoneCount),
-		HasOversizedMetadata: w.maxMetadataBytes > record.MaxMetadataBytes,
-		OverwriteCount:       uint32(sort.Search(d.rowCount, func(row int) bool { return contents.Rows.GetInsertionOffset(uint32(row)) >= d.offsets.Start })),
+		HasOversizedMetadata: w.maxMetadataBytes > record.MaxMetadataBytes, FirstExpiry: w.firstExpiry,
+		OverwriteCount: uint32(sort.Search(d.rowCount, func(row int) bool { return contents.Rows.GetInsertionOffset(uint32(row)) >= d.offsets.Start })),
 	})
 }
 
@@ -124,7 +125,9 @@ func (w *indexedWriter) writeValue(row int, column Column) {
 	position := w.output.bodySize
 	w.valueChecksum = getInitialChecksum(w.directory.checksumSalt, position)
 	if column == ColumnMetadata {
-		w.getMetadata(uint32(row)).WriteFields(w.writeValueBytes)
+		metadata := w.getMetadata(uint32(row))
+		metadata.WriteFields(w.writeValueBytes)
+		w.firstExpiry = w.firstExpiry.SelectEarlier(metadata.GetExpiry())
 		w.maxMetadataBytes = max(w.maxMetadataBytes, w.output.bodySize-position)
 	} else {
 		value := w.getValue(row, column)

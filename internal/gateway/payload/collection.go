@@ -61,7 +61,7 @@ func (p *Parser) ParseCreateCollection(body []byte) (CreateRequest, error) {
 		request.ConfigurationWithoutSchema, request.RestrictsFilters = settings.encodeConfiguration(), settings.schema.restrictsFilters()
 	}
 	if metadata != nil {
-		request.Metadata = appendMetadata(nil, metadata)
+		request.Metadata, request.HasTTL = appendMetadata(nil, metadata), p.hasReservedKey
 	}
 	return request, nil
 }
@@ -79,7 +79,7 @@ func (p *Parser) ParseUpdateCollection(body []byte) (catalog.UpdateRequest, erro
 			request.Name = p.readName()
 		case "new_metadata":
 			metadata := p.readCollectionMetadata(metadataRules{allowsNull: true})
-			request.Metadata = appendMetadata(nil, metadata)
+			request.Metadata, request.HasTTL = appendMetadata(nil, metadata), p.hasReservedKey
 			if space := metadata.FindValue([]byte("hnsw:space")); space.GetType() != record.TypeNull {
 				metadataSpace = string(appendScalar(nil, space))
 			}
@@ -98,6 +98,7 @@ func (p *Parser) ParseUpdateCollection(body []byte) (catalog.UpdateRequest, erro
 }
 
 func (p *Parser) readCollectionMetadata(rules metadataRules) record.Metadata {
+	rules.reservedKey = catalog.TTLKey
 	metadata := p.readMetadata(rules)
 	if metadata == nil {
 		p.decoder.Failf("the object is empty; omit it or send null")

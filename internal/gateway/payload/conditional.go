@@ -63,7 +63,7 @@ func (p *Parser) ParsePatch(body []byte) (patch mutation.Patch, _ error) {
 	err := p.parseSelection(body, &selection, patchFieldNames, func(name []byte) bool {
 		switch string(name) {
 		case "metadata":
-			patch.Metadata = p.readMetadata(metadataRules{allowsNull: true, allowsArray: true})
+			patch.Metadata = p.readMetadata(metadataRules{allowsNull: true, allowsArray: true, reservedKey: record.ExpiresAtKey})
 		case "increment":
 			patch.Increments = p.readMetadata(metadataRules{})
 		default:

@@ -1,6 +1,7 @@
 package payload
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/segmentio/asm/base64"
@@ -105,7 +106,11 @@ func AppendBase64Vector(destination []byte, vector []float32) []byte {
 }
 
 // WriteBuilder encodes the body of an add or an upsert. The zero value is empty.
-type WriteBuilder struct{ columns [len(columnNames)][]byte }
+type WriteBuilder struct {
+	// IgnoresTTL keeps the collection's TTL from applying to the records that have no expiry time.
+	IgnoresTTL bool
+	columns    [len(columnNames)][]byte
+}
 
 // ReserveBytes makes room for embeddings of that encoded size.
 func (b *WriteBuilder) ReserveBytes(sizeBytes int) {
@@ -115,15 +120,28 @@ func (b *WriteBuilder) ReserveBytes(sizeBytes int) {
 // AddRecord copies operand, without the null values of its metadata. Metadata above the limits of one written record
 // becomes several records of the same ID, which an upsert merges.
 func (b *WriteBuilder) AddRecord(operand *record.Record) {
+	// Every part needs the expiry time, because an upsert without it applies the TTL.
+	var expiry record.Metadata
+	if value := operand.Metadata.FindValue([]byte(record.ExpiresAtKey)); value != nil {
+		expiry = record.AppendMetadata(nil, []record.Field{{Key: []byte(record.ExpiresAtKey), Value: value}})
+	}
+	maxKeyCount, maxBytes := maxMetadataKeyCount, record.MaxMetadataBytes
+	if expiry != nil || b.IgnoresTTL {
+		const maxExpiryBytes = 64
+		maxKeyCount, maxBytes = maxKeyCount-1, maxBytes-maxExpiryBytes
+	}
 	for part, remaining := *operand, operand.Metadata; ; part.Document, part.URI = nil, nil {
 		length, reader := 0, wire.NewReader(remaining)
-		for keyCount := 0; keyCount < maxMetadataKeyCount && reader.Len() > 0; keyCount++ {
-			if _, _ = reader.ReadBytes(), reader.ReadBytes(); len(remaining)-reader.Len() > record.MaxMetadataBytes && length > 0 {
+		for keyCount := 0; keyCount < maxKeyCount && reader.Len() > 0; keyCount++ {
+			if _, _ = reader.ReadBytes(), reader.ReadBytes(); len(remaining)-reader.Len() > maxBytes && length > 0 {
 				break
 			}
 			length = len(remaining) - reader.Len()
 		}
 		part.Metadata, remaining = remaining[:length], remaining[length:]
+		if expiry != nil {
+			part.Metadata = record.CombineMetadata(nil, part.Metadata, expiry)
+		}
 		if b.appendColumns(&part); len(remaining) == 0 {
 			return
 		}
@@ -136,7 +154,17 @@ func (b *WriteBuilder) appendColumns(operand *record.Record) {
 	columns[columnEmbeddings] = append(AppendBase64Vector(columns[columnEmbeddings], operand.Vector), ',')
 	columns[columnDocuments] = append(appendNullableString(columns[columnDocuments], operand.Document), ',')
 	columns[columnURIs] = append(appendNullableString(columns[columnURIs], operand.URI), ',')
-	columns[columnMetadatas] = append(appendMetadata(columns[columnMetadatas], operand.Metadata), ',')
+	metadatas := appendMetadata(columns[columnMetadatas], operand.Metadata)
+	if b.IgnoresTTL && !operand.Metadata.FindValue([]byte(record.ExpiresAtKey)).IsNumber() &&
+		operand.Metadata.FindValue([]byte(EscapeKey(record.ExpiresAtKey))) == nil {
+		if prefix, isEmpty := bytes.CutSuffix(metadatas, []byte("null")); isEmpty {
+			metadatas = append(prefix, '{')
+		} else {
+			metadatas[len(metadatas)-1] = ','
+		}
+		metadatas = append(metadatas, `"`+record.ExpiresAtKey+`":null}`...)
+	}
+	columns[columnMetadatas] = append(metadatas, ',')
 }
 
 // FinishBody returns the body, and empties the builder.

@@ -17,20 +17,23 @@ type metadataRules struct {
 	hasDataFrameNulls bool
 	// isMerged omits the limits of one write on the key count and the total size, which a stored record can exceed.
 	isMerged bool
+	// reservedKey is the one valid key with reservedPrefix, if any. With isMerged, such keys are not checked.
+	reservedKey string
 }
 
 // readMetadata reads an object into metadataArena. It returns nil for {}.
 func (p *Parser) readMetadata(rules metadataRules) record.Metadata {
 	p.fields, p.valueArena = p.fields[:0], p.valueArena[:0]
-	keyBytes := 0
+	keyBytes, keyCount := 0, 0
 	for key := range p.decoder.IterateObject() {
 		p.checkMetadataKey(key)
-		if len(p.fields) == maxMetadataKeyCount && !rules.isMerged {
+		if keyCount++; keyCount > maxMetadataKeyCount && !rules.isMerged {
 			p.decoder.Failf("the metadata exceeds the limit of %d keys", maxMetadataKeyCount)
 		}
 		startIndex := len(p.valueArena)
 		switch {
-		case rules.allowsNull && p.decoder.SkipNull(), rules.hasDataFrameNulls && (p.decoder.SkipEmptyArray() || p.decoder.SkipNaN()):
+		case (rules.allowsNull || string(key) == record.ExpiresAtKey) && p.decoder.SkipNull(),
+			rules.hasDataFrameNulls && (p.decoder.SkipEmptyArray() || p.decoder.SkipNaN()):
 			p.valueArena = record.AppendNullValue(p.valueArena)
 		case rules.allowsArray && p.decoder.PeekKind() == jsoncodec.KindArray:
 			p.readArrayValue()
@@ -41,6 +44,9 @@ func (p *Parser) readMetadata(rules metadataRules) record.Metadata {
 		}
 		if keyBytes += len(key); keyBytes+len(p.valueArena) > record.MaxMetadataBytes && !rules.isMerged {
 			p.decoder.Failf("the metadata exceeds the limit of %d bytes", record.MaxMetadataBytes)
+		}
+		if bytes.HasPrefix(key, []byte(reservedPrefix)) && !rules.isMerged {
+			key = p.checkReservedField(key, p.valueArena[startIndex:], rules.reservedKey)
 		}
 		p.fields = append(p.fields, record.Field{Key: key, Value: p.valueArena[startIndex:]})
 	}
@@ -147,7 +153,7 @@ func (p *Parser) readArrayValue() {
 func appendMetadata(destination []byte, metadata record.Metadata) []byte {
 	separator := byte('{')
 	for key, value := range metadata.IterateFields() {
-		if value.GetType() != record.TypeNull {
+		if value.GetType() != record.TypeNull && string(key) != record.HiddenExpiryKey {
 			destination = append(jsoncodec.AppendString(append(destination, separator), key), ':')
 			destination, separator = appendValue(destination, value), ','
 		}

@@ -36,6 +36,8 @@ type Parser struct {
 	records []record.Record
 	ids     [][]byte
 	vectors [][]float32
+	// hasReservedKey is set if some metadata has the reservedKey of its rules.
+	hasReservedKey bool
 	// preconditions is nil without the field if_versions.
 	preconditions []mutation.Precondition
 	// These arenas only grow during a parse, so earlier slices of them stay valid.
@@ -70,7 +72,7 @@ func (p *Parser) parseBody(body []byte, validNames []string, readField func(name
 	p.requiredVersion, p.indexUses = version.Base, p.indexUses[:0]
 	p.resetArenas()
 	p.chargeWork(time.Duration(len(body)) * textByteCost)
-	p.preconditions = nil
+	p.preconditions, p.hasReservedKey = nil, false
 	p.readRequestObject(validNames, readField)
 	return p.decoder.Finish()
 }

@@ -132,8 +132,8 @@ func findOperandProblem(operand *record.Record) string {
 	if operand.Operation == record.OperationDelete && hasValues {
 		return "has values besides its ID"
 	}
-	for _, value := range operand.Metadata.IterateFields() {
-		if operand.Operation == record.OperationAdd && value.GetType() == record.TypeNull {
+	for key, value := range operand.Metadata.IterateFields() {
+		if operand.Operation == record.OperationAdd && value.GetType() == record.TypeNull && string(key) != record.ExpiresAtKey {
 			return "has a null metadata value"
 		}
 	}

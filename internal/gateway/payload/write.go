@@ -112,7 +112,9 @@ func (p *Parser) readColumn(column writeColumn, operation record.Operation, firs
 		case column == columnURIs:
 			target.URI = p.readText(maxURIBytes)
 		default:
-			target.Metadata = p.readMetadata(metadataRules{allowsNull: operation != record.OperationAdd, allowsArray: true})
+			target.Metadata = p.readMetadata(metadataRules{
+				allowsNull: operation != record.OperationAdd, allowsArray: true, reservedKey: record.ExpiresAtKey,
+			})
 		}
 	}
 	return length

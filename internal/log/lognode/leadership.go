@@ -55,7 +55,7 @@ func startLeadership(replica *replica, term uint64, shardTime statemachine.Time)
 			node.goroutines.Go(func() {
 				select {
 				case <-node.connected:
-					service.RunLeader(l.ctx, replica.handle.GetGroup(), node.client)
+					service.RunLeader(l.ctx, replica.handle.GetGroup(), leaderClient{node.client, node})
 				case <-l.ctx.Done():
 				}
 			})

@@ -31,6 +31,7 @@ import (
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/placement/uplink"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rawsocket"
@@ -92,6 +93,8 @@ type Config struct {
 	GetCPUTime func() time.Duration
 	// Build defaults to version.GetBuild. Tests set it to simulate an older binary.
 	Build version.Build
+	// ReadWallClock defaults to time.Now. Tests set it to simulate a wrong clock.
+	ReadWallClock func() time.Time
 	// SyncsCommitRecords delays each acknowledgement until a commit record in the object store covers it. No rollback
 	// of log disks can then lose an acknowledged write without an error. It is off by default, because each write
 	// waits for one to two PUTs, and none succeeds during an outage of the store. Turn it on if the platform may restore
@@ -107,10 +110,11 @@ type Config struct {
 
 // Node is a running log node.
 type Node struct {
-	config  Config
-	server  *rpc.Server
-	host    *multiraft.Host
-	metrics *metrics
+	config    Config
+	server    *rpc.Server
+	host      *multiraft.Host
+	metrics   *metrics
+	wallClock *clock.StepFilter
 	// memberAddresses caches the result of listMemberAddresses.
 	memberAddresses atomic.Pointer[memberAddresses]
 	// replicas holds the started replicas. The map is immutable; only the Raft goroutine replaces it.
@@ -188,6 +192,7 @@ func Start(config Config) (*Node, error) {
 		return nil, errors.Join(fmt.Errorf("open log directory=%s: %w", config.Directory, err), listener.Close())
 	}
 	node.relayTransport, node.relayReadTransport = node.host.NewPeerClient(), node.host.NewPeerClient()
+	node.startWallClock()
 	node.registerHandlers()
 	if config.RegisterHandlers != nil {
 		config.RegisterHandlers(node, node.server)

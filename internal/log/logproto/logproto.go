@@ -35,6 +35,8 @@ const (
 	MethodProposeStaged
 	// MethodAdmitStaging takes a request header. A leader whose replication is behind answers errcode.Overloaded.
 	MethodAdmitStaging
+	// MethodReadClock takes the expected node name. The reply is uint64 Unix nanoseconds and the boolean IsSettled.
+	MethodReadClock
 )
 
 // The reply to MethodRelay starts with one of these bytes. An error means that the request was not appended.

@@ -68,13 +68,15 @@ type Segment struct {
 	OverwriteCount uint32
 	// Checksum is defined by the segment format, and transitively covers all Length bytes.
 	Checksum uint32
-	Kind     SegmentKind
+	// FirstExpiry is the earliest among the segment's records.
+	FirstExpiry ExpirySecond
+	Kind        SegmentKind
 	// HasOversizedMetadata is set if a row of an indexed segment exceeds record.MaxMetadataBytes.
 	HasOversizedMetadata bool
 }
 
-// oversizedMetadataFlag is stored in the byte of the SegmentKind.
-const oversizedMetadataFlag = 0x80
+// These are stored in the byte of the SegmentKind. With expiryFlag, the uint32 FirstExpiry ends the entry.
+const oversizedMetadataFlag, expiryFlag = 0x80, 0x40
 
 // Manifest lists the segments of one version of a collection.
 //
@@ -106,6 +108,9 @@ func AppendSegment(destination []byte, segment *Segment) []byte {
 	if segment.HasOversizedMetadata {
 		kindAndFlag |= oversizedMetadataFlag
 	}
+	if segment.FirstExpiry != 0 {
+		kindAndFlag |= expiryFlag
+	}
 	destination = append(destination, kindAndFlag, segment.Hashes.Bits)
 	for _, value := range [...]uint64{
 		uint64(segment.Hashes.Prefix),
@@ -115,15 +120,20 @@ func AppendSegment(destination []byte, segment *Segment) []byte {
 	} {
 		destination = wire.AppendUvarint(destination, value)
 	}
-	return wire.AppendUint32(destination, segment.Checksum)
+	destination = wire.AppendUint32(destination, segment.Checksum)
+	if segment.FirstExpiry != 0 {
+		destination = wire.AppendUint32(destination, uint32(segment.FirstExpiry))
+	}
+	return destination
 }
 
 // ReadSegment decodes a segment written by AppendSegment.
 func ReadSegment(reader *wire.Reader) Segment {
 	kindAndFlag := reader.ReadUint8()
-	return Segment{
-		Kind: SegmentKind(kindAndFlag &^ oversizedMetadataFlag), HasOversizedMetadata: kindAndFlag&oversizedMetadataFlag != 0,
-		Hashes: HashRange{Bits: reader.ReadUint8(), Prefix: uint32(reader.ReadUvarint())},
+	segment := Segment{
+		Kind:                 SegmentKind(kindAndFlag &^ (oversizedMetadataFlag | expiryFlag)),
+		HasOversizedMetadata: kindAndFlag&oversizedMetadataFlag != 0,
+		Hashes:               HashRange{Bits: reader.ReadUint8(), Prefix: uint32(reader.ReadUvarint())},
 		Object: ObjectID{
 			Epoch: FencingEpoch(reader.ReadUvarint()), Shard: uint32(reader.ReadUvarint()), Sequence: uint32(reader.ReadUvarint()),
 		},
@@ -135,4 +145,8 @@ func ReadSegment(reader *wire.Reader) Segment {
 		OverwriteCount: uint32(reader.ReadUvarint()),
 		Checksum:       reader.ReadUint32(),
 	}
+	if kindAndFlag&expiryFlag != 0 {
+		segment.FirstExpiry = ExpirySecond(reader.ReadUint32())
+	}
+	return segment
 }

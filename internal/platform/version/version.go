@@ -39,6 +39,9 @@ const (
 	PagedIndexes
 	// WriteOrder adds the order by last write between query nodes.
 	WriteOrder
+	// Expiry adds a wall clock to each data shard, record batches of format 3, and the expiry times of collections and
+	// of manifest entries.
+	Expiry
 
 	endOfList
 )

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -18,6 +19,9 @@ const sliceHeaderBytes = 24
 
 // changeSet maps each ID that a range of the log names to whether its last operation there is a write, not a delete.
 type changeSet map[string]bool
+
+// expiryMarker is no valid ID. It is in a changeSet whose range may have removed any record that has an expiry time.
+const expiryMarker = ""
 
 // visitBatches passes the batches of offsets to visit, and returns its first error. It returns errcode.StaleRead if
 // the log no longer has them, or if they exceed maxBytes.
@@ -52,7 +56,7 @@ func visitBatches(
 
 var errLoggedFilter = errors.New("the range has a logged filter")
 
-// readChanges returns nil if the range is too long or unreadable, or has a logged filter, which may affect any ID.
+// readChanges returns nil if the range is too long or unreadable, or has a client's logged filter, which may affect any ID.
 func readChanges(ctx context.Context, shards *shardclient.Client, reference collection.Reference, offsets collection.OffsetRange) changeSet {
 	changes := changeSet{}
 	if visitBatches(ctx, shards, reference, offsets, maxChangeBytes, changes.addBatch) != nil {
@@ -62,7 +66,9 @@ func readChanges(ctx context.Context, shards *shardclient.Client, reference coll
 }
 
 func (s changeSet) addBatch(batch *record.Batch) error {
-	if batch.HasFilter() {
+	if filter.IsExpiry(batch.Filter) {
+		s[expiryMarker] = false
+	} else if batch.HasFilter() {
 		return errLoggedFilter
 	}
 	for _, changed := range batch.IterateRecords() {

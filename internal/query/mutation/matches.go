@@ -170,6 +170,10 @@ func (p *pendingDelete) addMatches(rows table.Rows) {
 // candidates is nil, or has the written records of changes that may match.
 func (p *pendingDelete) evaluateChanges(changes changeSet, candidates *candidateSet, headOffset collection.Offset) {
 	p.validOffset = headOffset
+	_, hasExpiry := changes[expiryMarker]
+	if hasExpiry && p.estimateMatchBytes() > maxBatchMatchBytes {
+		changes = nil
+	}
 	switch {
 	case p.isFilterLogged && (changes == nil || !p.areMatchesTracked):
 		p.matches, p.areMatchesTracked = nil, false
@@ -179,7 +183,14 @@ func (p *pendingDelete) evaluateChanges(changes changeSet, candidates *candidate
 	default:
 		previousCount := len(p.matches)
 		p.matches = slices.DeleteFunc(p.matches, func(row match) bool { return changes.containsID(row.id) })
-		if ids := p.listLookupIDs(changes, candidates); len(ids) > 0 {
+		ids := p.listLookupIDs(changes, candidates)
+		if hasExpiry {
+			for _, row := range p.matches {
+				ids = append(ids, row.id)
+			}
+			p.matches = nil
+		}
+		if len(ids) > 0 {
 			p.readChangedMatches(ids, previousCount)
 			if !p.isFilterLogged {
 				slices.SortFunc(p.matches, func(left, right match) int { return cmp.Compare(left.insertionOffset, right.insertionOffset) })

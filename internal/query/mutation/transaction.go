@@ -57,7 +57,16 @@ func (c *Coordinator) CommitTransaction(
 		keys := appendIDKeys(nil, transaction.IDs)
 		return conditionalWrite{batch: transaction.Batch, conflictKeys: keys, key: target.Key}, err
 	}
-	return c.commitRequest(ctx, target, validToken.GetOffset(), computeWrite)
+	readOffset := validToken.GetOffset()
+	batch, _, err := record.ReadBatch(transaction.Batch)
+	if err == nil && batch.Operation.IsDelete() {
+		// The shard admits a delete before a due expiry, which may remove one of the IDs. A barrier logs it first.
+		readOffset, err = c.readHeadOffset(ctx, target.Collection, false)
+	}
+	if err != nil {
+		return collection.OffsetRange{}, err
+	}
+	return c.commitRequest(ctx, target, readOffset, computeWrite)
 }
 
 // requireUnchanged returns an error if a batch between token and endOffset names or removes one of ids.

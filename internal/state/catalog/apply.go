@@ -232,7 +232,8 @@ func (m *machine) createCollection(arguments *request, result *reply, _ *statema
 	}
 	added, err := m.addCollection(database, arguments)
 	if err == nil {
-		result.Sequence = m.recordIntent(intentCreateCollection, database, added).Sequence
+		recorded := m.recordIntent(intentCreateCollection, database, added)
+		result.Sequence, recorded.HasTTL = recorded.Sequence, arguments.HasTTL
 	}
 	return err
 }

@@ -43,10 +43,15 @@ type Collection struct {
 	Space collection.Space `cbor:"3,keyasint,omitempty"`
 	// Dimension is read from the data shard. It is 0 until the first write.
 	Dimension int `cbor:"-"`
+	// HasTTL is stored by the data shard, and no lookup sets it. Without it, a TTLKey in Metadata has no effect.
+	HasTTL bool `cbor:"-"`
 	// Metadata and Configuration are opaque. Equal configurations are stored once per shard.
 	Metadata      []byte `cbor:"4,keyasint,omitempty"`
 	Configuration []byte `cbor:"5,keyasint,omitempty"`
 }
+
+// TTLKey is the key in a collection's metadata whose value is the default lifetime of its records in seconds.
+const TTLKey = "logvec:ttl_seconds"
 
 // CreateRequest describes a new collection.
 type CreateRequest struct {
@@ -55,6 +60,8 @@ type CreateRequest struct {
 	Metadata, Configuration []byte
 	// RestrictsFilters says that the schema in Configuration disables an index. See MayRestrictFilters.
 	RestrictsFilters bool
+	// HasTTL gives the TTLKey in Metadata its effect.
+	HasTTL bool
 	// GetOrCreate returns an existing collection of that name unchanged, instead of errcode.AlreadyExists.
 	GetOrCreate bool
 }
@@ -64,6 +71,8 @@ type UpdateRequest struct {
 	Name string
 	// Metadata replaces the collection's metadata.
 	Metadata []byte
+	// HasTTL gives the TTLKey in Metadata its effect.
+	HasTTL bool
 	// UpdateConfiguration computes the new configuration. It is called again after a concurrent change.
 	UpdateConfiguration func(current []byte) ([]byte, error)
 }

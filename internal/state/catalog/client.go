@@ -70,6 +70,11 @@ func (c *Client) CreateCollection(ctx context.Context, owner *tenant.Tenant, dat
 	arguments := newRequest(owner, database)
 	arguments.Collection, arguments.GetOrCreate, arguments.MaxCollections = created, create.GetOrCreate, owner.Quota.MaxCollections
 	arguments.RereadsLargeAttributes = create.GetOrCreate
+	if arguments.HasTTL, created.HasTTL = create.HasTTL, create.HasTTL; create.HasTTL {
+		if err := c.requireTTLSupport(ctx, owner.Name, created.ID); err != nil {
+			return Collection{}, err
+		}
+	}
 	result, err := c.proposeCommand(ctx, commandCreateCollection, arguments)
 	if create.GetOrCreate && errcode.GetCode(err) == errcode.AlreadyExists {
 		return c.CreateCollection(ctx, owner, database, create) // Only a read returns large attributes.
@@ -83,7 +88,7 @@ func (c *Client) CreateCollection(ctx context.Context, owner *tenant.Tenant, dat
 		return result.Collections[0], err
 	}
 	// If the collection is already deleted, this creation still succeeded: it precedes that deletion.
-	if _, err := c.createInDataShard(ctx, owner.Name, Database{ID: result.DatabaseID, Name: database}, created.ID, created.Space, result.NextIntent); err != nil {
+	if _, err := c.createInDataShard(ctx, owner.Name, Database{ID: result.DatabaseID, Name: database}, &created, result.NextIntent); err != nil {
 		return Collection{}, newIncompleteError(true, err)
 	}
 	c.deferred.addSequence(c.selectShard(owner.Name), result.Sequence)
@@ -131,6 +136,11 @@ func (c *Client) CountTenantCollections(ctx context.Context, owner *tenant.Tenan
 func (c *Client) UpdateCollection(ctx context.Context, owner *tenant.Tenant, database string, id collection.ID, update UpdateRequest) error {
 	if id == (collection.ID{}) {
 		return newCollectionNotFoundError(id.String()) // The command would select a collection by update.Name.
+	}
+	if update.HasTTL {
+		if err := c.data.EnableTTL(ctx, collection.Reference{Tenant: owner.Name, Database: database, ID: id}); err != nil {
+			return err
+		}
 	}
 	for {
 		arguments := newRequest(owner, database)
@@ -236,7 +246,10 @@ func (c *Client) describeCollections(ctx context.Context, arguments *request, re
 func (c *Client) finishCreations(ctx context.Context, arguments *request, result *reply, missing []*Collection) (isAnyDeleted bool, err error) {
 	database := Database{ID: result.DatabaseID, Name: arguments.Database}
 	for _, created := range missing {
-		exists, err := c.createInDataShard(ctx, arguments.Tenant, database, created.ID, created.Space, result.NextIntent)
+		if err := c.inferTTL(ctx, arguments.Tenant, created); err != nil {
+			return false, err
+		}
+		exists, err := c.createInDataShard(ctx, arguments.Tenant, database, created, result.NextIntent)
 		if err != nil {
 			return false, newIncompleteError(false, err)
 		}

@@ -41,6 +41,8 @@ type intent struct {
 	// IsPurge marks the deletion of something that no request can reach, so no other request waits for it.
 	IsPurge bool        `cbor:"12,keyasint,omitempty"`
 	Restore *restoreJob `cbor:"13,keyasint,omitempty"`
+	// HasTTL belongs to a creation.
+	HasTTL bool `cbor:"20,keyasint,omitempty"`
 }
 
 // intentSequence identifies an intent within one shard. It is never reused.
@@ -172,7 +174,8 @@ func (c *Client) executeIntent(ctx context.Context, executed *intent) error {
 	}
 	switch executed.Kind {
 	case intentCreateCollection:
-		_, err := c.createInDataShard(ctx, executed.Tenant, executed.Database, executed.CollectionID, executed.Space, executed.Sequence+1)
+		created := &Collection{ID: executed.CollectionID, Space: executed.Space, HasTTL: executed.HasTTL}
+		_, err := c.createInDataShard(ctx, executed.Tenant, executed.Database, created, executed.Sequence+1)
 		return err
 	case intentDeleteCollection, intentHideCollection:
 		execute := c.data.ExecuteDeleteIntent
@@ -208,9 +211,11 @@ func (c *Client) getPosition(tenantName string, sequence intentSequence) shardpr
 // createInDataShard returns false if the collection or its database was deleted in the meantime. nextIntent is the
 // catalog's next sequence at some time when it held the collection.
 func (c *Client) createInDataShard(
-	ctx context.Context, tenantName string, database Database, id collection.ID, space collection.Space, nextIntent intentSequence,
+	ctx context.Context, tenantName string, database Database, created *Collection, nextIntent intentSequence,
 ) (bool, error) {
-	err := c.data.CreateCollection(ctx, c.createSpec(tenantName, database, id, space, nextIntent))
+	spec := c.createSpec(tenantName, database, created.ID, created.Space, nextIntent)
+	spec.HasTTL = created.HasTTL
+	err := c.data.CreateCollection(ctx, spec)
 	if errcode.GetCode(err) == errcode.NotFound {
 		return false, nil
 	}

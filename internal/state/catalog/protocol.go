@@ -112,6 +112,8 @@ type request struct {
 	OtherName string `cbor:"29,keyasint,omitempty"`
 	// Pause belongs to readReplacementMark.
 	Pause ForkPause `cbor:"30,keyasint,omitzero"`
+	// HasTTL is that of CreateRequest. It needs version.Expiry.
+	HasTTL bool `cbor:"31,keyasint,omitempty"`
 }
 
 // reply holds the results of every command and read. An error is part of it, because an answer such as

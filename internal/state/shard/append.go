@@ -44,6 +44,9 @@ func (m *Machine) applyBatch(command *statemachine.Command, condition *shardprot
 	if err == nil && key != nil {
 		err = m.writeKeys.CheckKey(decoded.Target, key)
 	}
+	if err == nil {
+		err = m.expiries.CheckAppend(&decoded, command.Time)
+	}
 	if err == nil && condition != nil {
 		err = m.trackedWrites.CheckCondition(decoded.Target, condition)
 	}
@@ -68,6 +71,7 @@ func (m *Machine) applyBatch(command *statemachine.Command, condition *shardprot
 	}
 	m.registry.AppendBatch(c, &decoded.Batch, location, command.Time)
 	m.trackedWrites.RecordBatch(&decoded, offsets)
+	m.expiries.RecordBatch(c, &decoded.Batch)
 	m.queues.UpdateTailQueues(c)
 	return result, nil
 }

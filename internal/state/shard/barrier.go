@@ -86,6 +86,9 @@ func (m *Machine) readTail(query *statemachine.Query) (statemachine.Reply, error
 		)
 	}
 
+	if m.admitter.IsExpiryDue(c, query.Time) {
+		flags |= shardproto.ReplyIsExpiryDue
+	}
 	if isReset || (!omitManifest && knownVersion != c.Stored.Version) {
 		flags |= shardproto.ReplyHasManifest
 	}

@@ -17,6 +17,7 @@ func (m *Machine) WriteChanges(writer statemachine.ChangeWriter) {
 	m.uploads.WriteChanges(writer)
 	m.writeKeys.WriteChanges(writer)
 	m.trackedWrites.WriteChanges(writer)
+	m.expiries.WriteChanges(writer)
 	var header checkpoint.Header
 	hasJobChanges := m.jobs.WriteChanges(writer, &header)
 	hasBlobChanges := m.blobs.WriteChanges(writer, &header)
@@ -50,6 +51,7 @@ func (m *Machine) MarkAllKeysChanged() {
 	m.jobs.MarkAllKeysChanged()
 	m.writeKeys.MarkAllKeysChanged()
 	m.trackedWrites.MarkAllKeysChanged()
+	m.expiries.MarkAllKeysChanged()
 	m.blobs.MarkAllKeysChanged()
 	m.uploads.MarkAllKeysChanged()
 }
@@ -66,6 +68,7 @@ func (m *Machine) loadCollection(identifier, value []byte) error {
 		m.blobs.AddReference(c, &entries[index])
 	}
 	m.queues.UpdateQueues(c, entries)
+	m.expiries.AddCollection(c)
 	return nil
 }
 

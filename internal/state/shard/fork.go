@@ -45,6 +45,7 @@ func (m *Machine) forkCollection(spec *shardproto.ForkSpec, now statemachine.Tim
 	m.uploads.CopyFinishedUploads(source.ID, fork.ID)
 	m.replaceEntries(fork, nil, entries, now)
 	m.queues.UpdateQueues(fork, entries)
+	m.expiries.AddCollection(fork)
 }
 
 // admitFork applies the limit of a tenant's tails, because each fork flushes its own copy. A fork that the catalog has

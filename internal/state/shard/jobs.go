@@ -234,6 +234,7 @@ func (m *Machine) installOutput(
 		m.queues.ChargeIndexing(c, oldBacklog-c.Derived.DeltaSize.Records, now)
 	}
 	c.Schedule.IsIndexingRequested = c.Schedule.IsIndexingRequested && c.Derived.DeltaSize.Records >= max(1, oldBacklog)
+	m.expiries.RecordManifest(c, entries)
 	c.Stored.Version++
 	m.registry.MarkCollection(c)
 	return entries

@@ -1,8 +1,8 @@
 // Package shard is the collections service of a data shard: per-collection logs, manifests, compaction jobs, the
 // deletion queue and admission control. Its machine combines the packages below it:
 //
-//   - slots, registry, jobs, blobs, uploads, feed, idempotency and tracking own the replicated state. Each registers its own
-//     commands, reads and checkpoint keys, and tracks its own changes.
+//   - slots, registry, jobs, blobs, uploads, feed, idempotency, tracking and expiry own the replicated state. Each
+//     registers its own commands, reads and checkpoint keys, and tracks its own changes.
 //   - planner and admission decide on the leader. They only read the replicated state.
 //   - shardproto, checkpoint, manifest and policy define the messages, the stored formats and the configuration.
 //   - shardclient is the typed client, and shardimage edits a checkpoint for a restore.
@@ -29,6 +29,7 @@ import (
 	"github.com/nerola/logvec/internal/state/shard/blobs"
 	"github.com/nerola/logvec/internal/state/shard/checkpoint"
 	"github.com/nerola/logvec/internal/state/shard/dispatch"
+	"github.com/nerola/logvec/internal/state/shard/expiry"
 	"github.com/nerola/logvec/internal/state/shard/feed"
 	"github.com/nerola/logvec/internal/state/shard/idempotency"
 	"github.com/nerola/logvec/internal/state/shard/jobs"
@@ -80,6 +81,7 @@ type Machine struct {
 	writeKeys *idempotency.Table
 	// trackedWrites validates conditional appends.
 	trackedWrites *tracking.Table
+	expiries      *expiry.Table
 
 	// These parts are local to the replica.
 	queues       *planner.Queues
@@ -108,7 +110,8 @@ func newMachine(shardID statemachine.ShardID, config *policy.Config, metrics *me
 	m.queues = planner.NewQueues(config, m.registry)
 	m.writeKeys = idempotency.NewTable(config, m.registry)
 	m.trackedWrites = tracking.NewTable()
-	m.admitter = admission.New(m.registry, m.writeKeys, m.trackedWrites, config, metrics.admission)
+	m.expiries = expiry.NewTable(config, m.registry)
+	m.admitter = admission.New(m.registry, m.writeKeys, m.trackedWrites, m.expiries, config, metrics.admission)
 	m.planner = planner.New(shardID, m.queues, m.jobs, m.blobs, m.admitter.ListBacklogBlocked)
 	m.Registry = &m.handlers.Registry
 	m.registerHandlers(&m.handlers)
@@ -121,6 +124,7 @@ func newMachine(shardID statemachine.ShardID, config *policy.Config, metrics *me
 	m.feed.Register(&m.handlers)
 	m.writeKeys.Register(&m.handlers)
 	m.trackedWrites.Register(&m.handlers)
+	m.expiries.Register(&m.handlers)
 	m.planner.Register(&m.handlers)
 	return m
 }
@@ -139,6 +143,10 @@ func (m *Machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 		return m.admitter.Admit(inner, log)
 	case shardproto.CommandInstallSlots, shardproto.CommandDecideMove, shardproto.CommandAssignSlots:
 		return statemachine.Admission{IsUrgent: true}, nil // The writes of the frozen slots wait for these.
+	case shardproto.CommandExpireRecords:
+		return m.admitExpiry(command)
+	case shardproto.CommandSetWallClock:
+		return statemachine.Admission{}, m.expiries.AdmitClockUpdate(command.Body)
 	case shardproto.CommandRetainGrants:
 		return statemachine.Admission{}, m.admitGrantUpdate(command)
 	}
@@ -151,6 +159,7 @@ func (m *Machine) SetFoundingShardCount(shardCount int) { m.slots.SetFoundingSha
 // ResetLeaderTimes implements statemachine.LeaderTimeKeeper.
 func (m *Machine) ResetLeaderTimes() {
 	m.admitter.ResetLeaderTimes()
+	m.expiries.ResetLeaderTimes()
 	m.moveOrder.cancelOrder()
 }
 
@@ -197,6 +206,9 @@ func (m *Machine) registerHandlers(table *dispatch.Table) {
 	table.AddCommand(shardproto.CommandAppendChunkAtHead, version.Base, rejectConditionalAppend)
 	table.AddCommand(shardproto.CommandAppendKeyed, version.IdempotencyKeys, m.applyAppend)
 	table.AddCommand(shardproto.CommandAppendKeyedAtHead, version.IdempotencyKeys, rejectConditionalAppend)
+	table.AddCommand(shardproto.CommandExpireRecords, version.Expiry, m.applyExpiry)
+	dispatch.AddCommand(table, shardproto.CommandCreateCollection, version.Base, m.createCollection)
+	dispatch.AddRead(table, shardproto.ReadWriteChecks, m.admitter.ReadWriteChecks)
 	table.AddCommand(shardproto.CommandAppendIf, version.ConditionalWrites, m.applyConditionalAppend)
 	table.AddCommand(shardproto.CommandPrepareAppend, version.Base, statemachine.HandleControl(m.prepareAppend))
 	table.AddCommand(shardproto.CommandNoOperation, version.Base, func(*statemachine.Command) ([]byte, error) {

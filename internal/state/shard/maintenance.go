@@ -4,11 +4,13 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/state/shard/expiry"
 	"github.com/nerola/logvec/internal/state/shard/policy"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -34,7 +36,7 @@ func (m *Machine) planMaintenance(_ shardproto.Empty, query *statemachine.Query)
 	keyCutoffTime, isKeyExpiryDue := m.writeKeys.PlanExpiry(query)
 	work.KeyCutoffTime = keyCutoffTime
 	return shardproto.MaintenanceReply{
-		Maintenance: work,
+		Maintenance: work, NeedsClock: m.expiries.NeedsClock(),
 		IsDue: len(work.ExpiredJobs) > 0 || len(work.Removals) > 0 || isKeyExpiryDue ||
 			m.registry.HasExpiredHistory(work.FirstIndex, query.Time) ||
 			m.uploads.HasExpiredUpload(query.Time) || m.trackedWrites.HasExpiredHistory(query.Time) ||
@@ -77,6 +79,9 @@ func (r *maintainer) runLeader(ctx context.Context, shardID statemachine.ShardID
 	var moves errgroup.Group
 	moves.SetLimit(1)
 	defer func() { _ = moves.Wait() }()
+	var expiries sync.WaitGroup
+	defer expiries.Wait()
+	startExpiry := sync.OnceFunc(func() { expiries.Go(func() { expiry.RunLeader(ctx, shardID, client) }) })
 	for ctx.Err() == nil {
 		// An error means that leadership is in doubt. The next poll, here or on the new leader, finds the same work.
 		reply, err := shardproto.CallControl[shardproto.MaintenanceReply](
@@ -94,6 +99,9 @@ func (r *maintainer) runLeader(ctx context.Context, shardID statemachine.ShardID
 		}
 		if err == nil && reply.PendingHistory != 0 && r.config.PrepareHistory != nil {
 			err = r.config.PrepareHistory(ctx, client, shardID, reply.PendingHistory)
+		}
+		if reply.NeedsClock {
+			startExpiry()
 		}
 		if err == nil && reply.PendingHistory != 0 {
 			err = shardclient.NewClient(client).StartHistory(ctx, shardID, reply.PendingHistory)

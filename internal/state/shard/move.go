@@ -190,6 +190,7 @@ func (m *Machine) importSlots(installed *slots.Copy, now statemachine.Time) {
 			c := m.registry.ImportCollection(moved, &tails, shift)
 			m.replaceEntries(c, nil, entries, now)
 			m.queues.UpdateQueues(c, entries)
+			m.expiries.AddCollection(c)
 		}
 	})
 	m.registry.ImportDeletions(transfer, shift)

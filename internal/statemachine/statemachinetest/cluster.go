@@ -240,8 +240,8 @@ func (c *Cluster) Propose(ctx context.Context, address statemachine.Address, bod
 		shard.mutex.Lock()
 		defer shard.mutex.Unlock()
 		command.Time, command.Version = c.getTime(), shard.getVersionLocked()
-		command.Location = statemachine.PayloadLocation{Index: shard.getNextIndexLocked(), Length: uint32(len(body))}
-		shard.entries = append(shard.entries, bytes.Clone(body))
+		command.Location = statemachine.PayloadLocation{Index: shard.getNextIndexLocked(), Length: uint32(len(command.Body))}
+		shard.entries = append(shard.entries, bytes.Clone(command.Body))
 		result, err := shard.machines[address.Service].Apply(&command)
 		return bytes.Clone(result), err
 	})
@@ -317,4 +317,9 @@ func (s *shardState) AppendPayload(destination []byte, location statemachine.Pay
 		return nil, errcode.Errorf(errcode.Truncated, "index=%d is below first_index=%d", location.Index, s.log.FirstIndex)
 	}
 	return append(destination, s.entries[location.Index-s.log.FirstIndex][location.Position:][:location.Length]...), nil
+}
+
+// ReadClocks implements statemachine.ClockReader for one voter with a correct clock.
+func (c *Cluster) ReadClocks(context.Context, statemachine.ShardID) ([]statemachine.ClockReading, int) {
+	return []statemachine.ClockReading{{Time: time.Now(), IsSettled: true}}, 1
 }

@@ -76,8 +76,8 @@ func (r *Recorder) sendRequest(endpoint, method, path string, body, answer any) 
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusConflict:
 		return outcomeRejected, failure
 	case http.StatusPreconditionFailed, http.StatusNotImplemented:
-		// A token can expire, and a cluster has no transactions before its upgrade is finalized.
-		if strings.Contains(path, "/conditional/") {
+		// A token can expire, and a cluster has no transactions or expiry before its upgrade is finalized.
+		if strings.Contains(path, "/conditional/") || strings.HasSuffix(path, "/patch") {
 			return outcomeRejected, failure
 		}
 	case http.StatusGatewayTimeout:

@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-// conditionalShare of the requests are a transaction's read, followed by a patch or a conditional write.
+// conditionalShare of the requests are a transaction's read, followed by a patch, an expiry or a conditional write.
 const conditionalShare = 0.15
 
 // applyPatch returns the number of selected records.
@@ -88,7 +88,7 @@ func (r *Recorder) sendConditionalWrite(
 		return read.outcome <= outcomeNotFound || formatOutcome(err) == fmt.Sprint(http.StatusNotImplemented)
 	}
 	op := &operation{
-		kind: kindPatch + operationKind(random.IntN(3)), writer: r.lastWriter.Add(1),
+		kind: kindPatch + operationKind(random.IntN(4)), writer: r.lastWriter.Add(1),
 		members: uint8(random.IntN(2) * random.IntN(allMembers+1)), fields: 1 << fieldVector, returned: read.returned,
 	}
 	route, body := r.createConditionalBody(groupIndex, op, &snapshot)
@@ -114,6 +114,10 @@ func (r *Recorder) sendConditionalWrite(
 func (r *Recorder) createConditionalBody(
 	groupIndex int, op *operation, snapshot *snapshotAnswer,
 ) (route string, body jsonObject) {
+	if op.kind == kindExpire {
+		ids := append([]string{}, listRecordIDs(groupIndex, op.members)...)
+		return "patch", jsonObject{"ids": ids, "metadata": jsonObject{"logvec:expires_at": 1}}
+	}
 	if op.kind == kindPatch {
 		body = jsonObject{"increment": jsonObject{"counter": 1}, "ids": listRecordIDs(groupIndex, op.members)}
 		if op.members == 0 {

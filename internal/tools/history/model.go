@@ -23,6 +23,8 @@ const (
 	kindDeleteWhere
 	// kindPatch increments the counters of the records that its members or the filter of kindDeleteWhere select.
 	kindPatch
+	// kindExpire gives its members an expiry time in the past.
+	kindExpire
 	// kindIfVersions and kindCommit write what they computed from operation.returned, if that is still current.
 	kindIfVersions
 	kindCommit
@@ -38,7 +40,7 @@ const (
 
 func (k operationKind) String() string {
 	return [...]string{
-		"add", "upsert", "update", "delete", "delete_where", "patch", "if_versions", "commit",
+		"add", "upsert", "update", "delete", "delete_where", "patch", "expire", "if_versions", "commit",
 		"drop", "create", "lookup", "get", "query", "count",
 	}[k]
 }
@@ -169,7 +171,7 @@ func applyOperation(state modelState, op *operation) (bool, modelState) {
 		state.latestWriteStart = max(state.latestWriteStart, op.startTime)
 	}
 	switch op.kind {
-	case kindDelete:
+	case kindDelete, kindExpire:
 		state.removeRows(func(candidate row) bool { return op.members&(1<<candidate.member) != 0 })
 	case kindDeleteWhere:
 		removedCount := state.removeRows(func(candidate row) bool { return isOdd(candidate.writers[fieldFirstKey]) })

@@ -66,7 +66,7 @@ type Result struct {
 	CheckedCount int `json:"checked_operations"`
 	// Outcomes counts all reads and writes by HTTP status, or as "connection".
 	Outcomes map[string]int `json:"outcomes"`
-	// ConditionalWrites counts patches, writes with if_versions and commits by kind and outcome.
+	// ConditionalWrites counts patches, expiries, writes with if_versions and commits by kind and outcome.
 	ConditionalWrites map[string]int `json:"conditional_writes"`
 	// Deletions counts the deletions of collections, databases and tenants by target and outcome.
 	Deletions map[string]int `json:"deletions"`

@@ -14,6 +14,7 @@ import (
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
 	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/state/catalog"
 )
 
 // maxChunkBytes ends a chunk early. The request body is at most about three times as large, beside its last record.
@@ -79,6 +80,8 @@ var bytePosition = regexp.MustCompile(` at byte \d+$`)
 func (c *chunk) encodeBatch(source *Source, options *ImportOptions) *batch {
 	defer chunkPool.Put(c)
 	encoded, lineStart := &batch{position: c.position}, 0
+	// An export has the expiry time of each record that has one.
+	c.builder.IgnoresTTL = strings.Contains(source.settingsText, catalog.TTLKey)
 	c.builder.ReserveBytes(len(c.text))
 	for index, lineEnd := range c.lineEnds {
 		line, number := c.text[lineStart:lineEnd], c.firstNumber+int64(index)

@@ -60,7 +60,13 @@ func EncodeSettings(entry *catalog.Collection) (string, error) {
 		return "", fmt.Errorf("decode the settings of collection %q: %w", entry.Name, err)
 	}
 	settings := described.Configuration
-	settings.Metadata, settings.Schema = described.Metadata, schema.EncodeJSON()
+	settings.Metadata, settings.Schema = jsonObject{}, schema.EncodeJSON()
+	for key, value := range described.Metadata {
+		if key != catalog.TTLKey || !entry.HasTTL {
+			key = payload.EscapeKey(key)
+		}
+		settings.Metadata[key] = value
+	}
 	maps.DeleteFunc(settings.HNSW, func(name string, value json.RawMessage) bool {
 		return name == "space" || bytes.Equal(value, defaults.HNSW[name])
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
@@ -36,6 +37,8 @@ type Snapshot struct {
 	Space    collection.Space
 	Offset   collection.Offset
 	RowCount int64
+	// HasTTL is shardproto.WriteChecks.HasTTL.
+	HasTTL bool
 	// SettingsText is the result of EncodeSettings. The caller sets it, because only the catalog has the settings.
 	SettingsText string
 
@@ -86,7 +89,11 @@ func (s *Snapshot) downloadCollection(
 	if err != nil {
 		return hold, err
 	}
-	s.Space, s.Offset = tails[0].Space, tails[0].HeadOffset
+	descriptions, err := shards.DescribeCollections(ctx, []collection.Reference{reference})
+	if err != nil {
+		return hold, err
+	}
+	s.Space, s.Offset, s.HasTTL = tails[0].Space, tails[0].HeadOffset, descriptions[0].HasTTL
 	return hold, s.loadPartitions(ctx, fetcher, &tails[0], tails)
 }
 
@@ -269,6 +276,7 @@ func (s *Snapshot) readPartition(ctx context.Context, partition *table.Table, pa
 		}
 		rows := make([]table.Row, 0, request.Limit)
 		for row := range encoded.IterateRows() {
+			row.Metadata = payload.EscapeMetadata(row.Metadata)
 			rows = append(rows, row)
 		}
 		select {

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/state/shard/expiry"
 	"github.com/nerola/logvec/internal/state/shard/idempotency"
 	"github.com/nerola/logvec/internal/state/shard/policy"
 	"github.com/nerola/logvec/internal/state/shard/registry"
@@ -48,8 +48,8 @@ type writerState struct {
 	inFlight collection.LogSize
 	// pacingEndTime is when the last of the appends in flight is proposed.
 	pacingEndTime statemachine.Time
-	// hasConditionalAppend means that the only append in flight is conditional.
-	hasConditionalAppend bool
+	// hasExclusiveAppend means that later appends wait for one in flight.
+	hasExclusiveAppend bool
 
 	isBlocked bool
 	// Blocked appends wait until these times, which are zero until one is blocked. Deletes have higher limits, and so
@@ -70,6 +70,7 @@ type Admitter struct {
 	registry  *registry.Registry
 	writeKeys *idempotency.Table
 	writes    *tracking.Table
+	expiry    *expiry.Table
 	config    *policy.Config
 	metrics   *Metrics
 
@@ -82,11 +83,11 @@ type Admitter struct {
 
 // New returns an admitter for the members of collections.
 func New(
-	collections *registry.Registry, keys *idempotency.Table, writes *tracking.Table,
+	collections *registry.Registry, keys *idempotency.Table, writes *tracking.Table, expiries *expiry.Table,
 	config *policy.Config, metrics *Metrics,
 ) *Admitter {
 	return &Admitter{
-		registry: collections, writeKeys: keys, writes: writes, config: config, metrics: metrics,
+		registry: collections, writeKeys: keys, writes: writes, expiry: expiries, config: config, metrics: metrics,
 		writers: map[collection.ID]writerState{}, reservations: reservationTable{},
 	}
 }
@@ -221,12 +222,10 @@ func (a *Admitter) admitAppend(
 			"a write of %d records and %d bytes exceeds the backlog limit of %d records and %d bytes",
 			size.Records, size.Bytes, a.config.MaxBacklogRecords, maxBytes)
 	}
-	if decoded.Target.Derived.HasOversizedMetadata && !decoded.IsChecked &&
-		record.GetEffect(decoded.Batch.Operation, true) == record.EffectReplace {
-		return statemachine.Admission{}, errcode.Errorf(errcode.CheckRequired,
-			"collection_id=%s has a record with more than %d bytes of metadata", decoded.Target.ID, record.MaxMetadataBytes)
+	if err := a.requireChecks(&decoded, command.Time); err != nil {
+		return statemachine.Admission{}, err
 	}
-	isDelete := decoded.Batch.Operation == record.OperationDelete || decoded.Batch.Operation == record.OperationDeleteWhere
+	isDelete := decoded.Batch.Operation.IsDelete()
 	id, tenant := decoded.Target.ID, decoded.Target.GetDatabase().Tenant
 
 	a.mutex.Lock()
@@ -276,7 +275,9 @@ func (a *Admitter) admitAppend(
 		a.metrics.pacingSeconds.Add(delay.Seconds())
 		writer.pacingEndTime = max(writer.pacingEndTime, command.Time+statemachine.Time(delay+time.Millisecond))
 	}
-	if writer.hasConditionalAppend = condition != nil; condition != nil {
+	// Apply would refuse the appends that follow an expired record, so they wait instead of using log space.
+	writer.hasExclusiveAppend = condition != nil || a.expiry.IsLongPast(decoded.Batch.FirstExpiry, command.Time)
+	if condition != nil {
 		a.reservations.recordAdmission(&decoded, condition, command.Time)
 	}
 	a.storeWriterLocked(id, writer)
@@ -370,7 +371,7 @@ func (a *Admitter) releaseAppend(id collection.ID, tenant *registry.Tenant, size
 		Records: writer.inFlight.Records - size.Records,
 		Bytes:   writer.inFlight.Bytes - size.Bytes,
 	}
-	writer.hasConditionalAppend = false
+	writer.hasExclusiveAppend = false
 	a.storeWriterLocked(id, writer)
 }
 
@@ -393,7 +394,7 @@ func (a *Admitter) ResetLeaderTimes() {
 	defer a.mutex.Unlock()
 	clear(a.reservations)
 	for id, writer := range a.writers {
-		a.storeWriterLocked(id, writerState{inFlight: writer.inFlight, hasConditionalAppend: writer.hasConditionalAppend})
+		a.storeWriterLocked(id, writerState{inFlight: writer.inFlight, hasExclusiveAppend: writer.hasExclusiveAppend})
 	}
 	a.blockedCount = 0
 }

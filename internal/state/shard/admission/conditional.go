@@ -186,7 +186,7 @@ func (t reservationTable) checkAppend(
 		return t.checkExclusiveAppend(c, writer, condition, now)
 	}
 	current, exists := t[c.ID]
-	if !current.delaysAppends(now) && !writer.hasConditionalAppend {
+	if !current.delaysAppends(now) && !writer.hasExclusiveAppend {
 		return statemachine.Admission{}, nil
 	}
 	if !exists {

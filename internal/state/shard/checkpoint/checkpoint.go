@@ -82,11 +82,14 @@ const KeyBorrowedObject = 0
 // KeyTrackedWrites is followed by a collection ID. Package tracking specifies its value.
 const KeyTrackedWrites = 31
 
-// IsBackupKey reports whether a checkpoint key is part of a backup. Holds and tracked writes belong to the running
-// cluster, and idempotency keys would outlive their retention.
+// KeyWallClock is the whole key of a shardproto.WallClock.
+const KeyWallClock = 32
+
+// IsBackupKey reports whether a checkpoint key is part of a backup. Holds, tracked writes and the clock belong to the
+// running cluster, and idempotency keys would outlive their retention.
 func IsBackupKey(key []byte) bool {
 	return !bytes.Equal(key, []byte{KeyHolds}) && !bytes.HasPrefix(key, []byte{KeyIdempotencyPage}) &&
-		!bytes.HasPrefix(key, []byte{KeyTrackedWrites})
+		!bytes.HasPrefix(key, []byte{KeyTrackedWrites}) && !bytes.Equal(key, []byte{KeyWallClock})
 }
 
 type CommitRecord struct {

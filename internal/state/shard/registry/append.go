@@ -30,6 +30,12 @@ func (r *Registry) AppendBatch(
 	r.MarkCollection(c)
 }
 
+// AppendExpiry adds the batch that removes expired records. It is no write of the tenant.
+func (r *Registry) AppendExpiry(c *Collection, location statemachine.PayloadLocation, now statemachine.Time) {
+	r.addBatch(c, location, 1, now)
+	r.MarkCollection(c)
+}
+
 // Append is one record batch followed by a reference. The batch comes first, so that the client
 // adds the reference without moving it.
 type Append struct {
@@ -94,13 +100,19 @@ func (r *Registry) DecodeAppend(command *statemachine.Command) (decoded Append, 
 func decodeChunk(body []byte) (Append, shardproto.EncodedReference, error) {
 	reader := wire.NewReader(body)
 	reference := shardproto.ReadReference(&reader)
-	decoded := Append{Chunk: &shardproto.ChunkHeader{UploadID: reader.ReadUint64()}, IsChecked: reader.ReadBool()}
+	decoded := Append{Chunk: &shardproto.ChunkHeader{UploadID: reader.ReadUint64()}}
+	flags := reader.ReadUint8()
+	decoded.IsChecked = flags&shardproto.ChunkIsChecked != 0
 	decoded.Batch = record.Batch{
 		Operation:   record.Operation(reader.ReadUint8()),
 		RecordCount: int(reader.ReadUint32()),
 		Dimension:   int(reader.ReadUint32()),
 	}
-	decoded.BatchLength, decoded.Chunk.Position = int(reader.ReadUint32()), int(reader.ReadUint32())
+	decoded.BatchLength = int(reader.ReadUint32())
+	if flags&shardproto.ChunkHasExpiry != 0 {
+		decoded.Batch.FirstExpiry = collection.ExpirySecond(reader.ReadUint32())
+	}
+	decoded.Chunk.Position = int(reader.ReadUint32())
 	decoded.Chunk.Length = reader.Len()
 	if reader.Err() != nil || reader.Len() == 0 || decoded.Chunk.Position+reader.Len() > decoded.BatchLength ||
 		decoded.Batch.GetOffsetCount() == 0 {

@@ -28,8 +28,9 @@ func (d *Database) createRecord() databaseRecord {
 	return stored
 }
 
-// sharesRangesFlag is stored in the byte of the space, from version.RecycleBin.
-const sharesRangesFlag = 0x80
+// These are stored in the byte of the space: the first from version.RecycleBin, and the others from version.Expiry.
+// With hasExpiryFlag, the uint32 NextExpiry follows the partition bits.
+const sharesRangesFlag, hasTTLFlag, hasExpiryFlag = 0x80, 0x40, 0x20
 
 // changeSet lists what changed since the last checkpoint. Duplicates are harmless.
 type changeSet struct {
@@ -117,7 +118,15 @@ func (c *Collection) appendStored(destination []byte) []byte {
 	if c.Stored.SharesRanges {
 		spaceAndFlag |= sharesRangesFlag
 	}
-	destination = append(destination, spaceAndFlag, c.Stored.PartitionBits)
+	if c.Stored.HasTTL {
+		spaceAndFlag |= hasTTLFlag
+	}
+	if c.Stored.NextExpiry == 0 {
+		destination = append(destination, spaceAndFlag, c.Stored.PartitionBits)
+	} else {
+		destination = append(destination, spaceAndFlag|hasExpiryFlag, c.Stored.PartitionBits)
+		destination = wire.AppendUint32(destination, uint32(c.Stored.NextExpiry))
+	}
 	batches, _ := c.FindBatches(c.Stored.CompactedOffset)
 	fingerprint := uint64(c.GetFingerprint(len(batches)))
 	for _, value := range [...]uint64{fingerprint<<32 | uint64(c.Stored.Dimension), uint64(c.Stored.Version), uint64(c.Stored.CompactedOffset), uint64(c.Stored.LastFlushTime)} {
@@ -192,7 +201,11 @@ func (r *Registry) LoadCollection(id collection.ID, value []byte) (*Collection, 
 	c := r.collections.insertCollection(id, database)
 	spaceAndFlag := reader.ReadUint8()
 	c.Stored.SharesRanges = spaceAndFlag&sharesRangesFlag != 0
-	c.Stored.Space, c.Stored.PartitionBits = collection.Space(spaceAndFlag&^sharesRangesFlag), reader.ReadUint8()
+	c.Stored.Space = collection.Space(spaceAndFlag &^ (sharesRangesFlag | hasTTLFlag | hasExpiryFlag))
+	c.Stored.HasTTL, c.Stored.PartitionBits = spaceAndFlag&hasTTLFlag != 0, reader.ReadUint8()
+	if spaceAndFlag&hasExpiryFlag != 0 {
+		c.Stored.NextExpiry = collection.ExpirySecond(reader.ReadUint32())
+	}
 	dimensionAndFingerprint := reader.ReadUvarint()
 	c.Stored.Dimension, c.Derived.trimmedFingerprint = uint32(dimensionAndFingerprint), uint32(dimensionAndFingerprint>>32)
 	c.Stored.Version, c.Stored.CompactedOffset = collection.ManifestVersion(

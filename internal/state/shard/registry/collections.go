@@ -66,10 +66,14 @@ type StoredState struct {
 	Version                  collection.ManifestVersion
 	LastFlushTime            statemachine.Time
 	databaseIndex, Dimension uint32
-	Space                    collection.Space
-	PartitionBits            uint8
+	// NextExpiry, if not 0, is when expired records must be removed next.
+	NextExpiry    collection.ExpirySecond
+	Space         collection.Space
+	PartitionBits uint8
 	// SharesRanges says that another collection may refer to the same byte ranges, since a fork.
 	SharesRanges bool
+	// HasTTL is shardproto.WriteChecks.HasTTL.
+	HasTTL bool
 }
 
 // DerivedState caches functions of the manifest entries and of the log.

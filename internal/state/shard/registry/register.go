@@ -11,7 +11,6 @@ import (
 
 // Register adds the handlers of r to table.
 func (r *Registry) Register(table *dispatch.Table) {
-	dispatch.AddCommand(table, shardproto.CommandCreateCollection, version.Base, r.CreateCollection)
 	dispatch.AddCommand(table, shardproto.CommandDeleteDatabase, version.Base, r.deleteDatabase)
 	dispatch.AddCommand(table, shardproto.CommandHideDatabase, version.RecycleBin, r.HideDatabase)
 	dispatch.AddCommand(table, shardproto.CommandResetUsage, version.Base, r.resetUsage)

@@ -234,7 +234,7 @@ func (r *Registry) CreateCollection(spec shardproto.CollectionSpec, _ statemachi
 		return shardproto.Empty{}, nil
 	}
 	c := r.collections.insertCollection(reference.ID, r.ensureDatabase(spec.GetDatabaseSpec()))
-	c.Stored.Space = spec.Space
+	c.Stored.Space, c.Stored.HasTTL = spec.Space, spec.HasTTL
 	r.MarkCollection(c)
 	return shardproto.Empty{}, nil
 }
@@ -281,6 +281,7 @@ func (r *Registry) describeCollections(
 				Exists: true, Space: c.Stored.Space, Dimension: int(c.Stored.Dimension), Version: c.Stored.Version,
 				HeadOffset: c.Stored.HeadOffset, CompactedOffset: c.Stored.CompactedOffset, BacklogRecords: c.GetBacklog().Records,
 				StoredBytes:        c.Derived.SegmentBytes + c.GetTailSize(c.Stored.CompactedOffset).Bytes,
+				HasTTL:             c.Stored.HasTTL,
 				CanRequestIndexing: c.Derived.DeltaSize.Records > 0 && !c.Schedule.IsIndexingRequested,
 			}
 		}

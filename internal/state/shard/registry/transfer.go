@@ -20,6 +20,7 @@ func (c *Collection) ExportState() (shardproto.MovedCollection, []Batch) {
 		Space: stored.Space, Dimension: stored.Dimension, PartitionBits: stored.PartitionBits,
 		SharesRanges: stored.SharesRanges, Version: stored.Version, CompactedOffset: stored.CompactedOffset,
 		LastFlushTime: stored.LastFlushTime, Fingerprint: c.GetFingerprint(len(tail)),
+		NextExpiry: stored.NextExpiry, HasTTL: stored.HasTTL,
 		Entries: bytes.Clone(c.GetEncodedEntries()), Tail: make([]shardproto.MovedBatch, len(tail)),
 	}
 	if database.isHidden {
@@ -51,6 +52,7 @@ func (r *Registry) ImportCollection(
 	stored := &c.Stored
 	stored.Space, stored.Dimension, stored.PartitionBits = moved.Space, moved.Dimension, moved.PartitionBits
 	stored.SharesRanges, stored.Version = moved.SharesRanges, moved.Version
+	stored.NextExpiry, stored.HasTTL = moved.NextExpiry, moved.HasTTL
 	stored.CompactedOffset, stored.HeadOffset = moved.CompactedOffset, moved.CompactedOffset
 	stored.LastFlushTime, c.Derived.trimmedFingerprint = shift.ConvertTime(moved.LastFlushTime), moved.Fingerprint
 	for index, batch := range moved.Tail {

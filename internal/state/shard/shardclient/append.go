@@ -16,7 +16,7 @@ import (
 
 // Append logs one record batch and returns its offsets. The first batch with a vector fixes the
 // dimension. Append may overwrite batch[len(batch):cap(batch)], and does not retain batch.
-// An upsert or update gets errcode.CheckRequired while a segment of the collection HasOversizedMetadata.
+// It returns errcode.CheckRequired if the batch needs one of the shardproto.WriteChecks.
 func (c *Client) Append(
 	ctx context.Context, reference collection.Reference, batch []byte,
 ) (collection.OffsetRange, error) {
@@ -25,7 +25,7 @@ func (c *Client) Append(
 
 // AppendOptions modifies an append.
 type AppendOptions struct {
-	// IsChecked says that the caller has checked the sizes of the merged records.
+	// IsChecked says that the caller has made the checks that PrepareCheckedAppend returns.
 	IsChecked bool
 	// Condition may be nil. The append ends its reservation. A batch without offsets only checks the condition.
 	Condition *shardproto.AppendCondition
@@ -137,9 +137,14 @@ func (c *Client) appendInChunks(
 		return nil, errcode.Errorf(errcode.InvalidArgument, "append: %v", err)
 	}
 	header := wire.AppendUint64(shardproto.AppendReference(nil, reference), rand.Uint64())
+	flagsIndex := len(header)
 	header = append(wire.AppendBool(header, options.IsChecked), byte(batch.Operation))
 	for _, value := range [...]int{batch.RecordCount, batch.Dimension, len(encodedBatch)} {
 		header = wire.AppendUint32(header, uint32(value))
+	}
+	if batch.FirstExpiry != 0 {
+		header[flagsIndex] |= shardproto.ChunkHasExpiry
+		header = wire.AppendUint32(header, uint32(batch.FirstExpiry))
 	}
 	kind, suffix := options.encodeSuffix(shardproto.CommandAppendChunk)
 	header = wire.GrowBytes(header, 4+shardproto.MaxChunkBytes+len(suffix))

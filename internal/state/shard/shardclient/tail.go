@@ -46,8 +46,16 @@ func (c *Client) readOversizedTail(
 }
 
 // ReadTail is the linearizable read barrier. The manifest and the batches of a reply never leave a gap.
+// Unless it is a hint, its head includes the removal of the records that were due to expire at the call.
 func (c *Client) ReadTail(ctx context.Context, request shardproto.TailRequest) (shardproto.Tail, error) {
 	return callOwner(ctx, c, request.Reference.ID, func(ctx context.Context, shardID statemachine.ShardID) (shardproto.Tail, error) {
+		tail, err := c.readTailFromShard(ctx, shardID, request)
+		if !tail.IsExpiryDue || request.IsHint {
+			return tail, err
+		}
+		if err := c.expireRecords(ctx, shardID, request.Reference.ID); err != nil {
+			return shardproto.Tail{}, err
+		}
 		return c.readTailFromShard(ctx, shardID, request)
 	})
 }

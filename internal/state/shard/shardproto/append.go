@@ -19,8 +19,11 @@ type PrepareRequest struct {
 // MaxChunkBytes keeps an entry from delaying the heartbeats and commands behind it.
 const MaxChunkBytes = 4 << 20
 
-// ChunkHeader describes one chunk and its whole batch. A command is a reference, uint64 UploadID, the boolean
-// IsChecked, uint8 operation, uint32 record count, dimension, batch length and position, and then the chunk.
+// The flags of a chunk. ChunkHasExpiry needs version.Expiry.
+const ChunkIsChecked, ChunkHasExpiry = 1, 2
+
+// ChunkHeader describes one chunk and its whole batch. A command is a reference, uint64 UploadID, uint8 flags and
+// operation, uint32 record count, dimension, batch length, first expiry if flagged, and position, and then the chunk.
 type ChunkHeader struct {
 	UploadID         uint64
 	Position, Length int

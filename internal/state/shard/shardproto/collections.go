@@ -11,6 +11,8 @@ type CollectionSpec struct {
 	Reference  collection.Reference
 	DatabaseID collection.DatabaseID
 	Space      collection.Space
+	// HasTTL is the initial WriteChecks.HasTTL. It needs version.Expiry.
+	HasTTL bool `cbor:",omitempty"`
 	// Position follows the collection's create intent, and does not follow its delete intent. It is required
 	// for a collection that ExecuteDeleteIntent may delete.
 	Position IntentPosition `cbor:",omitzero"`
@@ -31,6 +33,8 @@ type Description struct {
 	StoredBytes uint64
 	// CanRequestIndexing is true if RequestIndexing would have an effect.
 	CanRequestIndexing bool `cbor:",omitempty"`
+	// HasTTL is WriteChecks.HasTTL.
+	HasTTL bool `cbor:",omitempty"`
 }
 
 // Usage is what a tenant stores, and the number of operations that it has ever logged.

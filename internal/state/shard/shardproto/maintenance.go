@@ -22,7 +22,9 @@ type Maintenance struct {
 type MaintenanceReply struct {
 	Maintenance Maintenance
 	IsDue       bool
-	Gauges      [GaugeCount]float64
+	// NeedsClock is set once the shard has had an expiring record or a TTL.
+	NeedsClock bool `cbor:",omitempty"`
+	Gauges     [GaugeCount]float64
 	// HasMoveWork is set while the shard has a move, an order or a grant.
 	HasMoveWork bool `cbor:",omitempty"`
 	// PendingHistory, if not 0, is the argument of a due CommandStartHistory.

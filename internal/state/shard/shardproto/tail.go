@@ -63,6 +63,8 @@ type Tail struct {
 	HeadFingerprint, InstanceID uint32
 	// IsMarkConfirmed says that the request's Mark is known to be a prefix of the replica's log.
 	IsMarkConfirmed bool
+	// IsExpiryDue says that the log may lack the removal of expired records. The client handles it.
+	IsExpiryDue bool
 	// IsReset means that Cursor was not used. Manifest is then set, and Offsets starts at CompactedOffset,
 	// which may be above the request's EndOffset.
 	IsReset bool
@@ -85,6 +87,7 @@ const (
 	ReplyHasManifest = 1 << iota
 	ReplyHasFingerprint
 	ReplyConfirmsMark
+	ReplyIsExpiryDue
 )
 
 func EncodeTailRequest(request *TailRequest) []byte {
@@ -117,7 +120,7 @@ func DecodeTail(reply []byte) (Tail, error) {
 		IsReset:         reader.ReadBool(),
 	}
 	flags := reader.ReadUint8()
-	tail.IsMarkConfirmed = flags&ReplyConfirmsMark != 0
+	tail.IsMarkConfirmed, tail.IsExpiryDue = flags&ReplyConfirmsMark != 0, flags&ReplyIsExpiryDue != 0
 	if flags&ReplyHasFingerprint != 0 {
 		tail.HeadFingerprint, tail.InstanceID = reader.ReadUint32(), reader.ReadUint32()
 	}

@@ -61,6 +61,9 @@ type MovedCollection struct {
 	Fingerprint uint32       `cbor:"11,keyasint,omitempty"`
 	Entries     []byte       `cbor:"12,keyasint,omitempty"`
 	Tail        []MovedBatch `cbor:"13,keyasint,omitempty"`
+	// These need version.Expiry.
+	NextExpiry collection.ExpirySecond `cbor:"14,keyasint,omitempty"`
+	HasTTL     bool                    `cbor:"15,keyasint,omitempty"`
 }
 
 // MovedBatch describes a batch of a tail. The bytes of all batches follow the Transfer, in order.

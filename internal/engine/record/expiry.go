@@ -1,0 +1,77 @@
+package record
+
+import (
+	"slices"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+const (
+	// ExpiresAtKey is the metadata key by which a client sets the Unix time at which a record expires.
+	ExpiresAtKey = "logvec:expires_at"
+	// HiddenExpiryKey holds a copy of that value, and alone has an effect. No release has let a client write such a key,
+	// so an ExpiresAtKey that an earlier release stored expires nothing. It needs version.Expiry.
+	HiddenExpiryKey = "#expires_at"
+)
+
+// findExpiryValue returns the value of HiddenExpiryKey, or nil. Few keys sort before it, so it usually reads one.
+func (m Metadata) findExpiryValue() Value {
+	for reader := wire.NewReader(m); reader.Len() > 0; {
+		key := reader.ReadBytes()
+		if string(key) > HiddenExpiryKey {
+			break
+		}
+		if value := reader.ReadBytes(); string(key) == HiddenExpiryKey {
+			return value
+		}
+	}
+	return nil
+}
+
+// GetExpiry returns 0 if a record with the metadata does not expire.
+func (m Metadata) GetExpiry() collection.ExpirySecond {
+	if value := m.findExpiryValue(); value.IsNumber() {
+		return collection.RoundExpiryTime(value.GetNumber())
+	}
+	return 0
+}
+
+// GetExpiry is Metadata.GetExpiry for the merged fields.
+func (m PatchedMetadata) GetExpiry() collection.ExpirySecond {
+	for _, patch := range slices.Backward(m.Patches) {
+		if patch.findExpiryValue() != nil {
+			return patch.GetExpiry()
+		}
+	}
+	return m.Base.GetExpiry()
+}
+
+// ActivateExpiry returns a copy of one batch whose header has its first expiry. A record that may be inserted and
+// lacks HiddenExpiryKey gets defaultTime under both keys, unless that is nil.
+func ActivateExpiry(encoded []byte, defaultTime Value) ([]byte, error) {
+	const addedRecordBytes, spareBytes = 52, 256
+	batch, _, err := ReadBatch(encoded)
+	if err != nil {
+		return nil, err
+	}
+	destination := make([]byte, 0, len(encoded)+addedRecordBytes*batch.RecordCount+spareBytes)
+	builder := StartBatch(destination, batch.Operation, batch.Filter)
+	var firstExpiry collection.ExpirySecond
+	var merged Metadata
+	defaults := AppendMetadata(nil, []Field{{[]byte(HiddenExpiryKey), defaultTime}, {[]byte(ExpiresAtKey), defaultTime}})
+	for _, operand := range batch.IterateRecords() {
+		canInsert := GetEffect(batch.GetOperation(&operand), false) == EffectInsert
+		if defaultTime != nil && canInsert && operand.Metadata.findExpiryValue() == nil {
+			merged = CombineMetadata(merged[:0], operand.Metadata, defaults)
+			operand.Metadata = merged
+		}
+		firstExpiry = firstExpiry.SelectEarlier(operand.Metadata.GetExpiry())
+		builder.AddRecord(&operand)
+	}
+	if firstExpiry != 0 {
+		builder.data = slices.Insert(builder.data, expiryIndex, wire.AppendUint32(nil, uint32(firstExpiry))...)
+		builder.data[formatIndex] = expiryFormat
+	}
+	return builder.FinishBatch(), nil
+}

@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/gateway/payload"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/query/mutation"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+)
+
+// getAppendOverhead returns the spare capacity with which appendBatch does not copy the request's batch.
+func (e *exchange) getAppendOverhead() int {
+	if e.writeKey == nil {
+		return shardproto.GetAppendOverhead(e.reference)
+	}
+	return shardproto.GetAppendOverhead(e.reference) + shardproto.KeySuffixBytes
+}
+
+// appendBatch logs batch and the request's key. Without either it only checks that the collection exists.
+func (g *Gateway) appendBatch(ctx context.Context, e *exchange, batch []byte) (err error) {
+	switch {
+	case len(batch) > 0:
+		_, err = g.appendRecords(ctx, e, batch, shardclient.AppendOptions{Key: e.writeKey})
+	case e.writeKey != nil:
+		err = g.config.Shards.StoreKey(ctx, e.reference, e.writeKey)
+	default:
+		_, err = g.describeCollection(ctx, e.reference)
+	}
+	return err
+}
+
+func (g *Gateway) createTarget(e *exchange) mutation.Target {
+	return mutation.Target{Collection: e.reference, Key: e.writeKey, Append: func(
+		ctx context.Context, _ collection.Reference, batch []byte, options shardclient.AppendOptions,
+	) (collection.OffsetRange, error) {
+		return g.appendRecords(ctx, e, batch, options)
+	}}
+}
+
+// appendRecords logs a batch of the request, after the checks that its shard requires.
+func (g *Gateway) appendRecords(
+	ctx context.Context, e *exchange, batch []byte, options shardclient.AppendOptions,
+) (offsets collection.OffsetRange, err error) {
+	if e.parser.HasExpiryKey() {
+		if batch, err = activateExpiry(ctx, batch, nil); err != nil {
+			return offsets, err
+		}
+	}
+	for {
+		write := g.config.Queries.BeginWrite(e.reference, batch)
+		if offsets, err = g.config.Shards.AppendWithOptions(ctx, e.reference, batch, options); err == nil {
+			g.config.Queries.FinishWrite(write, offsets)
+		}
+		if errcode.GetCode(err) != errcode.CheckRequired {
+			return offsets, err
+		}
+		if batch, err = g.checkBatch(ctx, e, batch); err != nil {
+			return offsets, err
+		}
+		options.IsChecked = true
+	}
+}
+
+// checkBatch makes the shardproto.WriteChecks of the collection, and returns the batch with its TTL applied.
+func (g *Gateway) checkBatch(ctx context.Context, e *exchange, batch []byte) ([]byte, error) {
+	checks, err := g.config.Shards.PrepareCheckedAppend(ctx, e.reference)
+	checkTime := time.Now()
+	if err == nil && checks.HasOversizedMetadata {
+		err = g.checkMergedSizes(ctx, e.reference, batch)
+	}
+	if err != nil || !checks.HasTTL {
+		return batch, err
+	}
+	entry, err := g.config.Catalog.GetCollectionByID(ctx, e.owner, e.reference.Database, e.reference.ID)
+	ttlSeconds := payload.FindTTL(entry.Metadata)
+	if err != nil || ttlSeconds == 0 {
+		return batch, err
+	}
+	startSeconds := math.Ceil((checks.UnixSeconds+time.Since(checkTime).Seconds())*1000) / 1000
+	return activateExpiry(ctx, batch, record.AppendFloatValue(nil, startSeconds+ttlSeconds))
+}
+
+// activateExpiry is record.ActivateExpiry as a metered step.
+func activateExpiry(ctx context.Context, batch []byte, defaultTime record.Value) (activated []byte, err error) {
+	if err := overload.GetRequest(ctx).ReserveMemory(ctx, len(batch)); err != nil {
+		return nil, err
+	}
+	stepErr := overload.RunStep(ctx, time.Duration(len(batch)), func() { activated, err = record.ActivateExpiry(batch, defaultTime) })
+	return activated, cmp.Or(stepErr, err)
+}

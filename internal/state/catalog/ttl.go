@@ -1,0 +1,30 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
+)
+
+// requireTTLSupport checks the versions of the two shards that store a new collection.
+func (c *Client) requireTTLSupport(ctx context.Context, tenantName string, id collection.ID) error {
+	if err := c.versions.RequireVersion(ctx, c.log, c.selectShard(tenantName), version.Expiry, TTLKey); err != nil {
+		return err
+	}
+	return c.data.RequireVersion(ctx, collection.Reference{ID: id}, version.Expiry, TTLKey)
+}
+
+// inferTTL sets HasTTL of a collection whose creation has not reached its data shard.
+func (c *Client) inferTTL(ctx context.Context, tenantName string, created *Collection) error {
+	if !bytes.Contains(created.Metadata, []byte(`"`+TTLKey+`":`)) {
+		return nil
+	}
+	err := c.requireTTLSupport(ctx, tenantName, created.ID)
+	if created.HasTTL = err == nil; errcode.GetCode(err) == errcode.VersionNotActive {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,226 @@
+// Package expiry removes expired records by a logged delete, and keeps the wall clock that times it. A request that
+// finds such a delete due waits for it, so folds and reads need no clock. See journal/decisions/expiry.md.
+//
+// Invariants:
+//
+//  1. An expiry is a batch of its collection's log, so no clock, election or move returns a record (I16).
+//  2. Its time is one that the clocks of a majority of the voters have reached.
+//  3. The NextExpiry of a collection is at most 1 s + minInterval after the expiry time of any of its records.
+package expiry
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/btree"
+
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/shard/checkpoint"
+	"github.com/nerola/logvec/internal/state/shard/dispatch"
+	"github.com/nerola/logvec/internal/state/shard/manifest"
+	"github.com/nerola/logvec/internal/state/shard/policy"
+	"github.com/nerola/logvec/internal/state/shard/registry"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+const (
+	// minInterval is the least time between two deletes that no write has caused. A conditional write can complete in it.
+	minInterval = 250 * time.Millisecond
+	// Without a request, the delete follows after 1/idleDivisor of the purge age.
+	idleDivisor     = 32
+	maxOverdueCount = 256
+	// maxUnloggedDuration bounds the shard time that an election loses, far below maxUnsettledCorrection.
+	maxUnloggedDuration = time.Minute
+)
+
+// dueCollection is an element of Table.schedule.
+type dueCollection struct {
+	second collection.ExpirySecond
+	slot   registry.Slot
+}
+
+func isEarlier(left, right dueCollection) bool {
+	return cmp.Or(cmp.Compare(left.second, right.second), cmp.Compare(left.slot, right.slot)) < 0
+}
+
+// Table holds the clock of one shard, and changes the NextExpiry and HasTTL of its collections.
+type Table struct {
+	config   *policy.Config
+	registry *registry.Registry
+	// clock is all that is stored.
+	clock          shardproto.WallClock
+	isClockChanged bool
+	// isClockVerified is false from an election, which loses shard time, until the clock is set again.
+	isClockVerified atomic.Bool
+	// leadership is shardproto.ExpiryStatus.Leadership.
+	leadership atomic.Uint64
+	// schedule has the collections with a NextExpiry. isUsed is set once one had that or a TTL.
+	schedule *btree.BTreeG[dueCollection]
+	isUsed   bool
+}
+
+// NewTable returns a table for the members of collections.
+func NewTable(config *policy.Config, collections *registry.Registry) *Table {
+	return &Table{config: config, registry: collections, schedule: btree.NewG(registry.BtreeDegree, isEarlier)}
+}
+
+// Register adds the handlers of t to table.
+func (t *Table) Register(table *dispatch.Table) {
+	dispatch.AddCommand(table, shardproto.CommandSetWallClock, version.Expiry, t.setClock)
+	dispatch.AddCommand(table, shardproto.CommandEnableTTL, version.Expiry, t.enableTTL)
+	dispatch.AddRead(table, shardproto.ReadExpiryStatus, t.readStatus)
+	table.AddLoader(checkpoint.KeyWallClock, version.Expiry, 0, func(_, value []byte) error {
+		return wire.Unmarshal(value, &t.clock)
+	})
+}
+
+// MarkAllKeysChanged makes the next WriteChanges write the clock, if it is set.
+func (t *Table) MarkAllKeysChanged() { t.isClockChanged = t.clock != shardproto.WallClock{} }
+
+// WriteChanges writes the clock if it has changed.
+func (t *Table) WriteChanges(writer statemachine.ChangeWriter) {
+	if t.isClockChanged {
+		t.isClockChanged = false
+		writer.SetKey([]byte{checkpoint.KeyWallClock}, checkpoint.EncodeRecord(t.clock))
+	}
+}
+
+// ResetLeaderTimes implements statemachine.LeaderTimeKeeper.
+func (t *Table) ResetLeaderTimes() {
+	t.leadership.Store(rand.Uint64())
+	t.isClockVerified.Store(false)
+}
+
+// NeedsClock reports whether the leader must call RunLeader.
+func (t *Table) NeedsClock() bool { return t.isUsed || t.clock != shardproto.WallClock{} }
+
+// IsClockVerified reports whether this leadership has set the clock.
+func (t *Table) IsClockVerified() bool { return t.isClockVerified.Load() }
+
+// AdmitClockUpdate refuses offsets from the shard time of another leadership, which may differ from this one's.
+func (t *Table) AdmitClockUpdate(body []byte) error {
+	var update shardproto.ClockUpdate
+	err := shardproto.DecodeRequest(body, &update)
+	if err == nil && update.Leadership != t.leadership.Load() {
+		return errcode.Errorf(errcode.Fenced, "set wall clock: leadership=%d has ended", update.Leadership)
+	}
+	return err
+}
+
+func (t *Table) setClock(update shardproto.ClockUpdate, _ statemachine.Time) (shardproto.Empty, error) {
+	t.clock, t.isClockChanged = update.Clock, true
+	t.isClockVerified.Store(update.Leadership == t.leadership.Load())
+	return shardproto.Empty{}, nil
+}
+
+func (t *Table) enableTTL(reference collection.Reference, _ statemachine.Time) (shardproto.Empty, error) {
+	c, err := t.registry.RequireCollection(reference)
+	if err == nil {
+		c.Stored.HasTTL, t.isUsed = true, true
+		t.registry.MarkCollection(c)
+	}
+	return shardproto.Empty{}, err
+}
+
+// getExpiredSeconds returns a Unix time that has passed at the shard time now.
+func (t *Table) getExpiredSeconds(now statemachine.Time) float64 {
+	return (time.Duration(now) + t.clock.ExpiryOffset).Seconds()
+}
+
+// GetWriteSeconds returns the Unix time at which the TTL of a write at the shard time now starts.
+func (t *Table) GetWriteSeconds(now statemachine.Time) float64 {
+	return (time.Duration(now) + t.clock.WriteOffset).Seconds()
+}
+
+// IsDue reports whether a request for c must wait for CommandExpireRecords. Only the leader may use it.
+func (t *Table) IsDue(c *registry.Collection, now statemachine.Time) bool {
+	next := c.Stored.NextExpiry
+	return next != 0 && (!t.IsClockVerified() || t.getExpiredSeconds(now) >= float64(next))
+}
+
+// IsLongPast reports whether second had passed before any running request began, or the clock is unset. Unlike IsDue,
+// it is equal on all replicas.
+func (t *Table) IsLongPast(second collection.ExpirySecond, now statemachine.Time) bool {
+	return second != 0 && (t.clock == shardproto.WallClock{} ||
+		float64(second) <= t.getExpiredSeconds(now-statemachine.Time(statemachine.RequestTimeout)))
+}
+
+// CheckAppend returns errcode.CheckRequired, also for a checked append, if a concurrent write has stored an expiry
+// time that IsLongPast.
+func (t *Table) CheckAppend(decoded *registry.Append, now statemachine.Time) error {
+	if !t.IsLongPast(decoded.Target.Stored.NextExpiry, now) || decoded.Batch.Operation.IsDelete() {
+		return nil
+	}
+	return errcode.Errorf(errcode.CheckRequired, "collection_id=%s has expired records", decoded.Target.ID)
+}
+
+// AddCollection follows the creation, fork, move or load of c.
+func (t *Table) AddCollection(c *registry.Collection) {
+	if c.Stored.NextExpiry != 0 {
+		t.schedule.ReplaceOrInsert(dueCollection{c.Stored.NextExpiry, c.Slot})
+	}
+	t.isUsed = t.isUsed || c.Stored.NextExpiry != 0 || c.Stored.HasTTL
+}
+
+// RemoveCollection precedes the removal of c from the registry.
+func (t *Table) RemoveCollection(c *registry.Collection) {
+	t.schedule.Delete(dueCollection{c.Stored.NextExpiry, c.Slot})
+}
+
+func (t *Table) setNextExpiry(c *registry.Collection, second collection.ExpirySecond) {
+	if second != c.Stored.NextExpiry {
+		t.RemoveCollection(c)
+		c.Stored.NextExpiry = second
+		t.AddCollection(c)
+		t.registry.MarkCollection(c)
+	}
+}
+
+// RecordBatch follows the append of batch to c.
+func (t *Table) RecordBatch(c *registry.Collection, batch *record.Batch) {
+	t.setNextExpiry(c, c.Stored.NextExpiry.SelectEarlier(batch.FirstExpiry))
+}
+
+// RecordManifest postpones the next delete to the first expiry of entries, the new manifest of c, unless the tail may
+// have an expiring record.
+func (t *Table) RecordManifest(c *registry.Collection, entries []manifest.Entry) {
+	if c.Stored.NextExpiry == 0 {
+		return
+	}
+	// The two keys of an expiring record are longer than a whole delete.
+	mayExpire := func(batch registry.Batch) bool { return int(batch.Location.Length) > deleteBatchBytes }
+	if tail, _ := c.FindBatches(c.Stored.CompactedOffset); slices.ContainsFunc(tail, mayExpire) {
+		return
+	}
+	var first collection.ExpirySecond
+	for index := range entries {
+		first = first.SelectEarlier(entries[index].FirstExpiry)
+	}
+	if first == 0 || first > c.Stored.NextExpiry {
+		t.setNextExpiry(c, first)
+	}
+}
+
+func (t *Table) readStatus(_ shardproto.Empty, query *statemachine.Query) (shardproto.ExpiryStatus, error) {
+	status := shardproto.ExpiryStatus{
+		ShardTime: query.Time, Leadership: t.leadership.Load(), Clock: t.clock,
+		IsEntryDue: !t.IsClockVerified() || query.UnloggedDuration >= maxUnloggedDuration,
+	}
+	overdueSeconds := t.getExpiredSeconds(query.Time - statemachine.Time(t.config.PurgeAge/idleDivisor))
+	t.schedule.Ascend(func(due dueCollection) bool {
+		isListed := float64(due.second) <= overdueSeconds && len(status.OverdueIDs) < maxOverdueCount
+		if isListed {
+			status.OverdueIDs = append(status.OverdueIDs, t.registry.GetSlot(due.slot).ID)
+		}
+		return isListed
+	})
+	return status, nil
+}

@@ -1,0 +1,49 @@
+package shardclient
+
+import (
+	"context"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// expireRecords returns once the collection's due expiry, if any, is applied.
+func (c *Client) expireRecords(ctx context.Context, shardID statemachine.ShardID, id collection.ID) error {
+	// Other requests may share this one's barrier.
+	ctx = statemachine.AttachCallerCheck(ctx, func() error { return nil })
+	_, err := c.log.Propose(ctx, shardproto.GetAddress(shardID, shardproto.CommandExpireRecords), id[:])
+	switch errcode.GetCode(err) {
+	case errcode.AlreadyExists:
+		return nil
+	case errcode.UnknownOutcome, errcode.VersionNotActive:
+		return errcode.Errorf(errcode.Unavailable, "shard=%d has not removed the expired records of collection_id=%s: %v", shardID, id, err)
+	default:
+		return err
+	}
+}
+
+// PrepareCheckedAppend follows errcode.CheckRequired. It removes expired records, and returns the remaining checks.
+func (c *Client) PrepareCheckedAppend(ctx context.Context, reference collection.Reference) (shardproto.WriteChecks, error) {
+	return callOwner(ctx, c, reference.ID, func(ctx context.Context, shardID statemachine.ShardID) (shardproto.WriteChecks, error) {
+		for {
+			checks, err := shardproto.CallControl[shardproto.WriteChecks](ctx, c.log.Read, shardID, shardproto.ReadWriteChecks, reference)
+			if errcode.GetCode(err) == errcode.InvalidArgument { // A leader of release 52382ff has only this reason.
+				return shardproto.WriteChecks{HasOversizedMetadata: true}, nil
+			}
+			needsClock := checks.HasTTL && !checks.IsClockVerified
+			if checks.IsExpiryDue || needsClock {
+				err = c.expireRecords(ctx, shardID, reference.ID)
+			}
+			if err != nil || !needsClock {
+				return checks, err
+			}
+		}
+	})
+}
+
+// EnableTTL makes the collection's later adds and upserts look up its TTL. It precedes the change of the catalog.
+func (c *Client) EnableTTL(ctx context.Context, reference collection.Reference) error {
+	return c.proposeToOwner(ctx, reference.ID, shardproto.CommandEnableTTL, reference)
+}
