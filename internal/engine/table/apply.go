@@ -128,6 +128,10 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 	s := acquireScratch()
 	defer s.releaseScratch()
 	var meter *overload.Meter
+	var slice *overload.TimeSlice
+	if v.isCompaction {
+		slice = overload.GetTimeSlice(ctx)
+	}
 	if config.Scheduler != nil {
 		meter = new(overload.Meter)
 		meter.StartUninterruptible(ctx, config.Scheduler, config.Tenant)
@@ -147,6 +151,7 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 			break
 		}
 		_ = meter.Charge(time.Duration(batch.RecordCount) * operationCost >> config.Hashes.Bits) // This Meter never fails.
+		slice.YieldIfDue()
 		if err := v.stageBatch(config, s, &batch, endOffset); err != nil {
 			return nil, err
 		}
@@ -168,6 +173,7 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 			endOffset = staged.batchOffset
 			break
 		}
+		slice.YieldIfDue()
 		rowBytes := v.applyOperation(config, s, index)
 		inheritedBytes += rowBytes
 		_ = meter.Charge(operationCost + time.Duration((rowBytes+getInheritedSize(&s.operations[index].operand))/foldedBytesPerNanosecond))

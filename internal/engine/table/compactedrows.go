@@ -6,6 +6,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/overload"
 )
 
 const (
@@ -50,6 +51,10 @@ func (r *compactedRows) getWriteOffset(row uint32) collection.Offset {
 
 // GetValue returns metadata without its patches, which getMetadata adds.
 func (r *compactedRows) GetValue(row uint32, column segment.Column) []byte {
+	const rowsPerYield = 64
+	if row%rowsPerYield == rowsPerYield-1 {
+		overload.GetTimeSlice(r.ctx).YieldIfDue()
+	}
 	location := r.locations[row]
 	if p := &r.parts[location.partIndex]; p.selectFileColumns(location.row, column.GetMask()) == 0 {
 		return p.getValue(location.row, column)

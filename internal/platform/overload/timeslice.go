@@ -35,9 +35,12 @@ func (f *Flow) NewTimeSlice() *TimeSlice {
 
 // YieldIfDue waits for the next poll cycle if the slice has ended. The caller must hold no lock that requests need.
 func (s *TimeSlice) YieldIfDue() {
-	if s == nil {
-		return
+	if s != nil {
+		s.yieldIfDue()
 	}
+}
+
+func (s *TimeSlice) yieldIfDue() {
 	yieldTime := time.Since(s.startTime)
 	if int64(yieldTime) < s.endTime.Load() {
 		return
@@ -62,10 +65,15 @@ func WithTimeSlice(ctx context.Context) context.Context {
 	return context.WithValue(ctx, timeSliceKey{}, GetFlow(ctx).NewTimeSlice())
 }
 
+// GetTimeSlice returns the TimeSlice that ctx derives from, or nil.
+func GetTimeSlice(ctx context.Context) *TimeSlice {
+	slice, _ := ctx.Value(timeSliceKey{}).(*TimeSlice)
+	return slice
+}
+
 // YieldProcessor is ctx.Err for a loop that may run in the background, and should call it every 0.2 ms. It first applies
 // the TimeSlice of ctx, if there is one.
 func YieldProcessor(ctx context.Context) error {
-	slice, _ := ctx.Value(timeSliceKey{}).(*TimeSlice)
-	slice.YieldIfDue()
+	GetTimeSlice(ctx).YieldIfDue()
 	return ctx.Err()
 }
