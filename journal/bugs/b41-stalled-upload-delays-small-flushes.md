@@ -13,3 +13,8 @@ were flushed within 7 s, and the others within 24 s.
 
 **Cost and limits.** A saturated link carries one more small upload. If several compactors all have slow connections, each still pauses for 15 s after
 a stall. A small tail that shares a pack with a large one fails with it.
+
+## Fixed: a window per size
+
+Uploads within a factor of 4 in size now share a window, and the response timeout follows the last upload's time per byte. The reserved permit is deleted.
+In one run of the script, all 25 small collections were flushed in 6 s. Merges have their own estimate, so the first large merge still timed out.

@@ -138,3 +138,12 @@ That script was not kept, so the comparison used `log_probe_delays_flush_takeove
 | 4,000 rows in 20 collections | 2 of 6 | Not run | 0 of 6 |
 
 The parent fails more often, so nothing was undone. `accb95b` itself has the smaller probe that caused revocations between equal compactors.
+
+## Fixed: compactors report their rates
+
+A compactor's polls list each job that has waited 8 s for one kind of transfer, with an upper bound on the rate of all its transfers of that kind. The leader passes that on
+without replicating it. Another compactor revokes the job if a probe shows twice the rate. The bound counts unfinished transfers as complete, so an equal compactor cannot pass the probe.
+The rule by duration remains for a flush that is blocked elsewhere.
+
+In one run each of `slow_link_keeps_indexed_flush.py`, the oldest tail was 15 s old, and 12 s with four shards and 60 collections. No write was refused.
+`TestMergeWithSlowReadsMovesOnlyToAFasterCompactor` covers merges.

@@ -41,3 +41,9 @@ because small flushes would wait behind stalled parts again ([B41](b41-stalled-u
 
 **Cost after an outage.** An independent test stalled PUTs for 30 s, and then gave them a fixed latency (`congestion_window_delays_flushes_after_outage.py`). With 1.3 s, the median time until a flush was 18 s
 instead of 10 s. With 5 s, 49 of 120 collections were flushed after 90 s, instead of all. The window stays, because flushes on a saturated link made almost no progress without it.
+
+## Fixed: timeouts follow progress
+
+`TCP_NOTSENT_LOWAT` is back, now that a slow compactor's job [moves only to a faster one](b44-slow-compactor-keeps-flushes.md#fixed-compactors-report-their-rates). One `overload.Window` per size class replaces
+the limiter and the congestion window, and can fall to one upload. In one run of the script, all five collections were indexed after 65 s without a failed job.
+`TestPartsCompleteBehindASlowBufferingProxy` covers a path that hides progress. The script with a fixed latency after an outage was not kept, and that case was not repeated.

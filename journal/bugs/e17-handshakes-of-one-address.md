@@ -17,3 +17,4 @@ follows before the next slot waits for the oldest end, which then moves 16 times
 | Refuse a repeated `ClientHello`, or ask for a second one | It stops only this script. A client with a TLS library sends new ones |
 | More handshake slots | It divides the wait by at most 4, and takes the processors from established connections |
 | Prefer resumed sessions of clients that have presented a key | Python's client resumes none: `httpcore` passes no session to `wrap_socket` |
+| Run handshakes as [background work](../decisions/background-controller.md) on all idle processors | Like more slots, it divides the wait by at most 4. The flood and the other clients stay indistinguishable |

@@ -10,3 +10,6 @@ Beside `burst`, another tenant's p99 was 79 ms. With 2 processors per query node
 for a stalled node. The rest of the latency was not identified.
 
 **Open.**
+
+Capping a tenant's scan workers at half of the processors would pass the script. It was not done, because by arithmetic one collection of 20 million rows needs 9.6 of 16 cores
+for 400 queries per second, at 1.2 ms per million rows.

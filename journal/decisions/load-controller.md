@@ -22,15 +22,7 @@ network. Raft, RPC replies and admitted requests never call the controller, and 
 | Work above 0.25 ms | `Meter.Charge`, `Request.ReserveMemory` | [As before](tenant-scheduling.md). It belongs on the request's goroutine, not on a round's |
 | Any other queue | `QueueMonitor.ObserveQueue(now, delay, length)` | Returns short, draining, growing or standing. It replaces a queue's own timeouts |
 
-A poll cycle does not see a single goroutine or a link that is saturated while a processor is idle. These calls are designed for that, and not built:
-
-| Call | Contract |
-|---|---|
-| `ReportDelay(resource, delay)` | Once per round, sync or transfer: the wait of the oldest unserved element. Resources are the round loop, the link to a quorum, the WAL and the object store. A shard without a quorum reports nothing |
-| `AdmitWrite(ctx, tenant, contentLength)` | Also takes byte tokens. Their rate is unlimited until the link or the WAL reports a delay, and then follows the committed bytes. Reads pass waiting writes |
-| `AcquireTokens(ctx, class, byteCount)` | Classes in order: flush, catch-up, merge, cache fill, scrub, backup. Above their minimum rates they share one rate, which halves while a resource reports a delay |
-| `TimeSlice.YieldIfDue()` | Background CPU work runs for 0.5 ms per cycle, and for at least a third of a processor. Its prototype showed no gain; see below |
-| `SetBacklog(class, byteCount, deadline)` | Sets the class's minimum rate |
+A poll cycle does not see a link, a disk or an object store. [`overload.Controller`](background-controller.md) follows those, and paces background work.
 
 ## Measurements
 
@@ -83,6 +75,34 @@ The p99 of 504 ms at 3C on all tenants does not follow the batch interval either
 A restored test found another fault. While all waiters were at their limit of requests in progress, a cycle lasted 10 ms, which held the other tenants of an idle node
 to 1,200 requests/s per processor. A request that waits only for budget now ends such a cycle.
 
+## Requests in progress
+
+The budget that grows with long cycles also fed back: more requests lengthened the cycle, which raised the budget. Forwarded requests made it worse, because they need none.
+The budget is now the difference to a target number of requests in progress, forwarded ones included, and at least a fraction of the usual budget.
+
+Each cell is one run at 3C: goodput in requests/s, and the p99 of answered requests in ms. The busy machine had a load average of 43 to 213, and its runs lasted 13 s. On the idle one the overload
+followed 54 s of other load, when the collections [no longer fit in memory](background-controller.md#what-ends-c).
+
+| Budget | Busy machine | Idle machine |
+|---|---|---|
+| As before | 12,600 (395); 10,200 (317) | 10,000 (155) |
+| Never grows | 15,900 (238); 16,300 (218) | |
+| Less one per forwarded request | 10,300 (387) | |
+| Target of 8 budgets, at least one budget | 16,500 (573) | |
+| Target of 8, at least a third | 15,400 (204) | |
+| **Target of 6, at least a sixth** | 20,600 (129) | 13,200 (121) |
+
+A budget that never grows would starve requests beside long scans.
+
+The limit on a hot tenant needed a release that follows the CPU's use. The poll delay gives one: while only dominant tenants wait, the gate polls once per millisecond, and the limit rises by 2% if the
+poll took under 0.25 ms and otherwise falls by 2%. On the busy machine, one run each:
+
+| Limit on a dominant tenant | Others' goodput | Their p99, ms | Server cores of 6 |
+|---|---|---|---|
+| One admission per processor and cycle | 62% | 725 | 5.3 |
+| **Requests in progress, by polls under 0.25 ms** | 91% | 125 | 4.8 |
+| By polls under 0.08 ms | 73% | 240 | 5.0 |
+
 ## What failed
 
 - **A standing state that any delay of 50 ms prolonged by 5 s.** On a contended host it refused 0.2 to 5% of the requests at 1.15C and 65% of the CPU. It now needs such a delay for a fifth of the time.
@@ -93,9 +113,7 @@ to 1,200 requests/s per processor. A request that waits only for budget now ends
 ## Open
 
 - **Saturated links.** With 12 MB/s per log port and 4,400 steps/s, writes had a p99 of up to 8.5 s, and under 7% of the requests were refused. The leader's `maxQueueDelay` and
-  `maxStagingQueueDelay` remain. `QueueMonitor` cannot simply replace them: a bulk loader with 16 writers has a standing queue by design, and would be refused. That needs `AdmitWrite`.
-- **What ends C** is not isolated. In three traces at 1.15C on a contended host, a collection's mark phase took 116 to 178 ms, once or twice in 5 s, which is 2 to 7% of the time.
-  Most runs of over 2 ms were on request goroutines, and none of the eight largest groups was a flush. Page faults of a growing heap are a guess.
-- **A hot tenant** still makes the others miss their target; see [above](#a-hot-tenant). Its requests that wait for admission, a CPU slot or pacing each hold a connection,
-  and only 16,384 in progress bound them. The limit on a dominant tenant starts after 1 s, with the standing queue. `tools/isolation` was not repeated with it.
-- The seven pacers are unchanged.
+  `maxStagingQueueDelay` remain. `QueueMonitor` cannot simply replace them: a bulk loader with 16 writers has a standing queue by design, and would be refused. Byte tokens at the gateway were not built: they cannot bound a leader that many gateways write to, so both delays would stay beside them.
+- **The first seconds through HAProxy.** The requests that wait as a burst use up the 8,000 connections of HAProxy and of the generator: one sample had 7,781 waiting requests after 1 s. The backlog then forms before HAProxy,
+  in order of arrival, and took 2 s to drain. Refusing sooner would also refuse the bursts that `TestBurstsAreNotRefused` protects. More connections need more than this machine's 20,000 file descriptors, and were not tried.
+- **A hot tenant** is limited only after 1 s, with the standing queue.

@@ -1,5 +1,7 @@
 # Pacing background transfers
 
+The pacers of this entry were replaced by [one controller](background-controller.md).
+
 ## Problem
 
 On six separate machines at 16,500 steps per second, the query p99 was 840 ms with idle cores. Each machine's link queued from 40 to

@@ -14,20 +14,22 @@ const (
 	// work, such as a garbage collection, a scan or an index build, which must not starve requests.
 	maxRequestCycle = 6 * time.Millisecond
 	maxBudgetFactor = 4
+	// More than targetBudgetCount budgets of requests in progress, forwarded ones included, queue behind each other. The
+	// budget then does not grow, and in an overload it falls to a minBudgetDivisor-th. That does not limit requests that
+	// wait for a disk or a peer, because an idle processor ends each cycle at once.
+	targetBudgetCount, minBudgetDivisor = 6, 6
 	// maxUnmeasuredCycle is the time after which a half-used budget is renewed without waiting for a poll.
 	maxUnmeasuredCycle = 50 * time.Millisecond
 	// blockedCycleInterval is the length of a cycle whose waiters are all held by the limit on requests in progress.
 	blockedCycleInterval = 10 * time.Millisecond
 	// A tenant keeps its position in the order of arrival until it has a tenantShareDivisor-th of a cycle's budget.
 	tenantShareDivisor = 8
-	// A tenant with dominantBudgetCount budgets of requests in progress is dominant; see isDominantLocked.
-	dominantBudgetCount = 2
 )
 
 // gate starts requests no faster than the processors finish the work that has already started.
 //
 // The Go runtime polls the network when a processor has no runnable goroutine. The time between two such polls is a
-// poll cycle, and the gate admits a fixed budget of requests per cycle. A Raft message, or a reply that an admitted
+// poll cycle, and the gate admits a budget of requests per cycle. A Raft message, or a reply that an admitted
 // request needs, therefore waits for at most one budget, however many requests arrive. The excess waits here, where
 // its delay is known and its body is unread. A request that waits for a disk or a peer uses no budget.
 //
@@ -42,8 +44,10 @@ type gate struct {
 	cycleStartTime                time.Time
 	// isCycling is set while runCycles runs, which it does at least while a request waits.
 	isCycling bool
-	// hasDeferredTenant is set if a dominant tenant waits only for the next cycle.
+	// hasDeferredTenant is set if a dominant tenant waits.
 	hasDeferredTenant bool
+	// dominantLimit is the number of requests in progress from which a tenant can be dominant.
+	dominantLimit float64
 	// budgetRequested ends a blockedCycleInterval, which would otherwise limit the rate of all other tenants.
 	budgetRequested chan struct{}
 	// arrivals holds the waiters in order of arrival, and some that have left the queue.
@@ -81,19 +85,11 @@ func (g *gate) tryStartLocked(owner *account) bool {
 	return true
 }
 
-// isDominantLocked reports whether owner has many requests in progress beside those of another tenant, in a standing
-// queue. It then gets one admission per processor and cycle, because the unused budget of the others would lengthen
-// their cycles. An idle processor ends a cycle at once, so owner still gets the spare CPU time.
-func (g *gate) isDominantLocked(owner *account) bool {
-	return g.monitor.state == QueueStanding && owner.requestCount >= dominantBudgetCount*g.cycleBudget &&
-		owner.requestCount < g.requestCount
-}
-
 func (g *gate) tryAdmitWaiterLocked(owner *account, _ *waiter) decision {
 	if g.remainingBudget <= 0 {
 		return decisionStop
 	}
-	if g.isDominantLocked(owner) && owner.usage >= int64(g.cycleBudget/cycleRequestsPerProcessor) {
+	if g.isDominantLocked(owner) {
 		g.hasDeferredTenant = true
 		return decisionSkip
 	}
@@ -156,7 +152,7 @@ func (g *gate) waitForAdmissionLocked(ctx context.Context, owner *account) error
 	waiting.priority, waiting.granted = g.takeSequenceLocked(), make(chan struct{})
 	g.addWaiterLocked(owner, &waiting.waiter)
 	g.arrivals = append(g.arrivals, waiting)
-	if !g.isAtRequestLimitLocked(owner) {
+	if !g.isAtRequestLimitLocked(owner) && !g.isDominantLocked(owner) {
 		select {
 		case g.budgetRequested <- struct{}{}:
 		default:
@@ -192,10 +188,11 @@ func (g *gate) requestCyclesLocked() {
 }
 
 func (g *gate) runCycles() {
-	for hasWaiters, isBlocked := true, false; hasWaiters; {
-		if isBlocked {
+	var interval time.Duration
+	for hasWaiters := true; hasWaiters; {
+		if interval > 0 {
 			select {
-			case <-time.After(blockedCycleInterval):
+			case <-time.After(interval):
 			case <-g.budgetRequested:
 			}
 		}
@@ -204,16 +201,32 @@ func (g *gate) runCycles() {
 		g.mutex.Lock()
 		now := time.Now()
 		g.startCycleLocked(now, now.Sub(startTime))
-		hasWaiters, isBlocked = g.waiterCount > 0, g.remainingBudget > 0 && !g.hasDeferredTenant
+		switch hasWaiters = g.waiterCount > 0; {
+		case g.remainingBudget <= 0:
+			interval = 0
+		case g.hasDeferredTenant:
+			interval = dominantCycleInterval
+		default:
+			interval = blockedCycleInterval
+		}
 		g.isCycling = hasWaiters
 		g.mutex.Unlock()
 	}
 }
 
+func (g *gate) computeBudgetLocked(pollDelay time.Duration) int {
+	minBudget := g.cycleBudget
+	if g.monitor.state >= QueueGrowing {
+		minBudget /= minBudgetDivisor
+	}
+	factor := min(max(1, float64(pollDelay)/float64(maxRequestCycle)), maxBudgetFactor)
+	return max(minBudget, min(int(factor*float64(g.cycleBudget)), targetBudgetCount*g.cycleBudget-g.requestCount))
+}
+
 // startCycleLocked renews the budget, admits waiters, and refuses the old ones of a standing queue.
 func (g *gate) startCycleLocked(now time.Time, pollDelay time.Duration) {
-	factor := min(max(1, float64(pollDelay)/float64(maxRequestCycle)), maxBudgetFactor)
-	g.remainingBudget, g.cycleStartTime = int(factor*float64(g.cycleBudget)), now
+	g.remainingBudget, g.cycleStartTime = g.computeBudgetLocked(pollDelay), now
+	g.adjustDominantLimitLocked(pollDelay)
 	g.hasDeferredTenant = false
 	g.dispatchLocked()
 	for _, owner := range g.chargedAccounts {

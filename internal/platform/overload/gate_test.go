@@ -298,3 +298,26 @@ func TestDominantTenantIsLimitedOnlyBesideAnotherOnSaturatedProcessors(t *testin
 		checkInProgressCount("idle processors", clientCount, clientCount)
 	})
 }
+
+// Each request in progress lengthens the cycle, as on a node whose CPU is saturated by requests alone.
+func TestLongCyclesOfRequestsDoNotRaiseTheirNumber(t *testing.T) {
+	const cycleCount, timePerRequest = 8, 50 * time.Microsecond
+	var inProgressCount atomic.Int64
+	waitForCycle := func() { time.Sleep(time.Duration(1+inProgressCount.Load()) * timePerRequest) }
+	runWithScheduler(t, Config{ProcessorCount: 2, WaitForPoll: waitForCycle}, func(t *testing.T, s *Scheduler) {
+		defer runWorkers(t, 2000, func(ctx context.Context, index int) {
+			if request, err := s.AdmitRequest(ctx, fmt.Sprint("tenant", index)); err == nil {
+				inProgressCount.Add(1)
+				for range cycleCount {
+					waitForCycle()
+				}
+				inProgressCount.Add(-1)
+				request.Close()
+			}
+		})()
+		time.Sleep(3 * time.Second)
+		if count := inProgressCount.Load(); count < 100 || count > 200 {
+			t.Errorf("in_progress_count=%d, expected 100 to 200", count)
+		}
+	})
+}
