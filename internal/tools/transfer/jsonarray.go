@@ -21,9 +21,12 @@ func startsWithArray(text *bufio.Reader) bool {
 	}
 }
 
+// errEndOfArrayFile replaces io.EOF, which encoding/json reports differently by position and by Go release.
+var errEndOfArrayFile = errors.New("the file ends inside the array")
+
 // createElementReader returns the Source.appendLine of a file that is one JSON array of records.
 func createElementReader(text io.Reader) func(destination []byte) ([]byte, error) {
-	limited := &io.LimitedReader{R: text, N: payload.MaxBodyBytes}
+	limited := &io.LimitedReader{R: io.MultiReader(text, &countingReader{err: errEndOfArrayFile}), N: payload.MaxBodyBytes}
 	decoder := json.NewDecoder(limited)
 	_, _ = decoder.Token() // startsWithArray has seen the bracket.
 	var element json.RawMessage
@@ -34,15 +37,13 @@ func createElementReader(text io.Reader) func(destination []byte) ([]byte, error
 				return append(destination, element...), nil
 			}
 		} else if _, err = decoder.Token(); err == nil {
-			if _, err = decoder.Token(); errors.Is(err, io.EOF) && limited.N > 0 {
+			if _, err = decoder.Token(); errors.Is(err, errEndOfArrayFile) {
 				return destination, io.EOF
 			}
 			return destination, errors.Join(errors.New("expected the end of the file after the array"), err)
 		}
 		if limited.N == 0 {
 			err = fmt.Errorf("the element exceeds the limit of %d bytes", payload.MaxBodyBytes)
-		} else if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			err = errors.New("the file ends inside the array")
 		}
 		return destination, err
 	}
