@@ -51,6 +51,13 @@ def change_request(change: Callable[[Any], Any]) -> Plant:
     return lambda forward: forward(change)
 
 
+def shift_expiry(seconds: float) -> Plant:
+    def add_seconds(request: Any) -> None:
+        request["metadatas"][0]["logvec:expires_at"] += seconds
+
+    return change_request(add_seconds)
+
+
 # name: (expected violation prefix, method, path suffix, body part, function of the call that forwards the request)
 PLANTS: dict[str, tuple[str, str, str, bytes, Plant]] = {
     "control": ("", "", "", b"", lambda forward: forward()),
@@ -218,6 +225,8 @@ EXTENSION_PLANTS: dict[str, tuple[str, str, str, bytes, Plant]] = {
         b'"key":"#id"',
         change_response(lambda response: response.update(ids=response["ids"][1:])),
     ),
+    "early_expiry": ("early_expiry", "POST", "/add", b"expires_at", shift_expiry(-2)),
+    "late_expiry": ("late_expiry", "POST", "/add", b"expires_at", shift_expiry(4)),
     "bm25_score": (
         "bm25_mismatch",
         "POST",

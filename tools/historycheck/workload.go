@@ -360,6 +360,9 @@ func (w *workload) runLoad(ctx context.Context) {
 	if w.hasTenants && w.hasKeyedWrites {
 		w.clients.Go(func() { w.runLineageClient(ctx) })
 	}
+	if w.hasExtensions {
+		w.startExpiryClients(ctx)
+	}
 	w.clients.Go(func() { w.rotateFamilies(ctx) })
 	for _, c := range w.laneCollections {
 		w.startLaneClients(ctx, c)

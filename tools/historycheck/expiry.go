@@ -1,0 +1,106 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// In the expiry workload, a sequential client writes one record with an expiry time, sometimes changes that time, and
+// reads the record through all routes and endpoints. It needs a wall clock that agrees with the cluster's.
+const (
+	expiryKey      = "logvec:expires_at"
+	maxExpiryDelay = int64(2 * time.Second)
+	neverExpires   = math.MaxInt64 - maxExpiryDelay
+)
+
+// expiringRecord is what the client knows about its record. expiryTime is on the clock of the history.
+type expiringRecord struct {
+	expiryTime int64
+	wasAbsent  bool
+}
+
+// observePresence sets o.Violation if isPresent contradicts the expiry time or an earlier response.
+func (r *expiringRecord) observePresence(o *Operation, isPresent bool) {
+	switch {
+	case isPresent && r.wasAbsent:
+		o.setViolation("expired_record_returned", "an earlier response lacked the record")
+	case isPresent && o.Start > r.expiryTime+maxExpiryDelay:
+		o.setViolation("late_expiry", "the record is present %v after its expiry time", time.Duration(o.Start-r.expiryTime))
+	case !isPresent && o.End < r.expiryTime:
+		o.setViolation("early_expiry", "the record is absent before expiry_time=%d", r.expiryTime)
+	}
+	r.wasAbsent = r.wasAbsent || !isPresent
+}
+
+// selectExpiryTime returns a time within the next 2 s, on the clock of the history and as a metadata value.
+func (w *workload) selectExpiryTime() (expiryTime int64, unixSeconds any) {
+	selected := time.Now().Add(rand.N(2 * time.Second))
+	return int64(selected.Sub(w.startTime)), float64(selected.UnixMilli()+1) / 1e3
+}
+
+// accessExpiringRecord returns false once a patch with an unknown outcome has left the expiry time uncertain.
+func (w *workload) accessExpiringRecord(collectionID string, key int, record *expiringRecord) bool {
+	kind := []string{"get", "query", "count", "search"}[rand.IntN(4)]
+	if rand.IntN(25) == 0 {
+		kind = "patch"
+	}
+	o := w.createOperation("expiry", "expiry", key, kind, rand.IntN(len(w.endpoints)))
+	body := object{"where": object{"expiry": key}}
+	expiryTime, unixSeconds := w.selectExpiryTime()
+	switch kind {
+	case "query":
+		body["query_embeddings"] = [][]int{{1, 2}}
+	case "search":
+		body = object{"searches": []object{{"filter": body["where"]}}}
+	case "patch":
+		if rand.IntN(3) == 0 {
+			expiryTime, unixSeconds = neverExpires, nil
+		}
+		body["metadata"] = object{expiryKey: unixSeconds}
+	}
+	var response struct {
+		IDs            []any
+		Count, Patched int
+	}
+	if w.sendRequest(o, "POST", "/"+collectionID+"/"+kind, body, &response) {
+		hasID := slices.ContainsFunc(response.IDs, func(element any) bool {
+			ids, isList := element.([]any)
+			return !isList || len(ids) > 0
+		})
+		if record.observePresence(o, hasID || response.Count+response.Patched > 0); response.Patched > 0 {
+			record.expiryTime = expiryTime
+		}
+	}
+	w.recordOperation(o)
+	return !o.isWrite() || !o.isIndeterminate()
+}
+
+func (w *workload) runExpiryClient(ctx context.Context, collectionID string) {
+	for ctx.Err() == nil {
+		o := w.createOperation("expiry", "expiry", 0, "add", rand.IntN(len(w.endpoints)))
+		o.Key = int(o.ID)
+		expiryTime, unixSeconds := w.selectExpiryTime()
+		body := object{"ids": formatIDs(o, 1), "embeddings": [][]int{{1, 2}}, "metadatas": []object{{"expiry": o.Key, expiryKey: unixSeconds}}}
+		isCertain := w.sendRequest(o, "POST", "/"+collectionID+"/add", body, nil)
+		w.recordOperation(o)
+		record, endTime := &expiringRecord{expiryTime: expiryTime}, time.Now().Add(6*time.Second)
+		for time.Sleep(w.delay); isCertain && time.Now().Before(endTime); time.Sleep(rand.N(200 * time.Millisecond)) {
+			isCertain = w.accessExpiringRecord(collectionID, o.Key, record)
+		}
+	}
+}
+
+// startExpiryClients uses one collection without other writes, and one that three clients share.
+func (w *workload) startExpiryClients(ctx context.Context) {
+	for _, clientCount := range []int{1, 3} {
+		var response collectionResponse
+		w.sendSetupRequest("POST", "", object{"name": fmt.Sprint(w.prefix, "expiry-", clientCount), "get_or_create": true}, &response)
+		for range clientCount {
+			w.clients.Go(func() { w.runExpiryClient(ctx, response.ID) })
+		}
+	}
+}

@@ -1,0 +1,22 @@
+package main
+
+import "testing"
+
+func TestExpiringRecordClassifiesReads(t *testing.T) {
+	for _, test := range []struct {
+		start, end           int64
+		wasAbsent, isPresent bool
+		expectedViolation    string
+	}{
+		{4e9, 6e9, false, false, ""},
+		{7e9, 9e9, false, true, ""},
+		{3e9, 4e9, false, false, "early_expiry"},
+		{8e9, 9e9, false, true, "late_expiry"},
+		{6e9, 7e9, true, true, "expired_record_returned"},
+	} {
+		record, o := expiringRecord{expiryTime: 5e9, wasAbsent: test.wasAbsent}, &Operation{Start: test.start, End: test.end}
+		if record.observePresence(o, test.isPresent); o.Violation != test.expectedViolation {
+			t.Errorf("%+v: violation=%q", test, o.Violation)
+		}
+	}
+}
