@@ -122,7 +122,14 @@ func buildGroupFilter(o *Operation) object {
 	return object{"$and": []object{{"group": o.Key}, {"label": o.Label}}}
 }
 
+// writeGroup sends all kinds of writes, because the linearizability search is exponential in the number of writers.
 func (w *workload) writeGroup(c *collection, endpoint int) *Operation {
+	switch choice := rand.IntN(8); {
+	case w.hasExtensions && choice == 0:
+		return w.patchGroup(c, endpoint)
+	case w.hasExtensions && choice < 4:
+		return w.readThenWriteGroup(c, endpoint)
+	}
 	kinds := []string{"add", "add", "upsert", "upsert", "upsert", "update", "update", "delete", "delete_where", "delete_where"}
 	o := w.createOperation(c.name, "group", c.groups.selectKey(true), kinds[rand.IntN(len(kinds))], endpoint)
 	defer c.groups.recordOutcome(o)
@@ -180,6 +187,9 @@ func (w *workload) selectQueryRoute() string {
 }
 
 func (w *workload) readGroup(c *collection, endpoint int) *Operation {
+	if w.hasExtensions && rand.IntN(3) == 0 {
+		return w.countOrSortGroup(c, endpoint)
+	}
 	o := w.createOperation(c.name, "group", c.groups.selectKey(false), "get", endpoint)
 	switch rand.IntN(3) {
 	case 0:
@@ -332,11 +342,6 @@ func (w *workload) runLoad(ctx context.Context) {
 					startClient(w.delay, func() *Operation { return w.writeGroup(c, endpoint) })
 					startClient(w.delay, func() *Operation { return w.readGroup(c, endpoint) })
 				}
-			}
-			if c.hasGroups && w.hasExtensions {
-				startClient(4*w.delay, func() *Operation { return w.patchGroup(c, endpoint) })
-				startClient(w.delay, func() *Operation { return w.readThenWriteGroup(c, endpoint) })
-				startClient(2*w.delay, func() *Operation { return w.countOrSortGroup(c, endpoint) })
 			}
 			if c.hasBlocks && w.hasExtensions {
 				startClient(8*w.delay, func() *Operation { return w.countOrScanBlocks(c, endpoint) })
