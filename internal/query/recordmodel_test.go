@@ -30,6 +30,8 @@ type recordModel struct {
 	*modelCollection
 	records    map[string]*modelRecord
 	writeCount int
+	// padding ends every document.
+	padding string
 }
 
 var mixedValues = []any{
@@ -157,7 +159,7 @@ func (m *recordModel) writeRecords(operation record.Operation, ids []string) {
 			id: id, words: m.createWords(m.random.IntN(12)), vector: m.createVector(), metadata: m.createPatch(),
 			insertionIndex: m.writeCount, writeIndex: m.writeCount,
 		}
-		written.document = strings.Join(written.words, " ")
+		written.document = strings.Join(written.words, " ") + m.padding
 		var fields []record.Field
 		for key, value := range written.metadata {
 			fields = append(fields, record.Field{Key: []byte(key), Value: encodeModelValue(value)})

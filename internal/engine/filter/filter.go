@@ -126,9 +126,14 @@ func NewRange(key []byte, comparison Comparison, bound record.Value) *Filter {
 	return leaf
 }
 
-// IsStringRange reports whether f is a KindRange leaf with a string bound. Indexes hash strings, so none answers it.
+// IsStringRange reports whether f is a KindRange leaf with a string bound.
 func (f *Filter) IsStringRange() bool {
 	return f.Kind == KindRange && f.Values[0].GetType() == record.TypeString
+}
+
+// HasStringRange reports whether IsStringRange is true for a leaf of f.
+func (f *Filter) HasStringRange() bool {
+	return f.IsStringRange() || slices.ContainsFunc(f.Children, (*Filter).HasStringRange)
 }
 
 // NewArrayContains returns a KindArrayContains leaf for a scalar element. It copies its arguments.

@@ -40,6 +40,7 @@ const bytesPerInstruction = 256
 
 // documentRegex is a compiled pattern with the semantics of Rust's regex crate.
 type documentRegex struct {
+	expression *syntax.Regexp
 	// instructionCount is an upper bound, and at most twice the length of program.
 	instructionCount int
 	// ensureCompiled sets program and prefix, once.
@@ -79,7 +80,7 @@ func buildRegex(pattern string) (*documentRegex, error) {
 		return nil, err
 	}
 	const fixedInstructionCount = 2 // InstFail and InstMatch
-	regex := &documentRegex{instructionCount: fixedInstructionCount + countMaxInstructions(parsed.Simplify())}
+	regex := &documentRegex{expression: parsed, instructionCount: fixedInstructionCount + countMaxInstructions(parsed.Simplify())}
 	if regex.instructionCount > MaxInstructionCount {
 		return nil, fmt.Errorf("compiles to more than the limit of %d instructions", MaxInstructionCount)
 	}

@@ -43,6 +43,7 @@ type directory struct {
 	hasValueChecksums        bool
 	checksumSalt             uint32
 	writeOffsets             writeOffsetSection
+	optionalSections         []*optionalSection
 	// unsupportedSection is 0, or the type of a required section that this release does not know.
 	unsupportedSection sectionType
 }
@@ -69,6 +70,12 @@ func appendTypedSections(destination []byte, d *directory) []byte {
 	if d.writeOffsets.elementSize > 0 {
 		appendSection(sectionWriteOffsets, d.writeOffsets.extent, []byte{byte(d.writeOffsets.elementSize)})
 	}
+	for _, section := range d.optionalSections {
+		appendSection(section.kind, section.extent, section.parameters)
+	}
+	if _, overflow := d.splitFields(); overflow != nil {
+		appendSection(sectionOverflowPostings, overflow.postings, wire.AppendBool(nil, overflow.hasCollisions))
+	}
 	return destination
 }
 
@@ -82,6 +89,10 @@ func (d *directory) readTypedSections(reader *wire.Reader, bodySize int) {
 			d.hasValueChecksums, d.checksumSalt = true, parameters.ReadUint32()
 		case kind == sectionWriteOffsets:
 			d.writeOffsets = writeOffsetSection{location, int(parameters.ReadUint8())}
+		case kind == sectionOverflowPostings:
+			d.fields = append(d.fields, fieldSection{overflowFieldName, location, parameters.ReadBool()})
+		case kind == sectionTextPostings || kind == sectionSparsePostings || kind == sectionDocumentSignatures:
+			d.addOptionalSection(kind, location, parameters.PeekRemaining())
 		case kind%2 == 1:
 			d.unsupportedSection = kind
 		}
@@ -121,8 +132,9 @@ func appendDirectory(destination []byte, d *directory, format byte) []byte {
 		destination = appendExtent(appendExtent(destination, column.values), column.ends)
 	}
 	destination = appendExtent(appendExtent(appendExtent(destination, d.insertionOffsets), d.idIndex), d.vectorIndex)
-	destination = wire.AppendUvarint(wire.AppendBool(destination, d.hasAllFields), uint64(len(d.fields)))
-	for _, field := range d.fields {
+	namedFields, _ := d.splitFields()
+	destination = wire.AppendUvarint(wire.AppendBool(destination, d.hasAllFields), uint64(len(namedFields)))
+	for _, field := range namedFields {
 		destination = wire.AppendBool(appendExtent(wire.AppendString(destination, field.name), field.postings), field.hasCollisions)
 	}
 	if format >= sectionFormat {

@@ -48,7 +48,7 @@ func (s *Indexed) fetchField(ctx context.Context, fieldNumber int) (*fieldIndex,
 	}
 	section := &s.directory.fields[fieldNumber]
 	field := &fieldIndex{
-		segment: s, hasCollisions: section.hasCollisions, isScalar: fieldClass(section.name[0]) != classElement,
+		segment: s, hasCollisions: section.hasCollisions, isScalar: fieldClass(section.name[0]) < classElement,
 	}
 	heapBytes, err := field.loadPostings(ctx, section.postings)
 	if err != nil {
@@ -59,28 +59,19 @@ func (s *Indexed) fetchField(ctx context.Context, fieldNumber int) (*fieldIndex,
 		return nil, newCorruptionError(&s.file.entry, "malformed postings: field=%q size=%d", section.name, size)
 	}
 	if s.fields[fieldNumber].CompareAndSwap(nil, field) {
-		s.fieldMemoryBytes.Add(int64(heapBytes + 16*cap(field.spans) + 8*cap(field.lastKeys)))
+		s.fieldMemoryBytes.Add(int64(heapBytes + field.measureSpans()))
 	}
 	return s.fields[fieldNumber].Load(), nil
 }
 
 // loadPostings sets sortKeys and rows. They take heapBytes if the disk cache is full.
 func (f *fieldIndex) loadPostings(ctx context.Context, section extent) (heapBytes int, err error) {
-	file, postingCount, isFull := &f.segment.file, section.length/postingSize, false
-	if !file.hasExtent(section) {
-		if isFull, err = fetchUnlessFull(ctx, func() error { return file.fetchExtents(ctx, section) }); err != nil {
-			return 0, err
-		}
+	loaded, heapBytes, err := f.segment.file.loadBytes(ctx, section)
+	if keyBytes := section.length / postingSize * 8; err == nil {
+		f.sortKeys = numberArray[uint64]{wire.CastFromBytes[uint64](loaded.unverified[:keyBytes]), loaded.mappedFile, loaded.position}
+		f.rows = numberArray[uint32]{wire.CastFromBytes[uint32](loaded.unverified[keyBytes:]), loaded.mappedFile, loaded.position + keyBytes}
 	}
-	if !isFull {
-		f.sortKeys = openNumberArray[uint64](file, extent{section.position, 8 * postingCount})
-		f.rows = openNumberArray[uint32](file, extent{section.position + 8*postingCount, 4 * postingCount})
-		return 0, file.loadSections(ctx, section)
-	}
-	data, err := file.downloadSection(ctx, section)
-	f.sortKeys.unverified = wire.CastFromBytes[uint64](data[:8*postingCount])
-	f.rows.unverified = wire.CastFromBytes[uint32](data[8*postingCount:])
-	return len(data), err
+	return heapBytes, err
 }
 
 func (f *fieldIndex) hasValidRows() bool {
@@ -116,6 +107,8 @@ func (f *fieldIndex) buildSpans() bool {
 	endRun(f.sortKeys.getLength())
 	return true
 }
+
+func (f *fieldIndex) measureSpans() int { return 16*cap(f.spans) + 8*cap(f.lastKeys) }
 
 // findRun returns the bounds of the postings whose sort key is sortKey.
 func (f *fieldIndex) findRun(sortKey uint64) (start, end int) {

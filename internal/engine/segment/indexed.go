@@ -22,6 +22,7 @@ type Indexed struct {
 	// scanBytes is the size of the codes that OpenVectors has loaded.
 	scanBytes        atomic.Int64
 	rankColumnCount  atomic.Int32
+	stringOrders     stringOrders
 	insertionOffsets numberArray[collection.Offset]
 	ids              idIndex
 }

@@ -57,6 +57,8 @@ type indexedWriter struct {
 	firstExpiry      collection.ExpirySecond
 	// valueChecksum covers the written part of the current value.
 	valueChecksum uint32
+	// sparseKeys is set by writePostings.
+	sparseKeys []string
 }
 
 // WriteIndexed streams an indexed segment to output, one column at a time. It holds the vector index
@@ -84,6 +86,9 @@ func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (co
 	}
 	if d.rowCount >= minPostingsRowCount || (contents.IsPartition && d.rowCount >= minPartitionPostingsRowCount) {
 		if err := w.writePostings(ctx); err != nil {
+			return collection.Segment{}, err
+		}
+		if err := w.writeTextSections(ctx); err != nil {
 			return collection.Segment{}, err
 		}
 	}

@@ -31,14 +31,19 @@ func (s *Indexed) FetchScalarPostings(ctx context.Context, key []byte) (_ Scalar
 	return postings, s.directory.hasAllFields || min(numberCount, textCount) > 0 || numberCount+textCount == s.directory.rowCount, nil
 }
 
-// IterateRuns yields each run of equal sort keys that has a row in bitmap, starting at the sort key first. r is a whole field.
-func (r PostingRange) IterateRuns(bitmap []uint64, first uint64, isDescending bool) iter.Seq2[uint64, PostingRange] {
+// SkipToSortKey returns the part of a whole field that starts at the run of first, in the given direction.
+func (r PostingRange) SkipToSortKey(first uint64, isDescending bool) PostingRange {
+	if start, end := r.field.findRun(first); isDescending {
+		r.end = end
+	} else {
+		r.start = start
+	}
+	return r
+}
+
+// IterateRuns yields each run of equal sort keys that has a row in bitmap. r consists of whole runs.
+func (r PostingRange) IterateRuns(bitmap []uint64, isDescending bool) iter.Seq2[uint64, PostingRange] {
 	return func(yield func(uint64, PostingRange) bool) {
-		if start, end := r.field.findRun(first); isDescending {
-			r.end = end
-		} else {
-			r.start = start
-		}
 		for position := r.findSelected(bitmap, isDescending); position >= 0; position = r.findSelected(bitmap, isDescending) {
 			sortKey := r.field.sortKeys.readValue(position)
 			start, end := r.field.findRun(sortKey)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // A field is the values of one metadata key that have one fieldClass. Its name is the class byte and
@@ -34,11 +35,29 @@ const (
 	classText
 	// classElement is an element of an array. The sort key is the XXH64 of the canonical record.Value.
 	classElement
+	// classOverflow is the one field that holds the values of all keys without a field of their own. It answers only
+	// equality. It is stored as sectionOverflowPostings, whose parameter is hasCollisions.
+	classOverflow
 )
+
+const overflowFieldName = string(rune(classOverflow))
+
+// splitFields returns a nil overflow if the segment has no such field.
+func (d *directory) splitFields() (named []fieldSection, overflow *fieldSection) {
+	if last := len(d.fields) - 1; last >= 0 && d.fields[last].name == overflowFieldName {
+		return d.fields[:last], &d.fields[last]
+	}
+	return d.fields, nil
+}
+
+// appendOverflowValue appends the bytes whose XXH64 is the sort key of a value in the field of classOverflow.
+func appendOverflowValue(destination []byte, class fieldClass, key []byte, value record.Value) []byte {
+	return filter.AppendCanonicalValue(wire.AppendBytes(append(destination, byte(class)), key), value)
+}
 
 const (
 	postingSize = 12
-	// maxFieldCount and maxFieldKeySize bound the directory. Filters on other keys scan the metadata column.
+	// maxFieldCount and maxFieldKeySize bound the directory. Ranges on other keys scan the metadata column.
 	maxFieldCount   = 256
 	maxFieldKeySize = 512
 	// minPostingsRowCount is the row count below which a scan of the metadata column takes tens of microseconds.
@@ -138,7 +157,7 @@ func (s *Indexed) FetchPostings(ctx context.Context, node *filter.Filter) (err e
 // leaf. That saves a random read of the metadata column.
 func (s *Indexed) AppendPostings(ctx context.Context, destination []PostingRange, leaf *filter.Filter, allowsSuperset bool) (ranges []PostingRange, isIndexed bool, err error) {
 	if leaf.IsStringRange() {
-		return nil, false, nil
+		return s.appendStringRange(ctx, destination, leaf)
 	}
 	var runBuffer [4]PostingRange
 	unconfirmedRuns := runBuffer[:0]
@@ -147,6 +166,10 @@ func (s *Indexed) AppendPostings(ctx context.Context, destination []PostingRange
 	for _, value := range leaf.Values {
 		class := classifyOperand(leaf, value)
 		fieldNumber, isFound := s.findField(class, leaf.Key)
+		if !isFound && !s.directory.hasAllFields && leaf.Kind != filter.KindRange {
+			class, value = classOverflow, appendOverflowValue(nil, class, leaf.Key, value)
+			fieldNumber, isFound = s.findField(class, nil)
+		}
 		if !isFound && !s.directory.hasAllFields {
 			return nil, false, nil
 		} else if !isFound {

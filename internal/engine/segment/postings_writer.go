@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"hash/maphash"
@@ -10,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/version"
 )
 
 // maxPassPostingCount bounds the postings that one pass over the metadata holds to 128 MiB, unless a
@@ -33,45 +35,64 @@ type fieldBuilder struct {
 	postings []posting
 }
 
-// writePostings writes a section for each field, in as few passes as maxPassPostingCount allows.
-func (w *indexedWriter) writePostings(ctx context.Context) error {
-	builders := map[string]*fieldBuilder{}
-	w.directory.hasAllFields = true
+// maxCountedFieldCount bounds the fields among which the most frequent ones get their own section.
+const maxCountedFieldCount = 1 << 16
+
+// planFields returns the fields to write, by name.
+func (w *indexedWriter) planFields() map[string]*fieldBuilder {
+	builders, overflow := map[string]*fieldBuilder{}, &fieldBuilder{}
 	w.visitFieldValues(func(name []byte, _ uint32, _ record.Value) {
 		builder := builders[string(name)]
-		if builder == nil {
-			if len(builders) == maxFieldCount || len(name) > maxFieldKeySize {
-				w.directory.hasAllFields = false
-				return
-			}
+		if builder == nil && len(builders) < maxCountedFieldCount && len(name) <= maxFieldKeySize {
 			builder = &fieldBuilder{}
 			builders[string(name)] = builder
 		}
-		builder.postingCount++
+		cmp.Or(builder, overflow).postingCount++
 	})
-	for name, builder := range builders {
-		if builder.postingCount > max(maxPassPostingCount, maxPostingsPerRow*w.directory.rowCount) {
+	fieldCount, maxPostingCount := 0, max(maxPassPostingCount, maxPostingsPerRow*w.directory.rowCount)
+	for _, name := range slices.SortedFunc(maps.Keys(builders), func(left, right string) int {
+		return cmp.Or(builders[right].postingCount-builders[left].postingCount, cmp.Compare(left, right))
+	}) {
+		if postingCount := builders[name].postingCount; fieldCount == maxFieldCount || postingCount > maxPostingCount {
+			overflow.postingCount += postingCount
 			delete(builders, name)
-			w.directory.hasAllFields = false
+		} else {
+			fieldCount++
 		}
 	}
+	w.directory.hasAllFields = overflow.postingCount == 0
+	if !w.directory.hasAllFields && overflow.postingCount <= maxPostingCount && w.contents.ClusterVersion >= version.TextSections {
+		builders[overflowFieldName] = overflow
+	}
+	return builders
+}
+
+// writePostings writes a section for each field, in as few passes as maxPassPostingCount allows.
+func (w *indexedWriter) writePostings(ctx context.Context) error {
+	builders := w.planFields()
+	overflow := builders[overflowFieldName]
 	seed := maphash.MakeSeed()
 	var canonical record.Value
 	var sortBuffer []posting
 	for names := slices.Sorted(maps.Keys(builders)); len(names) > 0 && overload.YieldProcessor(ctx) == nil; {
 		passFieldCount := allocatePass(builders, names)
 		w.visitFieldValues(func(name []byte, row uint32, value record.Value) {
-			if builder := builders[string(name)]; builder != nil && builder.postings != nil {
+			builder, class := cmp.Or(builders[string(name)], overflow), fieldClass(name[0])
+			switch {
+			case builder == nil || builder.postings == nil:
+				return
+			case builder == overflow:
+				canonical, class = appendOverflowValue(canonical[:0], class, name[1:], value), classOverflow
+			default:
 				canonical = filter.AppendCanonicalValue(canonical[:0], value)
-				builder.postings = append(builder.postings,
-					posting{computeSortKey(fieldClass(name[0]), canonical), row, uint32(maphash.Bytes(seed, canonical))})
 			}
+			builder.postings = append(builder.postings, posting{computeSortKey(class, canonical), row, uint32(maphash.Bytes(seed, canonical))})
 		})
 		for _, name := range names[:passFieldCount] {
 			postings := builders[name].postings
 			sortBuffer = slices.Grow(sortBuffer[:0], len(postings))
 			w.writeField(name, sortPostings(postings, sortBuffer[:len(postings)]))
-			delete(builders, name)
+			builders[name].postings = nil
 		}
 		names = names[passFieldCount:]
 	}
@@ -91,11 +112,14 @@ func allocatePass(builders map[string]*fieldBuilder, names []string) int {
 	return len(names)
 }
 
-// visitFieldValues calls visit for every scalar and array element, in row order. name is reused.
+// visitFieldValues calls visit for every scalar and array element, in row order. name is reused. It also collects sparseKeys.
 func (w *indexedWriter) visitFieldValues(visit func(name []byte, row uint32, value record.Value)) {
 	var name []byte
 	visitField := func(row uint32, key []byte, value record.Value) {
 		if value.GetType() == record.TypeSparseVector {
+			if len(w.sparseKeys) < maxSparseSectionCount && !slices.Contains(w.sparseKeys, string(key)) {
+				w.sparseKeys = append(w.sparseKeys, string(key))
+			}
 			return
 		}
 		name = append(append(name[:0], byte(classifyScalar(value))), key...)

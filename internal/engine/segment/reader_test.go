@@ -43,9 +43,7 @@ func makeDocumentRecords() recordList {
 	return records
 }
 
-func TestValueChecksumFixture(t *testing.T) {
-	const path = "testdata/v2-checksums.segment.gz"
-	records := makeDocumentRecords()
+func openCompressedFixture(t *testing.T, path string, records recordList) (*Indexed, *mappedSource) {
 	if _, err := os.Stat(path); err != nil && *shouldWriteFixtures {
 		entry, data := writeTestSegment(t, records)
 		var compressed bytes.Buffer
@@ -65,6 +63,12 @@ func TestValueChecksumFixture(t *testing.T) {
 	source := newMappedSource(t, reader.PeekRemaining())
 	s, err := OpenSource(t.Context(), &entry, source)
 	requireNoError(t, err)
+	return s, source
+}
+
+func TestValueChecksumFixture(t *testing.T) {
+	records := makeDocumentRecords()
+	s, source := openCompressedFixture(t, "testdata/v2-checksums.segment.gz", records)
 	checkContents(t, s, records)
 	if !s.directory.hasValueChecksums || source.discardCount > 0 {
 		t.Errorf("has_value_checksums=%t discard_count=%d, expected true and 0",

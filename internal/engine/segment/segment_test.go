@@ -317,18 +317,29 @@ func TestSourceDamage(t *testing.T) {
 	}
 }
 
-func TestFieldsBeyondTheLimitHaveNoPostings(t *testing.T) {
+func TestInfrequentFieldsBeyondTheLimitHaveOnlyEqualityPostings(t *testing.T) {
 	records := makeRecords(minPostingsRowCount)
-	value := record.AppendIntValue(nil, 1)
+	value := record.AppendFloatValue(nil, 1)
 	for row := range records {
-		records[row].Metadata = record.AppendMetadata(nil, []record.Field{{Key: fmt.Append(nil, "key", row), Value: value}})
+		fields := []record.Field{
+			{Key: fmt.Appendf(nil, "%04d", min(row, 1000)), Value: value},
+			{Key: fmt.Appendf(nil, "array%d", row), Value: record.AppendArrayValue(nil, []record.Value{value})},
+		}
+		records[row].Metadata = record.AppendMetadata(nil, fields)
 	}
-	entry, data := writeTestSegment(t, records)
-	s, err := OpenBytes(&entry, data)
-	requireNoError(t, err)
-	for _, row := range []int{0, maxFieldCount - 1, maxFieldCount} {
-		if isIndexed := checkPostings(t, s, records, filter.NewEquals(fmt.Append(nil, "key", row), value)); isIndexed != (row < maxFieldCount) {
-			t.Errorf("key%d: is_indexed=%v", row, isIndexed)
+	for _, active := range []version.Version{version.TextSections - 1, version.TextSections} {
+		entry, data := writeSegmentAtVersion(t, records, active)
+		s, err := OpenBytes(&entry, data)
+		requireNoError(t, err)
+		hasOverflow := active == version.TextSections
+		for key, hasOwnField := range map[string]bool{"0000": true, "0254": true, "0255": false, "1000": true, "absent": false} {
+			if checkPostings(t, s, records, filter.NewEquals([]byte(key), value)) != (hasOwnField || hasOverflow) ||
+				checkPostings(t, s, records, filter.NewRange([]byte(key), filter.LessOrEqual, value)) != hasOwnField {
+				t.Errorf("version=%d, key=%s: expected has_own_field=%t", active, key, hasOwnField)
+			}
+		}
+		if checkPostings(t, s, records, filter.NewArrayContains([]byte("array7"), value)) != hasOverflow {
+			t.Errorf("version=%d: expected is_indexed=%t for an array", active, hasOverflow)
 		}
 	}
 }

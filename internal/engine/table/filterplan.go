@@ -62,9 +62,9 @@ func (p *part) planFilter(ctx context.Context, s *scratch, node *filter.Filter) 
 		if !node.IsNegated {
 			term.order = len(node.Values)
 		}
-	case !node.NeedsDocument() && !node.IsStringRange():
+	case !node.NeedsDocument():
 		err = p.planLeaf(ctx, s, &term)
-		term.readsValues = p.segment != nil && !term.hasPostings && !p.segment.canHaveKeyColumns()
+		term.readsValues = !term.hasPostings && (node.IsStringRange() || p.segment != nil && !p.segment.canHaveKeyColumns())
 	default:
 		term.readsValues = true
 	}

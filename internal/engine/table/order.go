@@ -125,6 +125,9 @@ func (g Group) GetOrdered(ctx context.Context, request *GetRequest, order *Order
 	if err != nil || request.Limit == 0 {
 		return nil, nil, err
 	}
+	if err := v.buildStringOrders(ctx, selections, &order.Keys[0]); err != nil {
+		return nil, nil, err
+	}
 	s.meter = overload.GetMeter(ctx)
 	page := newOrderedPage(order, request, s.meter)
 	for partIndex := range selections {
@@ -145,6 +148,19 @@ func (g Group) GetOrdered(ctx context.Context, request *GetRequest, order *Order
 	}
 	encoded, err := v.encodeLocations(ctx, s, request)
 	return encoded, sortKeys, err
+}
+
+// buildStringOrders prepares the segments in which key would scan many strings.
+func (v *version) buildStringOrders(ctx context.Context, selections []rowSet, key *OrderKey) error {
+	var segments []*openSegment
+	for partIndex, p := range v.getSegmentParts() {
+		if key.Source == OrderByMetadata && p.segment.LacksStringOrder(key.MetadataKey) && p.shouldBuildStringOrder(selections[partIndex].countRows()) {
+			segments = append(segments, p.segment)
+		}
+	}
+	return v.runTasks(ctx, len(segments), func(ctx context.Context, _ *scratch, index int) error {
+		return segments[index].BuildStringOrder(ctx, key.MetadataKey)
+	})
 }
 
 type orderedRow struct {
@@ -183,9 +199,13 @@ func (o *orderedPage) isAfterPage(prefix []byte) bool {
 	return o.err != nil || o.rows.isFull && bytes.Compare(prefix, o.rows.getThreshold().sortKey) > 0
 }
 
-// isOutsidePage is isAfterPage that also accepts the sort keys before After.
 func (o *orderedPage) isOutsidePage(prefix []byte) bool {
-	return o.isAfterPage(prefix) || bytes.Compare(prefix, o.After[:min(len(prefix), len(o.After))]) < 0
+	return o.isAfterPage(prefix) || o.isBeforePage(prefix)
+}
+
+// isBeforePage reports whether every sort key that starts with prefix precedes After.
+func (o *orderedPage) isBeforePage(prefix []byte) bool {
+	return bytes.Compare(prefix, o.After[:min(len(prefix), len(o.After))]) < 0
 }
 
 // getOffsetBounds returns the lowest and the highest offset that the page can have, if its first key is an offset.

@@ -194,7 +194,7 @@ func (w *orderedWalk) offerNumbers(ctx context.Context, numbers segment.PostingR
 		copy(field, w.page.After)
 	}
 	firstBits := binary.BigEndian.Uint64(key.applyDirection(field, 1)[1:])
-	for orderedBits, run := range numbers.IterateRuns(w.selection.bitmap, firstBits, key.IsDescending) {
+	for orderedBits, run := range numbers.SkipToSortKey(firstBits, key.IsDescending).IterateRuns(w.selection.bitmap, key.IsDescending) {
 		field = key.applyDirection(filter.AppendNumberSortKey(field[:0], orderedBits, 0), 0)
 		if w.page.isAfterPage(field[:prefixLength]) {
 			break
@@ -212,9 +212,13 @@ func (w *orderedWalk) offerNumbers(ctx context.Context, numbers segment.PostingR
 	return w.page.err
 }
 
-// offerTexts finds the booleans through their postings. Those of strings are hashed, so it reads every string.
+// offerTexts finds the booleans through their postings. Those of strings are hashed, so it needs a string order or a scan.
 func (w *orderedWalk) offerTexts(ctx context.Context, texts segment.PostingRange) error {
-	key, strings := &w.page.Keys[0], w.selection.cloneRows(w.s)
+	key := &w.page.Keys[0]
+	if sorted, isFound := w.part.segment.FindStringOrder(key.MetadataKey); isFound && sorted.GetRowCount() == texts.GetRowCount() {
+		return w.offerSortedStrings(ctx, sorted)
+	}
+	strings := w.selection.cloneRows(w.s)
 	strings.intersectBitmap(w.s, w.markPostings(texts), false)
 	for _, value := range [...]record.Value{record.AppendBoolValue(nil, key.IsDescending), record.AppendBoolValue(nil, !key.IsDescending)} {
 		booleans := strings.cloneRows(w.s)
@@ -232,5 +236,34 @@ func (w *orderedWalk) offerTexts(ctx context.Context, texts segment.PostingRange
 	if w.page.isOutsidePage(key.applyDirection([]byte{filter.TagString}, 0)) {
 		return w.page.err
 	}
+	if sorted, isFound := w.part.segment.FindStringOrder(key.MetadataKey); isFound {
+		return w.offerSortedStrings(ctx, sorted)
+	}
 	return w.scanAndOfferRows(ctx, &strings)
+}
+
+func (w *orderedWalk) offerSortedStrings(ctx context.Context, strings segment.PostingRange) error {
+	key := &w.page.Keys[0]
+	if len(w.page.After) > 0 {
+		lower, upper, err := strings.SplitByValue(ctx, key.MetadataKey, func(value record.Value) bool {
+			return w.page.isBeforePage(key.appendScalar(nil, value)) == key.IsDescending
+		})
+		if err != nil {
+			return err
+		}
+		if strings = upper; key.IsDescending {
+			strings = lower
+		}
+	}
+	for _, run := range strings.IterateRuns(w.selection.bitmap, key.IsDescending) {
+		value, err := run.ReadFirstValue(ctx, key.MetadataKey)
+		field := key.appendScalar(nil, value)
+		if err != nil || w.page.isAfterPage(field) {
+			return cmp.Or(err, w.page.err)
+		}
+		if err := w.offerTies(ctx, field, run.IterateRows(w.selection.bitmap)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

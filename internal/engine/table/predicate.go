@@ -42,10 +42,32 @@ func (p *part) hasDeferredMetadata() bool {
 func (p *part) planAndApplyFilter(ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter) error {
 	defer s.releasePlan()
 	term, err := p.planFilter(ctx, s, node)
+	// A compaction has no Meter, and would use a string order only once.
+	if err == nil && s.meter != nil && node.HasStringRange() && p.shouldBuildStringOrder(min(term.order, selection.countRows())) {
+		if err = p.buildStringOrders(ctx, node); err == nil {
+			term, err = p.planFilter(ctx, s, node)
+		}
+	}
 	if err != nil {
 		return err
 	}
 	return p.applyTerm(ctx, s, selection, &term)
+}
+
+// shouldBuildStringOrder reports whether a string order takes only a few times as long as a scan of scannedCount rows.
+func (p *part) shouldBuildStringOrder(scannedCount int) bool {
+	const maxRowsPerScannedRow = 8
+	return p.segment != nil && scannedCount*maxRowsPerScannedRow > p.rowCount
+}
+
+func (p *part) buildStringOrders(ctx context.Context, node *filter.Filter) (err error) {
+	if node.IsStringRange() {
+		return p.segment.BuildStringOrder(ctx, node.Key)
+	}
+	for index := 0; index < len(node.Children) && err == nil; index++ {
+		err = p.buildStringOrders(ctx, node.Children[index])
+	}
+	return err
 }
 
 func (p *part) applyTerm(ctx context.Context, s *scratch, selection *rowSet, term *filterTerm) error {
@@ -177,6 +199,12 @@ func getFilterColumns(node *filter.Filter) (columns segment.Columns) {
 // matchRows evaluates node on the stored values of each selected row.
 func (p *part) matchRows(ctx context.Context, s *scratch, selection *rowSet, node *filter.Filter) error {
 	columns, reader := getFilterColumns(node), &s.reader
+	if p.shouldUseSignatures(selection.countRows(), node) {
+		selection.convertToBitmap(s)
+		if err := p.applySignatures(ctx, s, selection.bitmap, node); err != nil {
+			return err
+		}
+	}
 	if err := p.fetchColumnsForScan(ctx, selection.countRows(), columns); err != nil {
 		return err
 	}

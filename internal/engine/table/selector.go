@@ -47,6 +47,7 @@ func (v *version) selectRows(ctx context.Context, s *scratch, selector *Selector
 	for _, id := range selector.IDs {
 		s.hashes = append(s.hashes, collection.HashRecordID(id))
 	}
+	isConcurrent := v.shouldFilterConcurrently(selector)
 	for partIndex := range v.parts {
 		p := &v.parts[partIndex]
 		s.selections = append(s.selections, rowSet{rowCount: p.rowCount})
@@ -68,11 +69,19 @@ func (v *version) selectRows(ctx context.Context, s *scratch, selector *Selector
 		} else if selector.Filter != nil && selector.InsertionOffsets.End != 0 {
 			p.selectInsertionRange(s, selection, selector.InsertionOffsets)
 		}
-		if selector.Filter != nil {
+		if selector.Filter != nil && !isConcurrent {
 			if err := p.applyFilter(ctx, s, selection, selector.Filter); err != nil {
 				return nil, err
 			}
 		}
+	}
+	if isConcurrent {
+		if err := v.applyFilterConcurrently(ctx, s, selector.Filter); err != nil {
+			return nil, err
+		}
+	}
+	for partIndex := range v.parts {
+		p, selection := &v.parts[partIndex], &s.selections[partIndex]
 		if sharers := v.sharers[partIndex]; sharers != nil {
 			removeSharedDeadRows(s, selection, sharers, readOffset)
 		} else {

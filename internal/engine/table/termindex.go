@@ -20,7 +20,7 @@ const (
 	indexByteCost = 10 * time.Nanosecond
 )
 
-// termIndexCache holds the inverted indexes that queries have built for a part. The zero value is empty. The snapshots
+// termIndexCache holds the inverted indexes that queries have opened or built for a part. The zero value is empty. The snapshots
 // of a memtable share one, so an index may cover more or fewer rows than a snapshot has.
 type termIndexCache struct {
 	current atomic.Pointer[termIndexes]
@@ -61,7 +61,9 @@ func (c *termIndexCache) storeBlocks(sparseKey string, blocks []text.Block) {
 
 func sumBlockBytes(blocks []text.Block) (sizeBytes int) {
 	for index := range blocks {
-		sizeBytes += blocks[index].GetSizeBytes()
+		if data, isOnHeap := blocks[index].Source.(text.Bytes); isOnHeap {
+			sizeBytes += len(data)
+		}
 	}
 	return sizeBytes
 }
@@ -73,8 +75,8 @@ func sumBlockRows(blocks []text.Block) (rowCount int) {
 	return rowCount
 }
 
-// getTermBlocks returns consecutive blocks that cover at least all rows of the part, and builds the missing ones. Each
-// finished block is kept, so a request that times out shortens the next one.
+// getTermBlocks returns consecutive blocks that cover at least all rows of the part, and builds those that its segment
+// does not store. Each finished block is kept, so a request that times out shortens the next one.
 func (p *part) getTermBlocks(ctx context.Context, reader *rowReader, sparseKey string) ([]text.Block, error) {
 	var cache *termIndexCache
 	if p.memtable != nil {
@@ -94,6 +96,14 @@ func (p *part) getTermBlocks(ctx context.Context, reader *rowReader, sparseKey s
 		defer func() { <-indexes.builderSlot }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
+	}
+	if p.segment != nil {
+		if blocks, err := p.segment.FetchTermBlocks(ctx, sparseKey); err != nil {
+			return nil, err
+		} else if blocks != nil {
+			cache.storeBlocks(sparseKey, blocks)
+			return blocks, nil
+		}
 	}
 	err := p.buildTermBlocks(ctx, reader, cache, sparseKey)
 	return cache.current.Load().blocks[sparseKey], err

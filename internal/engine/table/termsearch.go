@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/index"
@@ -21,12 +24,17 @@ func (g Group) CountTerms(ctx context.Context, selector *Selector, query *text.Q
 		return nil, err
 	}
 	defer g.releaseVersion(v)
-	s, scorer := acquireScratch(), text.AcquireScorer(query, overload.GetMeter(ctx))
+	s := acquireScratch()
 	defer s.releaseScratch()
-	defer scorer.ReleaseScorer()
-	statistics := &text.Statistics{TermRowCounts: make([]int, len(query.Terms))}
-	return statistics, v.visitTermBlocks(ctx, s, selector, query.SparseKey, func(_ rowLocation, block *text.Block, mask []uint64) error {
-		return scorer.AddStatistics(statistics, block, mask)
+	var mutex sync.Mutex // guards sum
+	sum := &text.Statistics{TermRowCounts: make([]int, len(query.Terms))}
+	return sum, v.visitTermBlocks(ctx, s, selector, query, func(_ context.Context, scorer *text.Scorer, block termBlock, mask []uint64) error {
+		statistics := text.Statistics{TermRowCounts: make([]int, len(query.Terms))}
+		err := scorer.AddStatistics(&statistics, block.Block, mask)
+		mutex.Lock()
+		defer mutex.Unlock()
+		sum.AddStatistics(&statistics)
+		return err
 	})
 }
 
@@ -67,70 +75,99 @@ func (g Group) SearchTerms(ctx context.Context, request *SearchRequest, query *t
 	return lists[0], err
 }
 
+// lowestScores collects a result from several goroutines.
+type lowestScores struct {
+	mutex sync.Mutex // guards rows
+	rows  topK[scoredRow]
+	// maxScoreBits is the float32 above which no score is in the result.
+	maxScoreBits atomic.Uint32
+}
+
+func (l *lowestScores) getMaxScore() float32 { return math.Float32frombits(l.maxScoreBits.Load()) }
+
+func (l *lowestScores) offerRow(row scoredRow) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.rows.isFull && l.rows.compare(row, *l.rows.getThreshold()) > 0 {
+		return
+	}
+	if l.rows.addValue(row); l.rows.isFull {
+		l.maxScoreBits.Store(math.Float32bits(l.rows.getThreshold().score))
+	}
+}
+
 func (v *version) findLowestScores(ctx context.Context, s *scratch, request *SearchRequest, query *text.Query) ([]scoredRow, error) {
 	const rowBytes, sortCost = 128, 200 * time.Nanosecond
-	meter := overload.GetMeter(ctx)
-	if err := meter.ReserveMemory(rowBytes * min(request.ResultCount, v.getRowCount())); err != nil || request.ResultCount == 0 || len(query.Terms) == 0 {
+	err := overload.GetMeter(ctx).ReserveMemory(rowBytes * min(request.ResultCount, v.getRowCount()))
+	if err != nil || request.ResultCount == 0 || len(query.Terms) == 0 {
 		return nil, err
 	}
-	scorer := text.AcquireScorer(query, meter)
-	defer scorer.ReleaseScorer()
-	lowest := topK[scoredRow]{limit: request.ResultCount, compare: func(left, right scoredRow) int {
+	lowest := lowestScores{rows: topK[scoredRow]{limit: request.ResultCount, compare: func(left, right scoredRow) int {
 		return cmp.Or(cmp.Compare(left.score, right.score), cmp.Compare(left.insertionOffset, right.insertionOffset))
-	}}
-	maxScore := float32(math.Inf(1))
-	err := v.visitTermBlocks(ctx, s, &request.Selector, query.SparseKey, func(first rowLocation, block *text.Block, mask []uint64) error {
-		return scorer.ScoreBlock(block, mask, maxScore, func(blockRow int, score float32) {
-			if score > maxScore {
-				return
-			}
-			row := first.row + uint32(blockRow)
-			scored := scoredRow{score, rowLocation{first.partIndex, row}, v.parts[first.partIndex].getInsertionOffset(row)}
-			if _ = meter.Charge(sortCost); lowest.isFull && lowest.compare(scored, *lowest.getThreshold()) > 0 { // ScoreBlock returns the error.
-				return
-			}
-			if lowest.addValue(scored); lowest.isFull {
-				maxScore = lowest.getThreshold().score
+	}}}
+	lowest.maxScoreBits.Store(math.Float32bits(float32(math.Inf(1))))
+	err = v.visitTermBlocks(ctx, s, &request.Selector, query, func(ctx context.Context, scorer *text.Scorer, block termBlock, mask []uint64) error {
+		meter := overload.GetMeter(ctx)
+		return scorer.ScoreBlock(block.Block, mask, lowest.getMaxScore(), func(blockRow int, score float32) {
+			// ScoreBlock returns the error of the Meter.
+			if row := block.row + uint32(blockRow); score <= lowest.getMaxScore() && meter.Charge(sortCost) == nil {
+				lowest.offerRow(scoredRow{score, rowLocation{block.partIndex, row}, v.parts[block.partIndex].getInsertionOffset(row)})
 			}
 		})
 	})
-	return lowest.sortValues(), err
+	return lowest.rows.sortValues(), err
 }
 
-// visitTermBlocks passes to visit each block that has a selected row, the location of its first row, and its selected rows.
+// termBlock is a block and the location of its first row.
+type termBlock struct {
+	*text.Block
+	rowLocation
+}
+
+// visitTermBlocks passes each block that has a selected row to visit, with those rows. The calls may be concurrent.
 func (v *version) visitTermBlocks(
-	ctx context.Context, s *scratch, selector *Selector, sparseKey string, visit func(first rowLocation, block *text.Block, mask []uint64) error,
+	ctx context.Context, outer *scratch, selector *Selector, query *text.Query,
+	visit func(ctx context.Context, scorer *text.Scorer, block termBlock, mask []uint64) error,
 ) error {
-	selections, err := v.selectRows(ctx, s, selector)
+	selections, err := v.selectRows(ctx, outer, selector)
 	if err != nil {
 		return err
 	}
-	maskBuffer := s.words.allocateSlice(text.MaxBlockRowCount / 64)
-	for partIndex := range selections {
-		selection, first := &selections[partIndex], rowLocation{partIndex: uint32(partIndex)}
-		if selection.countRows() == 0 {
-			continue
+	blocksByPart := make([][]termBlock, len(selections))
+	err = v.runTasks(ctx, len(selections), func(ctx context.Context, s *scratch, partIndex int) error {
+		if selections[partIndex].countRows() == 0 {
+			return nil
 		}
-		blocks, err := v.parts[partIndex].getTermBlocks(ctx, &s.reader, sparseKey)
-		selection.convertToBitmap(s)
-		for blockIndex := 0; blockIndex < len(blocks) && err == nil; blockIndex++ {
-			block := &blocks[blockIndex]
-			if mask, hasRows := extractBits(maskBuffer, selection.bitmap, int(first.row), block.RowCount); hasRows {
-				err = visit(first, block, mask)
-			}
-			first.row += uint32(block.RowCount)
+		blocks, err := v.parts[partIndex].getTermBlocks(ctx, &s.reader, query.SparseKey)
+		first := rowLocation{partIndex: uint32(partIndex)}
+		for index := range blocks {
+			blocksByPart[partIndex] = append(blocksByPart[partIndex], termBlock{&blocks[index], first})
+			first.row += uint32(blocks[index].RowCount)
 		}
-		if err != nil {
-			return err
-		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	return nil
+	for partIndex := range selections {
+		selections[partIndex].convertToBitmap(outer)
+	}
+	blocks := slices.Concat(blocksByPart...)
+	return v.runTasks(ctx, len(blocks), func(ctx context.Context, s *scratch, index int) error {
+		block := blocks[index]
+		mask, hasRows := extractBits(s, selections[block.partIndex].bitmap, int(block.row), block.RowCount)
+		if !hasRows {
+			return nil
+		}
+		scorer := text.AcquireScorer(query, s.meter)
+		defer scorer.ReleaseScorer()
+		return visit(ctx, scorer, block, mask)
+	})
 }
 
-// extractBits copies bitCount bits from start on into buffer. Those beyond bitmap are zero.
-func extractBits(buffer, bitmap []uint64, start, bitCount int) (extracted []uint64, hasSetBit bool) {
-	extracted, bitmap = buffer[:(bitCount+63)/64], bitmap[min(start/64, len(bitmap)):]
-	clear(extracted)
+// extractBits returns bitCount bits from start on. Those beyond bitmap are zero.
+func extractBits(s *scratch, bitmap []uint64, start, bitCount int) (extracted []uint64, hasSetBit bool) {
+	extracted, bitmap = makeBitmap(s, bitCount), bitmap[min(start/64, len(bitmap)):]
 	for index := range min(len(extracted), len(bitmap)) {
 		word := bitmap[index] >> (start % 64)
 		if index+1 < len(bitmap) {

@@ -10,7 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/overload"
 )
 
-// Documents have no index, so a text condition reads every candidate: 0.1 to 0.3 s per million rows. A get or
+// A text condition reads every candidate that the signatures leave: 0.1 to 0.3 s per million rows. A get or
 // a search with a limit therefore first tests only the earliest or nearest candidates. If too few of them match
 // it reads them all, so the answer is never shorter.
 const (

@@ -7,6 +7,7 @@ package text
 
 import (
 	"iter"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -17,26 +18,69 @@ import (
 // Term is an index of a sparse vector, or the XXH64 of a token. Tokens with equal hashes count as one.
 type Term uint64
 
+// AnalyzerName identifies the result of IterateTerms. A stored index with another name is disregarded, so change the
+// number with the rules or with the Unicode version of uax29, which is 17.
+const AnalyzerName = "1/" + unicode.Version
+
 // IterateTerms yields the term of each token of document. A token is a word of Unicode's UAX 29 that has a letter or a
 // digit, in lower case.
+//
+// A word never continues across a space, so the document is split at spaces first. Most pieces are ASCII letters and digits
+// with at most a punctuation mark after them, and need no segmentation.
 func IterateTerms(document []byte) iter.Seq[Term] {
 	return func(yield func(Term) bool) {
-		var buffer [64]byte
-		var hasAlphanumeric bool
-		token := buffer[:0]
-		for segments := words.FromBytes(document); segments.Next(); {
-			if token, hasAlphanumeric = appendLowerCase(token[:0], segments.Value()); hasAlphanumeric && !yield(Term(xxhash.Sum64(token))) {
+		var token [64]byte
+		for position := 0; position < len(document); {
+			start, length := position, 0
+			for position < len(document) && document[position] == ' ' {
+				position++
+			}
+			for ; position < len(document) && length < len(token) && lowerAlphanumerics[document[position]] != 0; position++ {
+				token[length], length = lowerAlphanumerics[document[position]], length+1
+			}
+			wordEnd := position
+			for position < len(document) && document[position] != ' ' {
+				position++
+			}
+			if isPlain := position == wordEnd || position == wordEnd+1 && strings.IndexByte(",.;:!?)", document[wordEnd]) >= 0; !isPlain {
+				if !segmentWords(document[start:position], token[:0], yield) {
+					return
+				}
+			} else if length > 0 && !yield(Term(xxhash.Sum64(token[:length]))) {
 				return
 			}
 		}
 	}
 }
 
+// lowerAlphanumerics maps an ASCII letter or digit to its lower case, and any other byte to 0.
+var lowerAlphanumerics = func() (table [256]byte) {
+	for character := range rune(utf8.RuneSelf) {
+		if unicode.IsLetter(character) || unicode.IsDigit(character) {
+			table[character] = byte(unicode.ToLower(character))
+		}
+	}
+	return table
+}()
+
+// segmentWords is the definition of IterateTerms. It returns false once yield does.
+func segmentWords(text, token []byte, yield func(Term) bool) bool {
+	var hasAlphanumeric bool
+	for len(text) > 0 {
+		length, word, _ := words.SplitFunc(text, true) // It has no error.
+		if token, hasAlphanumeric = appendLowerCase(token[:0], word); hasAlphanumeric && !yield(Term(xxhash.Sum64(token))) {
+			return false
+		}
+		text = text[length:]
+	}
+	return true
+}
+
 func appendLowerCase(destination, word []byte) (_ []byte, hasAlphanumeric bool) {
 	for index := 0; index < len(word); index++ {
 		switch character := word[index]; {
-		case (character|0x20)-'a' < 26 || character-'0' < 10:
-			destination, hasAlphanumeric = append(destination, character|0x20), true
+		case lowerAlphanumerics[character] != 0:
+			destination, hasAlphanumeric = append(destination, lowerAlphanumerics[character]), true
 		case character < utf8.RuneSelf:
 			destination = append(destination, character)
 		default:

@@ -11,6 +11,7 @@ import (
 //
 //	postings    per term: its rows, and then one value per row, which is the frequency of a token or the float32 of a
 //	            sparse vector. The rows are ascending uint16s, or a bitmap if that is smaller, and are aligned.
+//	            For sparse vectors, one further value is the largest magnitude.
 //	lengths     for documents: the token count of each row, of Header.LengthWidth bytes
 //	buckets     uint32 per bucket, and one more: the number of entries before it
 //	entries     per term, by bucket: uint64 Term, uint32 position of its postings, uint16 row count. The position has
@@ -48,6 +49,14 @@ func (h *Header) findBucket(term Term) int {
 func (h *Header) measureRows(rowCount int) (sizeBytes int, isBitmap bool) {
 	bitmapBytes := 8 * ((h.RowCount + 63) / 64)
 	return min(2*rowCount, bitmapBytes), bitmapBytes < 2*rowCount
+}
+
+// countValues returns the number of values of a term that rowCount rows have.
+func (h *Header) countValues(rowCount int) int {
+	if h.LengthWidth == 0 {
+		return rowCount + 1
+	}
+	return rowCount
 }
 
 // Source holds the bytes of a block.
@@ -160,5 +169,5 @@ func (r *arrayReader) openLengths(block *Block, readCount int) {
 
 func (r *arrayReader) openValues(block *Block, list postingList, readCount int) {
 	rowBytes, _ := block.measureRows(list.rowCount)
-	r.openArray(block.Source, list.position+rowBytes, list.rowCount, list.valueWidth, readCount)
+	r.openArray(block.Source, list.position+rowBytes, block.countValues(list.rowCount), list.valueWidth, readCount)
 }

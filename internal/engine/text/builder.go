@@ -3,6 +3,9 @@ package text
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
@@ -14,8 +17,9 @@ const maxBlockPostingCount, maxBlockTermCount = 2 << 20, 1 << 18
 
 // Builder makes one block at a time, of either documents or sparse vectors. The zero value is ready.
 type Builder struct {
-	termIndexes map[Term]uint32
-	terms       []termState
+	// slots is a hash table with linear probing.
+	slots []termSlot
+	terms []termState
 	// postings is in row order.
 	postings []posting
 	rows     []rowState
@@ -23,10 +27,15 @@ type Builder struct {
 	isText bool
 }
 
-type termState struct {
+type termSlot struct {
 	term Term
-	// postingEnd is one more than the index of the term's last posting.
-	postingEnd    uint32
+	// postingEnd is one more than the index of the term's last posting, or 0 in an empty slot.
+	postingEnd, termIndex uint32
+}
+
+// termState is completed by planBlock.
+type termState struct {
+	term          Term
 	rowCount      uint16
 	hasWideValues bool
 }
@@ -42,43 +51,73 @@ func (b *Builder) IsFull() bool {
 
 // EstimateMemoryBytes returns the memory of the Builder during FinishBlock, after a further row of valueBytes.
 func (b *Builder) EstimateMemoryBytes(valueBytes int) int {
-	const postingBytes, termBytes, rowBytes, valueExpansionFactor = 14, 80, 12, 8
+	const postingBytes, termBytes, rowBytes, valueExpansionFactor = 14, 96, 12, 8
 	return postingBytes*cap(b.postings) + termBytes*cap(b.terms) + rowBytes*cap(b.rows) + valueExpansionFactor*valueBytes
+}
+
+// slotSeed is random, so that a client cannot construct long probe sequences.
+var slotSeed = rand.Uint64()
+
+// findSlot returns the slot of term, or the empty one that it would take.
+func (b *Builder) findSlot(term Term) *termSlot {
+	for high, low := bits.Mul64(uint64(term)^slotSeed, 0x9e3779b97f4a7c15); ; low++ {
+		if slot := &b.slots[(high+low)&uint64(len(b.slots)-1)]; slot.term == term || slot.postingEnd == 0 {
+			return slot
+		}
+	}
+}
+
+func (b *Builder) growSlots() {
+	previous := b.slots
+	b.slots = make([]termSlot, max(128, 2*len(previous)))
+	for _, slot := range previous {
+		if slot.postingEnd != 0 {
+			*b.findSlot(slot.term) = slot
+		}
+	}
 }
 
 // addValue adds value to that of term in the current row, whose first posting is at rowStart.
 func (b *Builder) addValue(term Term, value, rowStart uint32) {
-	termIndex, isKnown := b.termIndexes[term]
-	if !isKnown {
-		if b.termIndexes == nil {
-			b.termIndexes = map[Term]uint32{}
-		}
-		termIndex, b.terms = uint32(len(b.terms)), append(b.terms, termState{term: term})
-		b.termIndexes[term] = termIndex
+	if 3*len(b.terms) >= 2*len(b.slots) {
+		b.growSlots()
 	}
-	state := &b.terms[termIndex]
-	if state.postingEnd > rowStart {
-		value += b.postings[state.postingEnd-1].value
-		b.postings[state.postingEnd-1].value = value
-	} else {
-		b.postings = append(b.postings, posting{termIndex, value})
-		state.postingEnd, state.rowCount = uint32(len(b.postings)), state.rowCount+1
+	slot := b.findSlot(term)
+	if slot.postingEnd > rowStart {
+		b.postings[slot.postingEnd-1].value += value
+		return
 	}
-	if value > math.MaxUint8 {
-		state.hasWideValues = true
+	if slot.postingEnd == 0 {
+		slot.term, slot.termIndex, b.terms = term, uint32(len(b.terms)), append(b.terms, termState{term: term})
 	}
+	if len(b.postings) == cap(b.postings) {
+		b.postings = slices.Grow(b.postings, len(b.postings)) // append alone would copy each element five times.
+	}
+	b.postings = append(b.postings, posting{slot.termIndex, value})
+	slot.postingEnd = uint32(len(b.postings))
 }
 
 // AddDocument adds a row. document and meter may be nil. meter can interrupt a long document, which invalidates the Builder.
 func (b *Builder) AddDocument(meter *overload.Meter, document []byte) error {
-	const stepTokenCount, stepCost = 4096, 200 * time.Microsecond
+	const batchCost = 5 * time.Microsecond
 	rowStart, tokenCount := uint32(len(b.postings)), uint32(0)
+	// The cache misses of a batch overlap. Between the unpredictable branches of the tokenizer they would not.
+	var batch [64]Term
+	addBatch := func(terms []Term) {
+		for _, term := range terms {
+			b.addValue(term, 1, rowStart)
+		}
+	}
 	for term := range IterateTerms(document) {
-		b.addValue(term, 1, rowStart)
-		if tokenCount++; tokenCount%stepTokenCount == 0 && meter.Charge(stepCost) != nil {
+		batch[tokenCount%uint32(len(batch))] = term
+		if tokenCount++; tokenCount%uint32(len(batch)) != 0 {
+			continue
+		}
+		if addBatch(batch[:]); meter.Charge(batchCost) != nil {
 			return meter.GetError()
 		}
 	}
+	addBatch(batch[:tokenCount%uint32(len(batch))])
 	b.rows, b.isText = append(b.rows, rowState{uint32(len(b.postings)), tokenCount}), true
 	return nil
 }
@@ -94,9 +133,9 @@ func (b *Builder) AddSparseVector(value record.Value) {
 
 // listWriter holds the next positions of the postings of one term.
 type listWriter struct {
-	rowPosition, valuePosition uint32
-	valueWidth                 uint8
-	isBitmap                   bool
+	rowPosition, valuePosition, maxMagnitude uint32
+	valueWidth                               uint8
+	isBitmap                                 bool
 }
 
 // FinishBlock returns the block of the added rows, and starts a new one.
@@ -116,11 +155,15 @@ func (b *Builder) FinishBlock() (Header, Bytes) {
 			}
 			putNumber(data[writer.valuePosition:], current.value, int(writer.valueWidth))
 			writer.valuePosition += uint32(writer.valueWidth)
+			writer.maxMagnitude = max(writer.maxMagnitude, current.value&math.MaxInt32)
 		}
 		putNumber(data[header.PostingBytes+row*header.LengthWidth:], state.tokenCount, header.LengthWidth)
 		postingStart = state.postingEnd
 	}
-	clear(b.termIndexes)
+	for index := 0; !b.isText && index < len(writers); index++ {
+		putNumber(data[writers[index].valuePosition:], writers[index].maxMagnitude, int(writers[index].valueWidth))
+	}
+	clear(b.slots)
 	b.terms, b.postings, b.rows, b.isText = b.terms[:0], b.postings[:0], b.rows[:0], false
 	return header, data
 }
@@ -133,6 +176,15 @@ func putNumber(destination []byte, number uint32, width int) {
 
 func (b *Builder) planBlock() (Header, []listWriter) {
 	header, writers := Header{RowCount: len(b.rows), TermCount: len(b.terms)}, make([]listWriter, len(b.terms))
+	if b.isText {
+		header.LengthWidth = 1
+	}
+	for _, current := range b.postings {
+		state := &b.terms[current.termIndex]
+		if state.rowCount++; current.value > math.MaxUint8 {
+			state.hasWideValues = true
+		}
+	}
 	for index, state := range b.terms {
 		rowBytes, isBitmap := header.measureRows(int(state.rowCount))
 		position, valueWidth := (header.PostingBytes+1)&^1, 1
@@ -142,11 +194,8 @@ func (b *Builder) planBlock() (Header, []listWriter) {
 		if state.hasWideValues {
 			valueWidth = 4
 		}
-		writers[index] = listWriter{uint32(position), uint32(position + rowBytes), uint8(valueWidth), isBitmap}
-		header.PostingBytes = position + rowBytes + valueWidth*int(state.rowCount)
-	}
-	if b.isText {
-		header.LengthWidth = 1
+		writers[index] = listWriter{uint32(position), uint32(position + rowBytes), 0, uint8(valueWidth), isBitmap}
+		header.PostingBytes = position + rowBytes + valueWidth*header.countValues(int(state.rowCount))
 	}
 	for _, state := range b.rows {
 		for header.TokenCount += int(state.tokenCount); uint64(state.tokenCount)>>(8*header.LengthWidth) != 0; {

@@ -151,13 +151,8 @@ func (s *Scorer) findMaxValue(block *Block, list postingList) float64 {
 	if s.query.SparseKey == "" {
 		return bm25K1 + 1
 	}
-	var maxBits uint32
-	s.values.openValues(block, list, list.rowCount)
-	for index := range list.rowCount {
-		maxBits = max(maxBits, s.values.readNumber(index)&math.MaxInt32)
-	}
-	_ = s.meter.Charge(time.Duration(list.rowCount) * postingCost) // The next lookup returns the error.
-	return float64(math.Float32frombits(maxBits))
+	s.values.openValues(block, list, 0)
+	return float64(math.Float32frombits(s.values.readNumber(list.rowCount)))
 }
 
 // addMatches adds the values of matches to their rows, which become candidates. The conversions forbid fused

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
 )
 
 func buildBlock(documents ...string) *Block {
@@ -16,6 +17,16 @@ func buildBlock(documents ...string) *Block {
 	}
 	header, data := builder.FinishBlock()
 	return &Block{header, data}
+}
+
+func FuzzSplitAtSpacesKeepsTheTerms(f *testing.F) {
+	f.Add("A b, c. d:e f_ 3,5 (g) h)\n  \u0301i j\u0301 \uff9e \u200dℹ k.. " + strings.Repeat("L", 65) + " " + strings.Repeat("m", 64) + ".")
+	f.Fuzz(func(t *testing.T, document string) {
+		expected := slices.Collect(func(yield func(Term) bool) { segmentWords([]byte(document), nil, yield) })
+		if actual := slices.Collect(IterateTerms([]byte(document))); utf8.ValidString(document) && !slices.Equal(actual, expected) {
+			t.Errorf("terms=%x, expected %x", actual, expected)
+		}
+	})
 }
 
 // The seeds need each width of frequencies and lengths.

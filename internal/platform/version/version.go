@@ -42,6 +42,8 @@ const (
 	// Expiry adds a wall clock to each data shard, record batches of format 3, and the expiry times of collections and
 	// of manifest entries.
 	Expiry
+	// TextSections makes compactors store inverted indexes of documents and sparse vectors, document signatures, and overflow postings.
+	TextSections
 
 	endOfList
 )

@@ -1,0 +1,124 @@
+package segment
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/platform/version"
+)
+
+// These sections only save scans. They need version.TextSections.
+const (
+	sectionTextPostings       sectionType = 10
+	sectionSparsePostings     sectionType = 12
+	sectionOverflowPostings   sectionType = 14
+	sectionDocumentSignatures sectionType = 16
+)
+
+// minTextSectionBytes is the size of a column below which a query node scans it in 2 ms, and indexes it in 30 ms. Most
+// flushes and small merges stay below it.
+const minTextSectionBytes = 2 << 20
+
+// optionalSection is a typed section that is loaded by its first use.
+type optionalSection struct {
+	kind sectionType
+	extent
+	parameters []byte
+	// loaderSlot makes concurrent first uses verify the section once.
+	loaderSlot chan struct{}
+	loaded     atomic.Pointer[sectionBytes]
+}
+
+func (d *directory) addOptionalSection(kind sectionType, location extent, parameters []byte) {
+	d.optionalSections = append(d.optionalSections, &optionalSection{
+		kind: kind, extent: location, parameters: slices.Clone(parameters), loaderSlot: make(chan struct{}, 1),
+	})
+}
+
+// writeOptionalSection adds the bytes that writeContent writes as a section, with the parameters that it returns.
+func (w *indexedWriter) writeOptionalSection(kind sectionType, writeContent func() []byte) {
+	w.output.alignBody(8)
+	position := w.output.bodySize
+	parameters := writeContent()
+	w.directory.addOptionalSection(kind, extent{position, w.output.bodySize - position}, parameters)
+}
+
+// writeTextSections follows writePostings.
+func (w *indexedWriter) writeTextSections(ctx context.Context) error {
+	if w.contents.ClusterVersion < version.TextSections {
+		return nil
+	}
+	columns, minBytes := &w.directory.columns, minTextSectionBytes
+	if w.directory.rowCount < index.MinIndexedRowCount { // A smaller segment is downloaded whole, and copied into a memtable.
+		minBytes = maxSmallSize
+	}
+	if columns[ColumnDocument].values.length >= minBytes {
+		w.writeOptionalSection(sectionTextPostings, func() []byte { return w.writeTermBlocks(ctx, "") })
+		w.writeOptionalSection(sectionDocumentSignatures, func() []byte { return w.writeSignatures(ctx) })
+	}
+	for _, key := range w.sparseKeys {
+		if columns[ColumnMetadata].values.length >= minBytes {
+			w.writeOptionalSection(sectionSparsePostings, func() []byte { return w.writeTermBlocks(ctx, key) })
+		}
+	}
+	return ctx.Err()
+}
+
+// sectionBytes is a loaded range of a body.
+type sectionBytes struct {
+	// unverified may be read directly only if mappedFile is nil.
+	unverified []byte
+	mappedFile *blockFile
+	position   int
+}
+
+// ReadBytes implements text.Source.
+func (b *sectionBytes) ReadBytes(buffer *[]byte, position, length int) []byte {
+	if data := b.unverified[position : position+length]; b.mappedFile == nil {
+		return data
+	}
+	*buffer = b.mappedFile.readLoaded(*buffer, extent{b.position + position, length})
+	return *buffer
+}
+
+// loadBytes loads section into the disk cache or, if that is full, into heapBytes of memory.
+func (f *blockFile) loadBytes(ctx context.Context, section extent) (_ sectionBytes, heapBytes int, err error) {
+	isFull := false
+	if !f.hasExtent(section) {
+		if isFull, err = fetchUnlessFull(ctx, func() error { return f.fetchExtents(ctx, section) }); err != nil {
+			return sectionBytes{}, 0, err
+		}
+	}
+	if isFull {
+		data, err := f.downloadSection(ctx, section)
+		return sectionBytes{unverified: data}, len(data), err
+	}
+	loaded := sectionBytes{unverified: f.getUnverifiedBytes(section), position: section.position}
+	if f.isMapped {
+		loaded.mappedFile = f
+	}
+	return loaded, 0, f.loadSections(ctx, section)
+}
+
+func (s *Indexed) loadOptionalSection(ctx context.Context, section *optionalSection) (*sectionBytes, error) {
+	if loaded := section.loaded.Load(); loaded != nil {
+		return loaded, nil
+	}
+	select {
+	case section.loaderSlot <- struct{}{}:
+		defer func() { <-section.loaderSlot }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if section.loaded.Load() == nil {
+		loaded, heapBytes, err := s.file.loadBytes(ctx, section.extent)
+		if err != nil {
+			return nil, err
+		}
+		s.fieldMemoryBytes.Add(int64(heapBytes))
+		section.loaded.Store(&loaded)
+	}
+	return section.loaded.Load(), nil
+}

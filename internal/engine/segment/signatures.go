@@ -1,0 +1,109 @@
+package segment
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// sectionDocumentSignatures holds a Bloom filter per document, with one bit for each of its grams: four consecutive bytes,
+// whatever their ASCII case. Its parameter is the uvarint bit count of a filter. The filters are transposed: for each group
+// of signatureGroupRowCount rows and each bit, it has a bitmap of the rows. A substring needs only the bitmaps of its grams.
+const (
+	gramBytes              = 4
+	signatureGroupRowCount = 4096
+	// maxSignatureBitCount bounds the writer's buffer to 8 MiB.
+	maxSignatureBitCount = 1 << 14
+	// maxTestedGramCount grams of a literal leave no false match, unless most documents have them.
+	maxTestedGramCount = 32
+)
+
+func hashGram(text []byte, bitCount int) int {
+	const caseBits = 0x20202020
+	hash := uint64(binary.LittleEndian.Uint32(text)|caseBits) * 0x9e3779b97f4a7c15
+	return int(hash >> 32 * uint64(bitCount) >> 32)
+}
+
+// markGrams sets rowMask in the word of each gram of document.
+func markGrams(words []uint64, document []byte, rowMask uint64) {
+	for ; len(document) >= gramBytes; document = document[1:] {
+		words[hashGram(document, len(words))] |= rowMask
+	}
+}
+
+// hasNonASCIICase reports whether document has a character that a pattern can take for an ASCII letter. Such a
+// document has every bit.
+func hasNonASCIICase(document []byte) bool {
+	return bytes.Contains(document, []byte("\u212a")) || bytes.Contains(document, []byte("\u017f"))
+}
+
+func (w *indexedWriter) writeSignatures(ctx context.Context) (parameters []byte) {
+	rowCount := w.directory.rowCount
+	// A document of mean length then sets less than half of its bits.
+	bitCount := min(1+w.directory.columns[ColumnDocument].values.length/rowCount*3/2, maxSignatureBitCount)
+	words, group := make([]uint64, bitCount), make([]uint64, bitCount*signatureGroupRowCount/64)
+	for groupStart := 0; groupStart < rowCount && ctx.Err() == nil; groupStart += signatureGroupRowCount {
+		wordCount := (min(signatureGroupRowCount, rowCount-groupStart) + 63) / 64
+		for wordIndex := range wordCount {
+			firstRow, saturatedRows := groupStart+64*wordIndex, uint64(0)
+			for row := firstRow; row < min(firstRow+64, rowCount); row++ {
+				if document := w.getValue(row, ColumnDocument); hasNonASCIICase(document) {
+					saturatedRows |= 1 << (row % 64)
+				} else {
+					markGrams(words, document, 1<<(row%64))
+				}
+			}
+			for bit, word := range words {
+				group[bit*wordCount+wordIndex], words[bit] = word|saturatedRows, 0
+			}
+		}
+		w.output.writeBytes(wire.CastToBytes(group[:bitCount*wordCount]))
+	}
+	return wire.AppendUvarint(nil, uint64(bitCount))
+}
+
+func (s *Indexed) findSignatures() int {
+	return slices.IndexFunc(s.directory.optionalSections, func(section *optionalSection) bool { return section.kind == sectionDocumentSignatures })
+}
+
+// CanExcludeRows reports whether ExcludeRowsWithout may be called for literal.
+func (s *Indexed) CanExcludeRows(literal []byte) bool {
+	return len(literal) >= gramBytes && s.findSignatures() >= 0
+}
+
+// HasLoadedSignatures reports whether ExcludeRowsWithout would fetch nothing.
+func (s *Indexed) HasLoadedSignatures() bool {
+	index := s.findSignatures()
+	return index >= 0 && s.directory.optionalSections[index].loaded.Load() != nil
+}
+
+// ExcludeRowsWithout clears the bits of most rows whose document lacks literal, a result of filter.Filter.GetRequiredLiterals.
+func (s *Indexed) ExcludeRowsWithout(ctx context.Context, bitmap []uint64, literal []byte) error {
+	const readCost = 200 * time.Nanosecond
+	section, meter := s.directory.optionalSections[s.findSignatures()], overload.GetMeter(ctx)
+	bitCount := readBoundedInt(new(wire.NewReader(section.parameters)), maxSignatureBitCount)
+	if bitCount == 0 || section.length != 8*bitCount*len(bitmap) {
+		return newCorruptionError(&s.file.entry, "malformed document signatures: bit_count=%d, size=%d", bitCount, section.length)
+	}
+	loaded, err := s.loadOptionalSection(ctx, section)
+	var bits []int
+	for position := 0; position+gramBytes <= len(literal); position += 1 + len(literal)/maxTestedGramCount {
+		bits = append(bits, hashGram(literal[position:], bitCount))
+	}
+	var buffer []byte
+	for start := 0; start < len(bitmap) && err == nil; start += signatureGroupRowCount / 64 {
+		rows := bitmap[start:min(start+signatureGroupRowCount/64, len(bitmap))]
+		for index := 0; index < len(bits) && err == nil && slices.ContainsFunc(rows, func(word uint64) bool { return word != 0 }); index++ {
+			for wordIndex, word := range wire.CastFromBytes[uint64](loaded.ReadBytes(&buffer, 8*(start*bitCount+bits[index]*len(rows)), 8*len(rows))) {
+				rows[wordIndex] &= word
+			}
+			err = meter.Charge(readCost)
+		}
+	}
+	return err
+}

@@ -1,0 +1,86 @@
+package segment
+
+import (
+	"context"
+	"math"
+
+	"github.com/nerola/logvec/internal/engine/text"
+	"github.com/nerola/logvec/internal/platform/wire"
+)
+
+// sectionTextPostings and sectionSparsePostings hold the text.Blocks of all rows, each padded to 8 bytes. The parameters are
+// a length-prefixed name, which is text.AnalyzerName or the metadata key, and then the fields of each text.Header as uvarints.
+
+// maxSparseSectionCount bounds the passes over the metadata. Query nodes index further keys themselves.
+const maxSparseSectionCount = 8
+
+func nameTermSection(sparseKey string) (sectionType, string) {
+	if sparseKey == "" {
+		return sectionTextPostings, text.AnalyzerName
+	}
+	return sectionSparsePostings, sparseKey
+}
+
+// writeTermBlocks indexes the sparse vectors of sparseKey, or the documents if that is empty.
+func (w *indexedWriter) writeTermBlocks(ctx context.Context, sparseKey string) (parameters []byte) {
+	_, name := nameTermSection(sparseKey)
+	parameters = wire.AppendString(nil, name)
+	var builder text.Builder
+	key, rowCount := []byte(sparseKey), w.directory.rowCount
+	for row := range rowCount {
+		if sparseKey == "" {
+			_ = builder.AddDocument(nil, w.getValue(row, ColumnDocument)) // Only a Meter causes an error.
+		} else {
+			builder.AddSparseVector(w.getMetadata(uint32(row)).FindValue(key))
+		}
+		if !builder.IsFull() && row < rowCount-1 {
+			continue
+		}
+		header, data := builder.FinishBlock()
+		w.output.writeBytes(data)
+		w.output.alignBody(8)
+		for _, value := range [...]int{header.RowCount, header.TermCount, header.PostingBytes, header.LengthWidth, header.TokenCount} {
+			parameters = wire.AppendUvarint(parameters, uint64(value))
+		}
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return parameters
+}
+
+// FetchTermBlocks returns the inverted index for a text.Query.SparseKey, or nil if the segment has none.
+func (s *Indexed) FetchTermBlocks(ctx context.Context, sparseKey string) ([]text.Block, error) {
+	kind, name := nameTermSection(sparseKey)
+	for _, section := range s.directory.optionalSections {
+		if parameters := wire.NewReader(section.parameters); section.kind == kind && parameters.ReadString() == name {
+			loaded, err := s.loadOptionalSection(ctx, section)
+			if err != nil {
+				return nil, err
+			}
+			return s.decodeTermBlocks(&parameters, *loaded)
+		}
+	}
+	return nil, nil
+}
+
+func (s *Indexed) decodeTermBlocks(headers *wire.Reader, remaining sectionBytes) (blocks []text.Block, _ error) {
+	rowCount := 0
+	for headers.Len() > 0 {
+		header := text.Header{
+			RowCount: readBoundedInt(headers, text.MaxBlockRowCount), TermCount: readBoundedInt(headers, math.MaxInt32),
+			PostingBytes: readBoundedInt(headers, math.MaxInt32), LengthWidth: readBoundedInt(headers, 4), TokenCount: readBoundedInt(headers, maxSegmentSize),
+		}
+		sizeBytes := (header.GetSizeBytes() + 7) &^ 7
+		if sizeBytes > len(remaining.unverified) {
+			headers.Fail()
+			break
+		}
+		blocks, rowCount = append(blocks, text.Block{Header: header, Source: new(remaining)}), rowCount+header.RowCount
+		remaining.unverified, remaining.position = remaining.unverified[sizeBytes:], remaining.position+sizeBytes
+	}
+	if headers.Err() != nil || rowCount != s.directory.rowCount {
+		return nil, newCorruptionError(&s.file.entry, "malformed term blocks: row_count=%d, expected %d", rowCount, s.directory.rowCount)
+	}
+	return blocks, nil
+}
