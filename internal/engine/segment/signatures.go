@@ -44,8 +44,8 @@ func hasNonASCIICase(document []byte) bool {
 
 func (w *indexedWriter) writeSignatures(ctx context.Context) (parameters []byte) {
 	rowCount := w.directory.rowCount
-	// A document of mean length then sets less than half of its bits.
-	bitCount := min(1+w.directory.columns[ColumnDocument].values.length/rowCount*3/2, maxSignatureBitCount)
+	// A document of mean length then sets less than a third of its bits.
+	bitCount := min(1+w.directory.columns[ColumnDocument].values.length/rowCount*5/2, maxSignatureBitCount)
 	words, group := make([]uint64, bitCount), make([]uint64, bitCount*signatureGroupRowCount/64)
 	for groupStart := 0; groupStart < rowCount && ctx.Err() == nil; groupStart += signatureGroupRowCount {
 		wordCount := (min(signatureGroupRowCount, rowCount-groupStart) + 63) / 64

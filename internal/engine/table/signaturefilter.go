@@ -9,7 +9,7 @@ import (
 )
 
 // shouldUseSignatures reports whether signatures cost less than a scan of selectedCount documents. Their first use fetches a
-// fifth of the size of all documents.
+// third of the size of all documents.
 func (p *part) shouldUseSignatures(selectedCount int, node *filter.Filter) bool {
 	const minSelectedCount = 256
 	return selectedCount >= minSelectedCount && p.canUseSignatures(node) &&
@@ -73,4 +73,18 @@ func (p *part) applySignaturesToDisjunction(ctx context.Context, s *scratch, bit
 		}
 	}
 	return nil
+}
+
+// narrowBySignatures removes from selections most rows whose document cannot match node.
+func (v *version) narrowBySignatures(ctx context.Context, outer *scratch, selections []rowSet, node *filter.Filter) error {
+	var partIndexes []int
+	for partIndex := range v.segmentCount {
+		if selection := &selections[partIndex]; v.parts[partIndex].shouldUseSignatures(selection.countRows(), node) {
+			selection.convertToBitmap(outer)
+			partIndexes = append(partIndexes, partIndex)
+		}
+	}
+	return v.runTasks(ctx, len(partIndexes), func(ctx context.Context, s *scratch, index int) error {
+		return v.parts[partIndexes[index]].applySignatures(ctx, s, selections[partIndexes[index]].bitmap, node)
+	})
 }

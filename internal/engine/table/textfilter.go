@@ -93,6 +93,9 @@ func (v *version) probeNearestRows(ctx context.Context, config *Config, request 
 	s := acquireScratch()
 	defer s.releaseScratch()
 	selections, err := v.selectRows(ctx, s, &superset)
+	if err == nil {
+		err = v.narrowBySignatures(ctx, s, selections, request.Filter)
+	}
 	if err != nil {
 		return nil, err
 	}
