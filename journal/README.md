@@ -44,6 +44,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [Records that grow, and merges that copy](decisions/record-growth.md)
 - Decision: [One segment format from 1 row to millions](decisions/segment-format.md)
 - Decision: [One query plan, and searches on top of it](decisions/query-plan.md)
+- Decision: [Exact BM25, and indexes for scanning filters](decisions/text-index.md)
 - Decision: [Record and segment format 2](decisions/segment-format-2.md)
 - Decision: [The disk tier: scan first, and refine afterwards](decisions/disk-tier.md)
 - Decision: [Copy, then verify: one reader for stored values](decisions/verified-reads.md)

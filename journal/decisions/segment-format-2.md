@@ -22,7 +22,7 @@ Format 2 is format 1 with a list of **typed sections** at the end of its directo
 
 ## Sections
 
-**Types 1 and 2 are built.** The others are designs whose numbers are reserved, and their sizes are computed for 384 dimensions. The first writer of each fixes its bytes and adds a fixture.
+**Types 1 and 2, and [10 to 16](text-index.md), are built.** The others are designs whose numbers are reserved, and their sizes are computed for 384 dimensions. The first writer of each fixes its bytes and adds a fixture.
 
 | Type | Section | Content | Bytes per row | Absent |
 |---|---|---|---|---|
@@ -35,9 +35,10 @@ Format 2 is format 1 with a list of **typed sections** at the end of its directo
 | 9 | Refinement pages | 4-bit codes by position: 20 records and a CRC-32C per aligned page of 4 KiB | 205 | The same |
 | 6 | Refinement pages by row | A second copy in row order, if there are lists and a row order | 205 | Read through the position of each row |
 | 8 | ID filter | A blocked Bloom filter, and the first hash and CRC-32C of each 4 KiB of the ID index | 2 | IDs and their index are loaded |
-| 10 | Text postings | Analyzer version, token total, a dictionary in pages, postings in blocks of 128 with their maximum frequency and a CRC-32C, document lengths | About 100 for 300 bytes of text | Documents are tokenized |
-| 12 | Sparse postings | The same for one metadata key, with weights | | Metadata is scanned |
-| 14 | Further fields | A paged directory of the postings beyond 256 fields | | Metadata is scanned |
+| 10 | Text postings | The analyzer's name, and blocks of 32,768 rows with their dictionary, postings and document lengths | About 150 for 300 bytes of text | Documents are tokenized |
+| 12 | Sparse postings | The same for one metadata key, with weights | | Metadata is indexed in memory |
+| 14 | Further fields | One list of the postings beyond 256 fields | 12 per value | Metadata is scanned |
+| 16 | Document signatures | A transposed Bloom filter per document | 95 for 300 bytes of text | Documents are scanned |
 
 Sections that a node pins are contiguous and verified once. Those that it reads at random carry their checksum in the same page, so that one value is one disk read.
 

@@ -1,0 +1,50 @@
+# Exact BM25, and indexes for scanning filters
+
+## Problem
+
+Keyword scores must count every acknowledged write and no deleted row, at p99 10 ms on 1,000 rows and 50 ms on 10 million. Document filters, filters on a segment's 257th key, and orders by strings read a whole column.
+
+## Inverted index
+
+One layout serves memtables and segments, documents and sparse vectors: immutable blocks of up to 32,768 rows, with a hashed dictionary. A frequent term has a bitmap instead of a list.
+
+- **Statistics are not maintained.** Each query intersects its terms with the live rows: at most 2,048 bit tests or 512 words per term and block. So the fold has no new work.
+- **Scores are exact.** Terms are added by descending weight. Once the remaining ones cannot take a new row into the result, only earlier candidates are read (MaxScore).
+- **Small parts are indexed by their first search.** For a merged segment of 2 million rows that would stall searches for about 10 s, so segments store the index from 2 MiB of documents.
+
+Compactors do not know which collections are searched by text, so all of them pay. Writing 100,000 rows of 384 dimensions and 305 bytes of English, in µs of CPU per row, alternately on reserved cores of a busy machine:
+
+| | Without the sections | With index and signatures |
+|---|---|---|
+| uax29 for all text; a Go map | 5.3, 3.5, 4.3 | 13.5, 15.1, 14.9 |
+| Split at spaces first; open addressing, probed in batches | 6.1, 5.8, 4.3 | 11.5, 10.1, 11.7 |
+
+The two changes were not timed apart. The index takes about 150 bytes per row and the signatures 95, which adds 11% to such a segment. A replicated flag that the first `$bm25` sets would save both for other collections. It is not built.
+
+## Document signatures
+
+Words cannot answer `$contains`, and trigram postings would be about as large as the documents. Each document has a Bloom filter of its 4-byte sequences instead, stored transposed.
+
+The first guess, 1.5 bits per byte, was too small: most sequences of `INV-0012345` are in every document, so few bits select. It is now 2.5. A query also probed its nearest rows before it used the signatures.
+Reversing that took one match among 100,000 documents of 1 KB from 39 to 7.5 ms, and a pattern from 99 to 25 ms, in one run on a busy machine. With both changes, an idle machine takes 2.0 to 2.1 ms and 2.9 to 3.5 ms.
+
+## Strings and further fields
+
+Postings hash strings. Sorting them in every compaction would cost all keys, so a query node sorts one key's when a request would scan it anyway. An ordered page of a million rows had taken 640 ms on busy cores, and takes 3 ms.
+
+The fields beyond 256 share one list, keyed by a hash of name and value. That replaces the planned paged directory, and leaves only ranges on rare keys to a scan.
+
+## One core or eight
+
+10 million rows, with the method of [the route timings](../../docs/route-timings.md#search-ordering-and-counts), in ms. The later runs also store the largest value of each sparse list, sort strings by a cached prefix, and have the wider signatures.
+
+| Case | One core per request, three runs | Up to eight, two runs |
+|---|---|---|
+| BM25 of 12 words, p50; p99 | 37 to 54; 66 to 94 | 13 to 14; 23 to 25 |
+| Sparse, p50; p99 | 22 to 36; 45 to 82 | 8.6 to 10; 15 to 20 |
+| `$contains`, p50 | 48 to 128 | 8.2 to 13 |
+| First order by strings | 8,000 to 11,300 | 1,200 to 1,400 |
+
+The third run ended after its load, because a count got 429 for cold loads. Between the two sets, the dense search of the same data rose from 15 ms to 66 to 73 ms. The vector index changed its format meanwhile; the cause was not isolated.
+
+PostgreSQL 15 with a GIN index and `ts_rank` answered 3 words on 1,000 rows in 1.4 ms, p99 3.1, in one run on another machine. Its run on a million rows exceeded the two minutes allowed for loading and 61 queries, so there is no comparison at that size.
