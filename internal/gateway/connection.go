@@ -11,6 +11,7 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rawsocket"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // lingerTimeout bounds the discarding of a refused request. Closing a socket with unread input resets
@@ -39,6 +40,8 @@ type connection struct {
 	// evicted is closed at the eviction.
 	evicted chan struct{}
 	watched watchedRead
+	// callerCheck is checkConnected.
+	callerCheck statemachine.CallerCheck
 
 	// Only the serving goroutine uses the remaining fields.
 	input *requestInput

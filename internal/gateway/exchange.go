@@ -163,7 +163,7 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 		if err := e.connection.checkConnected(); err != nil {
 			return err
 		}
-		ctx = statemachine.AttachCallerCheck(ctx, e.connection.checkConnected)
+		ctx = statemachine.AttachCallerCheck(ctx, e.connection.callerCheck)
 	}
 	if e.admitted != nil {
 		// A write is not canceled, because its chunks or its deletion lock would stay until they expire.

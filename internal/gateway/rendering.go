@@ -68,15 +68,20 @@ func (g *Gateway) renderResult(ctx context.Context, e *exchange, format resultFo
 		e.bodyStream, e.result = g.streamResult(e.reference.Tenant, e.result.Lists, format), query.Result{}
 		return nil
 	}
-	var partErr error
-	runParts := func(partCount int, renderPart func(index int)) {
-		e.meter.Stop() // The renderers need its slot.
-		partErr = cmp.Or(partErr, g.renderParts(ctx, e.reference.Tenant, partCount, renderPart), e.meter.Charge(payload.PartCost))
+	var options payload.RenderOptions
+	getPartError := func() error { return nil }
+	if sizeBytes >= payload.MinPartedBytes {
+		var partErr error
+		getPartError = func() error { return partErr }
+		options.RunParts = func(partCount int, renderPart func(index int)) {
+			e.meter.Stop() // The renderers need its slot.
+			partErr = cmp.Or(partErr, g.renderParts(ctx, e.reference.Tenant, partCount, renderPart), e.meter.Charge(payload.PartCost))
+		}
 	}
 	err = g.renderResponse(ctx, e, sizeBytes+len(format.extraFields), func(destination []byte) []byte {
-		return format.appendResult(destination, e.result.Lists, payload.RenderOptions{RunParts: runParts})
+		return format.appendResult(destination, e.result.Lists, options)
 	})
-	return cmp.Or(err, partErr)
+	return cmp.Or(err, getPartError())
 }
 
 // estimateResultBytes counts escapes only where they can matter.

@@ -103,6 +103,7 @@ func (s *server) startConnection(socket net.Conn) {
 		return
 	}
 	c := &connection{Conn: socket, socket: socket, gateway: s.gateway, acceptTime: time.Now(), evicted: make(chan struct{})}
+	c.callerCheck = c.checkConnected
 	isStarted := s.runUnlessDraining(func() {
 		s.connections[c], c.evictionEntry = struct{}{}, s.evictable.PushBack(c)
 		s.goroutines.Go(func() { s.serveConnection(c) })

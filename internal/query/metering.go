@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/engine/segment"
+	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/query/plan"
@@ -85,8 +87,11 @@ func (e *executor) admitAndExecuteOperation(ctx context.Context, op *operation) 
 // meteredRead charges the CPU time and the memory of one read of tables.
 type meteredRead struct {
 	overload.Meter
-	op        *operation
-	input     plan.Input
+	op     *operation
+	input  plan.Input
+	bypass segment.BypassContext
+	// onlyTable is the array of input.Tables for an unpartitioned collection.
+	onlyTable [1]*table.Table
 	startTime time.Time
 	// admissionErr is the last error of admitResult.
 	admissionErr error

@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
@@ -54,8 +53,8 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 	}
 	metered := e.startMeteredRead(ctx, op)
 	defer metered.finishRead()
-	bypass := &segment.BypassContext{Context: &metered.Meter}
-	ctx = bypass
+	bypass := &metered.bypass
+	bypass.Context, ctx = &metered.Meter, bypass
 	if selector.Filter, err = metered.prepareRead(rowCount); err != nil {
 		return answer{}, err
 	}
@@ -65,7 +64,8 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 		maxResultBytes = min(maxResultBytes, max(maxResultBytes/8, 4*maxResultBytes*len(op.snapshot.Partitions)>>op.snapshot.PartitionBits))
 	}
 	metered.input = plan.Input{
-		Tables: tables, Selector: selector, MaxResultBytes: maxResultBytes, AdmitResult: metered.admitResult, WorkerSlots: e.searchWorkerSlots,
+		Tables: append(metered.onlyTable[:0], tables...), Selector: selector, MaxResultBytes: maxResultBytes,
+		AdmitResult: metered.admitResult, WorkerSlots: e.searchWorkerSlots,
 	}
 	answered.Output, err = op.ReadTables(ctx, &metered.input)
 	if bypass.IsBypassing() {

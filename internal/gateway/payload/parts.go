@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// MinPartedBytes is below the size of every response that is rendered in parts.
+	MinPartedBytes = 4 * floatsPerPart
 	// bytesPerFloat is a little above the mean length of a normalized vector's element, with its comma.
 	bytesPerFloat = 14
 	floatsPerPart = 1 << 16

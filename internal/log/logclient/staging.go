@@ -51,14 +51,14 @@ func (c *Client) stageCommand(ctx context.Context, leader *leaderRoute, command 
 	}
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	header := command.encodeStagingHeader()
+	header, body, shard := command.encodeStagingHeader(), command.body, command.address.Shard
 	stageCopy := func(staged *stagedCopy) {
-		staged.target, staged.err = c.uploadTransport.Call(callContext, staged.address, logproto.MethodStage, header, command.body)
+		staged.target, staged.err = c.uploadTransport.Call(callContext, staged.address, logproto.MethodStage, header, body)
 		if staged.err != nil && callContext.Err() == nil {
 			c.stagingRetryTimes.Store(staged.address, time.Now().Add(stagingRetryDelay))
 		}
 		if errcode.GetCode(staged.err) == errcode.NotFound {
-			c.invalidateLeader(command.address.Shard, leader) // The next discovery lists the present replicas.
+			c.invalidateLeader(shard, leader) // The next discovery lists the present replicas.
 		}
 	}
 	var followerCalls sync.WaitGroup

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// inlineBodyBytes holds the request of a barrier.
+	// inlineBodyBytes holds the request of a barrier, or the reply to a write.
 	inlineBodyBytes = 112
 	// Larger bodies below 2^maxPooledBits bytes are pooled. A new allocation would miss the CPU's caches.
 	maxPooledBits = 18
@@ -30,7 +30,7 @@ func createLocalCall(parts [][]byte) *ServerCall {
 		if !isPooled {
 			buffer = new(make([]byte, 0, 1<<sizeBits))
 		}
-		call.Body, call.pooledBody = *buffer, buffer
+		call.Body, call.pooledBody, call.replyBuffer = *buffer, buffer, call.inlineBody[:0]
 	}
 	call.Body = joinParts(call.Body, parts)
 	return &call.ServerCall

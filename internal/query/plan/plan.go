@@ -70,7 +70,9 @@ type Input struct {
 	Selector       table.Selector
 	MaxResultBytes int
 	AdmitResult    table.AdmitResultFunc
-	WorkerSlots    *semaphore.Weighted
+	// search is the result of makeSearchRequest.
+	search      table.SearchRequest
+	WorkerSlots *semaphore.Weighted
 }
 
 // Output is the result of a plan for some tables or for all.

@@ -39,11 +39,12 @@ func mergeByInsertion(p *Plan, outputs []Output, skipCount int) (Output, error) 
 }
 
 func (p *Plan) makeSearchRequest(input *Input) *table.SearchRequest {
-	return &table.SearchRequest{
+	input.search = table.SearchRequest{
 		Selector: input.Selector, Vectors: p.Vectors, ResultCount: p.Limit, Include: p.Include,
 		MaxResultBytes: input.MaxResultBytes, AdmitResult: input.AdmitResult,
 		MergeHints: p.MergeHints, WorkerSlots: input.WorkerSlots,
 	}
+	return &input.search
 }
 
 func readByDistance(ctx context.Context, p *Plan, input *Input) (Output, error) {

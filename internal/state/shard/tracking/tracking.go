@@ -106,7 +106,8 @@ func listWrittenKeys(decoded *registry.Append) (keys []shardproto.ConflictKey) {
 	if decoded.Chunk != nil || decoded.Batch.HasFilter() {
 		return nil
 	}
-	for _, operand := range decoded.Batch.IterateRecords() {
+	batch := decoded.Batch // The iterator would move every decoded append to the heap.
+	for _, operand := range batch.IterateRecords() {
 		keys = append(keys, shardproto.HashRecordID(operand.ID))
 		for name, value := range operand.Metadata.IterateFields() {
 			keys = append(keys, shardproto.HashField(name, value))
