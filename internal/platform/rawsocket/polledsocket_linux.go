@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -48,14 +47,9 @@ func IsClosedByPeer(socket net.Conn) bool {
 	if !isPolled {
 		return false
 	}
-	var readyCount uintptr
-	err := polled.useDescriptor(func() {
-		request, timeout := unix.PollFd{Fd: int32(polled.descriptor), Events: unix.POLLRDHUP}, unix.Timespec{}
-		for errno := unix.EINTR; errno == unix.EINTR; {
-			readyCount, _, errno = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
-		}
-	})
-	return err != nil || readyCount != 0
+	var isClosed bool
+	err := polled.useDescriptor(func() { isClosed = hasEvent(polled.descriptor, unix.POLLRDHUP) })
+	return err != nil || isClosed
 }
 
 // WaitForInput blocks for as long as a Read of socket is known to block, so that the caller needs no buffer meanwhile.

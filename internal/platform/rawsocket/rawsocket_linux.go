@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxCallBytes bounds the duration of one system call, during which the garbage collector cannot stop the thread.
@@ -30,6 +32,7 @@ func Wrap(socket net.Conn) net.Conn {
 	}
 	c := &connection{TCPConn: tcpSocket, rawSocket: rawSocket}
 	c.reading.attempt, c.writing.attempt = c.reading.attemptRead, c.writing.attemptWrite
+	c.updateWritable = func(descriptor uintptr) { c.isWritable = hasEvent(int(descriptor), unix.POLLOUT) }
 	return c
 }
 
@@ -37,6 +40,9 @@ type connection struct {
 	*net.TCPConn
 	rawSocket        syscall.RawConn
 	reading, writing direction
+	// updateWritable sets isWritable, which writing.mutex guards.
+	updateWritable func(descriptor uintptr)
+	isWritable     bool
 }
 
 // direction serializes the reads or the writes of a connection.
@@ -68,6 +74,28 @@ func (c *connection) Read(destination []byte) (int, error) {
 
 func (c *connection) Write(data []byte) (int, error) {
 	return c.writing.runTransfer("write", c.rawSocket.Write, data)
+}
+
+// IsWritable reports whether a socket from Wrap has a third of its send buffer free, so that a Write of a few KiB does not wait.
+func IsWritable(socket net.Conn) bool {
+	c, isWrapped := socket.(*connection)
+	if !isWrapped {
+		return false
+	}
+	c.writing.mutex.Lock()
+	defer c.writing.mutex.Unlock()
+	return c.rawSocket.Control(c.updateWritable) == nil && c.isWritable
+}
+
+// hasEvent reports whether a socket has event or has failed. It does not block.
+func hasEvent(descriptor int, event int16) bool {
+	request, timeout := unix.PollFd{Fd: int32(descriptor), Events: event}, unix.Timespec{}
+	for {
+		readyCount, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+		if errno != unix.EINTR {
+			return readyCount != 0
+		}
+	}
 }
 
 func (d *direction) runTransfer(name string, poll func(func(uintptr) bool) error, buffer []byte) (int, error) {

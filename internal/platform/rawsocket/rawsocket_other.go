@@ -17,5 +17,8 @@ func WrapListener(listener net.Listener, _ *PollSchedule) (net.Listener, error) 
 // IsClosedByPeer returns false.
 func IsClosedByPeer(net.Conn) bool { return false }
 
+// IsWritable returns false.
+func IsWritable(net.Conn) bool { return false }
+
 // WaitForInput returns at once.
 func WaitForInput(net.Conn) {}

@@ -117,7 +117,7 @@ func (c *Client) CallWithBuffer(
 // Send queues a one-way message and never blocks. Messages to one address arrive in order, but any of
 // them may be lost.
 func (c *Client) Send(address string, method Method, parts ...[]byte) error {
-	return c.sendMessage(sendQueued, address, method, parts)
+	return c.sendMessage(sendNonblocking, address, method, parts)
 }
 
 // SendDeferred is Send for a message that can wait 50 ms to share a packet with a later call or message.

@@ -292,3 +292,25 @@ func TestRedialsBackOffUnlessACallWaits(t *testing.T) {
 		}
 	})
 }
+
+// The messages exceed the socket buffers. A blocked Send would end only with the silence timeout, and lose them.
+func TestSendDoesNotWaitForAPeerThatStopsReading(t *testing.T) {
+	const messageCount, messageBytes = 5000, 7000
+	network := createTLSNetwork()
+	server, address := startServer(t, network, "127.0.0.1:0")
+	client := createClient(t, network, 20*time.Second)
+	resumed, receivedCount := make(chan struct{}), atomic.Int64{}
+	server.Handle(methodSleep, func(call *rpc.ServerCall) {
+		if <-resumed; call.Body[0] == byte(receivedCount.Load()) {
+			receivedCount.Add(1)
+		}
+	})
+	_, err := client.Call(t.Context(), address, methodEcho)
+	for index := range messageCount {
+		err = errors.Join(err, client.Send(address, methodSleep, bytes.Repeat([]byte{byte(index)}, messageBytes)))
+	}
+	close(resumed)
+	if _, callErr := client.Call(t.Context(), address, methodEcho); err != nil || callErr != nil || receivedCount.Load() != messageCount {
+		t.Errorf("%d messages arrived in order with errors %v and %v, expected %d", receivedCount.Load(), err, callErr, messageCount)
+	}
+}

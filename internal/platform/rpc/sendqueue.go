@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nerola/logvec/internal/platform/rawsocket"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -25,6 +26,8 @@ const (
 	maxPooledBytes = 32 << 20
 	// maxDirectWriteBytes fits in the buffer of an idle socket, so that writing it does not wait for the peer.
 	maxDirectWriteBytes = 32 << 10
+	// maxNonblockingWriteBytes is below a third of the smallest send buffer.
+	maxNonblockingWriteBytes = 8 << 10
 	// maxDeferral lets nine of ten deferred frames share a packet on a connection with 50 calls per second.
 	maxDeferral = 50 * time.Millisecond
 	// writeChunkBytes is the unit of one write, and of the progress that shows a peer to be alive.
@@ -59,6 +62,8 @@ const (
 	// sendDirect lets the caller write a small frame to an idle socket, and so may block. That saves waking
 	// the writer's thread, and suits a frame that no other is likely to follow.
 	sendDirect
+	// sendNonblocking is sendDirect if the socket has space for the frame, and otherwise sendQueued.
+	sendNonblocking
 	// sendDeferred leaves the frame to the next write, for at most maxDeferral.
 	sendDeferred
 )
@@ -139,7 +144,7 @@ func (q *sendQueue) pushFrame(mode sendMode, header frameHeader, parts ...[]byte
 		return nil
 	}
 	q.stopDeferralLocked()
-	if mode == sendDirect && len(q.frames) <= maxDirectWriteBytes && q.idleSocket != nil {
+	if q.canWriteDirectlyLocked(mode) {
 		// The peer may have received the frame, so a failure ends the connection instead of being returned.
 		if q.writeFramesLocked(nil); len(q.frames) == 0 && q.writeErr == nil {
 			return nil
@@ -147,6 +152,13 @@ func (q *sendQueue) pushFrame(mode sendMode, header frameHeader, parts ...[]byte
 	}
 	q.wakeWriter()
 	return nil
+}
+
+func (q *sendQueue) canWriteDirectlyLocked(mode sendMode) bool {
+	if connection, isTCP := q.idleSocket.(*tlsConnection); isTCP && mode == sendNonblocking {
+		return len(q.frames) <= maxNonblockingWriteBytes && rawsocket.IsWritable(connection.socket.Conn)
+	}
+	return mode == sendDirect && len(q.frames) <= maxDirectWriteBytes && q.idleSocket != nil
 }
 
 func appendFrame(destination []byte, header frameHeader, parts [][]byte) []byte {
