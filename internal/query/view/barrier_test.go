@@ -254,3 +254,22 @@ func TestLargeBatchAfterAPageIsTransferredOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestRefreshFoldsManyOverwrites(t *testing.T) {
+	runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+		const overwriteCount = 50
+		view := f.acquireInterceptedView(func(context.Context) {})
+		f.insertIDs("a")
+		_, err := view.Synchronize(t.Context())
+		f.requireNoError(err)
+		for range overwriteCount {
+			f.appendRecords(record.OperationUpsert, record.Record{ID: []byte("a"), Vector: []float32{1, 2}, Document: make([]byte, 7000)})
+		}
+		f.insertIDs("b")
+		state, err := view.Refresh(t.Context())
+		f.requireNoError(err)
+		if f.requireIDs(table.Group{state.Table}, "a", "b"); state.Table.GetOffset() != overwriteCount+2 {
+			t.Errorf("offset=%d, expected %d", state.Table.GetOffset(), overwriteCount+2)
+		}
+	})
+}

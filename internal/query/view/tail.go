@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -183,7 +184,7 @@ func (v *View) foldPage(
 	ctx context.Context, rows *table.Table, tail *shardproto.Tail, cursor, headOffset collection.Offset, priority loadPriority,
 ) (*shardproto.Tail, error) {
 	if cursor >= headOffset {
-		return nil, v.ConvertTableError(rows.ApplyBatches(ctx, tail.Offsets.Start, tail.Batches))
+		return nil, v.applyPage(ctx, rows, tail, priority)
 	}
 	v.recordPageSize(tail)
 	pageBytes := bulkPageBytes
@@ -209,8 +210,27 @@ func (v *View) foldPage(
 		}
 		return err
 	})
-	err := v.ConvertTableError(rows.ApplyBatches(ctx, tail.Offsets.Start, tail.Batches))
+	err := v.applyPage(ctx, rows, tail, priority)
 	return &nextTail, cmp.Or(read.Wait(), err)
+}
+
+// applyPage folds the batches of tail. A table reuses the vectors of replaced rows only in its next call, so a small one
+// that follows the log in the background takes them in parts. It would otherwise grow by each page, and then copy its rows.
+func (v *View) applyPage(ctx context.Context, rows *table.Table, tail *shardproto.Tail, priority loadPriority) error {
+	const partBytes = 96 << 10
+	offset, batches := tail.Offsets.Start, tail.Batches
+	endOffset, remaining := offset, batches
+	for isDivided := priority == priorityPrefetch && offset > 0 && v.IsSmall(); isDivided && len(remaining) > 0; {
+		batch, rest, err := record.ReadBatch(remaining)
+		if endOffset, remaining = endOffset+batch.GetOffsetCount(), rest; err == nil && len(batches)-len(remaining) >= partBytes {
+			err = rows.ApplyBatches(ctx, offset, batches[:len(batches)-len(remaining)])
+			offset, batches = endOffset, remaining
+		}
+		if err != nil {
+			return v.ConvertTableError(err)
+		}
+	}
+	return v.ConvertTableError(rows.ApplyBatches(ctx, offset, batches))
 }
 
 // shouldSkipToManifest reports whether a view at cursor loads segments instead of replaying the log. An
