@@ -6,7 +6,7 @@ import (
 )
 
 // Most entries only extend equal logs under a stable leader. The Raft library allocates about 140 objects for each one, and
-// copies its data. So a replica replicates them in a steady state outside the library (journal/decisions/rounds.md), with the
+// copies its data. So a replica replicates them in a steady state outside the library (journal/decisions/step-cost.md), with the
 // library's messages and WAL records. Each replica decides that by itself.
 //
 // Invariants:

@@ -9,8 +9,8 @@ import (
 
 // timerSlack is how late the kernel may end a sleep. The Go runtime polls with sleeps of 3 to 20 µs, in
 // its monitor thread and before it steals a goroutine. At the default slack of 50 µs those are a third
-// of a busy node's context switches (journal/decisions/hot-path.md). No request waits for a timer this short.
-const timerSlack = 500 * time.Microsecond
+// of a busy node's context switches (journal/decisions/step-cost.md). This value is the resolution of its timers.
+const timerSlack = time.Millisecond
 
 // SetThreadTimerSlack applies timerSlack to the calling thread, and to the processes that it starts.
 func SetThreadTimerSlack() {

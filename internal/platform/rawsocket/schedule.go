@@ -18,7 +18,7 @@ const (
 
 // PollSchedule synchronizes the polls of a server's client sockets with the batches of its log. A request waits for the
 // next batch anyway, so it stays in its socket until just before that batch, and one thread wake-up serves all of them
-// (journal/decisions/rounds.md). It affects only latency. The zero value and nil poll without delay.
+// (journal/decisions/step-cost.md). It affects only latency. The zero value and nil poll without delay.
 type PollSchedule struct {
 	mutex         sync.Mutex // guards the fields below
 	batchEndTime  time.Time
