@@ -20,6 +20,7 @@ MICROSECONDS_PER_CLOCK_TICK = 10_000
 # The trial outlasts the counted interval by this margin.
 END_MARGIN_SECONDS = 2
 WRONG_ANSWER_FIELDS = ("read_your_write_misses", "stale_hits", "incomplete_hits")
+LOAD_PHASES = ("create", "load", "first_query")
 TRIAL_FORMAT = (
     "passed={passed} steps_per_s={queries_per_s:.0f}"
     " query_ms={query_p50_ms:.1f}/{query_p99_ms:.1f} write_ms={write_p50_ms:.1f}/{write_p99_ms:.1f}"
@@ -165,6 +166,8 @@ def run_trial(
     wrong_count = sum(reports["totals"][name] for name in WRONG_ANSWER_FIELDS)
     print(TRIAL_FORMAT.format_map(reports["fixed"]))
     print(f"wrong_answers={wrong_count} recall={reports['recall']['recall_at_10']}")
+    phases = (f"{name}={reports[name]['seconds']:.1f}" for name in LOAD_PHASES)
+    print("seconds:", *phases)
     print("per step:", step_cost)
     return wrong_count == 0 and reports["fixed"]["errors"] == 0
 
