@@ -51,6 +51,7 @@ type receiptFile struct {
 	logger          *slog.Logger
 	wakeSignal      chan struct{}
 	needsSync       atomic.Bool
+	hasQueuedBatch  atomic.Bool
 	waitTokens      *rate.Limiter
 	slowDiskWarning rate.Sometimes
 	// file and fileInfo belong to runWrites. They are nil before the first write, and after an error.
@@ -129,6 +130,7 @@ func (f *receiptFile) readReceipts() (receipts []logproto.Receipt) {
 // QueueReceipt implements logclient.ReceiptStore.
 func (f *receiptFile) QueueReceipt(shard statemachine.ShardID, receipt logproto.Receipt) {
 	f.addReceipt(shard, receipt)
+	f.hasQueuedBatch.Store(true)
 }
 
 // StoreReceipt returns when the write of receipt has ended, or limitWait has ended the wait.
@@ -200,7 +202,9 @@ func (f *receiptFile) runWrites(ctx context.Context) {
 			isRunning = false
 		}
 		// A woken goroutine runs next. After the yield, the other replies of the same frame have their receipts.
-		runtime.Gosched()
+		if !f.hasQueuedBatch.Swap(false) {
+			runtime.Gosched()
+		}
 		done := f.takeBatch(shards)
 		if done == nil {
 			continue

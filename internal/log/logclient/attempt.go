@@ -66,10 +66,20 @@ func (l *leaderCall) SetRoundPending(isPending bool) {
 	}
 }
 
+func (l *leaderCall) isFromPresumedLeader(stamp logproto.Stamp) bool {
+	return stamp.Term == l.sent.leader.stamp.Term && stamp.RestoreID == l.sent.leader.stamp.RestoreID
+}
+
+// AnnounceTime implements logproto.LocalCaller.
+func (l *leaderCall) AnnounceTime(stamp logproto.Stamp) {
+	if l.isFromPresumedLeader(stamp) {
+		l.sent.leader.advanceLatestTime(stamp.Time)
+	}
+}
+
 // AnnounceReceipt implements logproto.LocalCaller.
 func (l *leaderCall) AnnounceReceipt(stamp logproto.Stamp, receipt logproto.Receipt) {
-	c, expected := l.client, l.sent.leader.stamp
-	if c.receipts != nil && stamp.Term == expected.Term && stamp.RestoreID == expected.RestoreID {
+	if c := l.client; c.receipts != nil && l.isFromPresumedLeader(stamp) {
 		c.receipts.QueueReceipt(l.sent.shard, c.updateReceipt(l.sent.shard, receipt, false))
 	}
 }

@@ -76,6 +76,9 @@ func (l *leadership) submitProposal(attempt *proposal) {
 			l.replica.handle.CountArrival()
 		}
 		l.admitProposal(attempt, false)
+		if caller, isLocal := attempt.call.GetLocalContext().(logproto.LocalCaller); isLocal {
+			caller.AnnounceTime(l.getStamp())
+		}
 	}
 }
 

@@ -288,6 +288,8 @@ type Route struct {
 type LocalCaller interface {
 	// SetRoundPending gets true on the client's goroutine when the read is queued, and false before its quorum round starts.
 	SetRoundPending(isPending bool)
+	// AnnounceTime follows the arrival of a command, so that the next one with its key needs no confirmation.
+	AnnounceTime(stamp Stamp)
 	// AnnounceReceipt precedes the reply that has stamp and receipt. It does not block.
 	AnnounceReceipt(stamp Stamp, receipt Receipt)
 }
