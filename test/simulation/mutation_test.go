@@ -46,7 +46,6 @@ var mutations = []mutation{
 	{"steady_sync_before_acknowledgment", "log/multiraft/steady_follower.go", []string{
 		"r.acknowledgeAfterSync(lastIndex)", "r.sendAcknowledgment(acknowledgment{r.leaderID, r.term, lastIndex})",
 	}},
-	{"steady_log_matching", "log/multiraft/steady_follower.go", []string{"m.index != r.log.GetLastIndex() || m.logTerm != r.log.GetTerm(m.index)", "m.index > r.log.GetLastIndex()"}},
 	{"sync_before_checkpoint", "log/multiraft/checkpoint.go", []string{
 		"replaySequence\n\t\tif c.state.SyncedSequence, err = s.wal.Sync(s.ctx); err != nil {", "replaySequence\nif false {",
 	}},

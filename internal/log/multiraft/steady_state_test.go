@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/platform/rpc"
 )
 
@@ -77,5 +80,40 @@ func TestBeginRoundPrecedesTheRoundOfARead(t *testing.T) {
 		if wait, duration := beginTime.Sub(startTime), (<-read.finishTime).Sub(beginTime); wait != delay || duration != 2*delay {
 			t.Errorf("the round began after %v and took %v, expected %v and %v", wait, duration, delay, 2*delay)
 		}
+	})
+}
+
+func TestSteadyFollowerTakesOnlyAppendsThatContinueItsLog(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.writeToAllGroups(3, 64)
+		c.checkConvergence()
+		leaderNode, _ := c.waitForLeader(0)
+		c.getOtherNodes(leaderNode)[0].runOnReplica(func(r *Replica) {
+			lastIndex := r.log.GetLastIndex()
+			isTaken := func(edit func(m *receivedMessage)) bool {
+				m := &receivedMessage{messageFields: messageFields{
+					messageType: raftpb.MsgApp, from: r.leaderID, term: r.term, logTerm: r.term, index: lastIndex,
+				}}
+				edit(m)
+				return r.handleSteadyMessage(m)
+			}
+			for name, edit := range map[string]func(m *receivedMessage){
+				"other term of the last entry": func(m *receivedMessage) { m.logTerm-- },
+				"replacement":                  func(m *receivedMessage) { m.index-- },
+				"gap":                          func(m *receivedMessage) { m.index++ },
+				"earlier term":                 func(m *receivedMessage) { m.term-- },
+				"later term":                   func(m *receivedMessage) { m.term++ },
+				"configuration change": func(m *receivedMessage) {
+					m.message.Entries = []*raftpb.Entry{raftstore.NewEntry(m.term, m.index+1, raftpb.EntryConfChange, nil)}
+				},
+			} {
+				if isTaken(edit) || r.log.GetLastIndex() != lastIndex {
+					t.Errorf("%s: the append bypassed the library", name)
+				}
+			}
+			if !isTaken(func(*receivedMessage) {}) {
+				t.Error("an append after the last entry was left to the library")
+			}
+		})
 	})
 }
