@@ -340,6 +340,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [The packages of the collections service](decisions/shard-packages.md)
 - Decision: [The hot path: one write and one query](decisions/hot-path.md)
 - Decision: [Rounds: what a step pays per request and per Raft batch](decisions/rounds.md)
+- Decision: [The cost of a step: wake-ups, the Raft library and cache misses](decisions/step-cost.md)
 - Measurement: [Baseline](measurements/baseline.md)
 - Measurement: [What the correctness fixes cost together](measurements/cost-of-the-fixes.md)
 - Measurement: [The full load on separate machines](measurements/full-load.md)

@@ -1,0 +1,87 @@
+# The cost of a step: wake-ups, the Raft library and cache misses
+
+## Problem
+
+After [rounds](rounds.md), a step still took 88% of the CPU time of `52382ff`, 117 allocations and 40 KB of disk writes. The targets are 55%, 40 and 27 KB.
+
+RESULT
+
+## What the traces showed
+
+`tools/peerbench/step_cost.py` now counts context switches, syncs and packets. The VMs have no hardware counters, so cache misses are inferred from `perf`'s samples.
+
+| Observation | Source | Consequence |
+|---|---|---|
+| A context switch costs 40 to 60 µs, with the cold caches that follow it | The variants below that differ only in their switches | Count wake-ups, not system calls |
+| `perf record` adds about 50 µs to a step | 417 µs with it; 354 and 357 without | The gain of two processors in [rounds](rounds.md#not-built-or-not-kept) compared runs without it to runs with it |
+| 85% of the resumptions of requests happen in runs of 16 or more on one thread. 57% of the thread wake-ups run no request | Go execution trace at 8,000 steps/s | Workers per round would remove few wake-ups |
+| A query for a busy collection waited for the running barrier and then for its own | The same | It now shares a barrier whose round has not started |
+| The receipts file was written two to five times per batch | The same | The leader announces the receipts before it wakes the callers |
+| A map lookup takes 0.5 to 1 µs, and an allocation 0.3 µs. No function of ours has 2% | `perf` | What remains is several hundred dependent cache misses in all layers |
+
+## Design
+
+| Change | Why the promises hold |
+|---|---|
+| **Polls follow the batches** (`rawsocket.PollSchedule`). A server reads its client sockets 1 ms before a batch, and at its first reply, when threads wake anyway. The second poll also gives the arrival rate, which a single poll would hide | It affects only latency |
+| **Steady state** (`multiraft/steady_*.go`). Small entries under a stable leader bypass the library. A follower leaves it by restarting the library from its log. A leader cannot be restarted, so it proposes empty entries in place of the real ones, discards their output, and steps the acknowledgments | Term, vote and configuration are constant in it, and no entry is replaced. Messages and records are unchanged. The library recomputes every commit index within 100 ms, and a difference stops the node |
+| **A query joins a queued barrier.** The leader clears a flag of the view before it starts the round, and the client clears it when an attempt ends | A query that sees the flag has arrived before the round (I9) |
+| **Receipts are announced** to a local client before the replies | A write still returns only after a `pwrite` that covers its receipt |
+| **The leader's clock is announced** to a local client when a command arrives. Concurrent writes to a collection then need no confirmation | It is still a reading of that leadership's clock from before the connection check |
+| Smaller ones | A message up to 8 KiB is written by its sender if the socket has space. A local read is assembled in its caller's buffer. A standby folds 96 KiB at a time. Request IDs have a flat index. The timer slack is 1 ms |
+
+The first steady follower skipped entries. It discarded the library's first output to drop a heartbeat's answer, and that output also had the committed entries. Leadership transfers
+found it. `applyEntry` now checks that indexes are consecutive. The simulation detects an acknowledgment before the sync in 2 of 200 seeds, and a barrier
+that is joined too late in 14 of 31. It missed a follower without log matching in 150 seeds, so a direct test covers that.
+
+## Each change
+
+One run each at 10,000 steps/s on an idle VM, with `--flush-age 10s --warmup-seconds 16 --seconds 10`. Equal work differs by about 4%, so **the small changes were not timed singly**.
+† marks 9 s of waiting for the host. The two tables are from different VMs.
+
+| Version | CPU µs | Switches | Allocations | Query p50; p99 ms | Write p99 ms |
+|---|---|---|---|---|---|
+| `d32bbc6` | 425 | 1.69 | 116 | 12.5; 33 | 158 |
+| Polls, steady state and shared barrier | 456† | 1.53 | 68 | 10.6; 28 | 29 |
+| The same with `--batch-interval 12ms` | 417 | 1.42 | 70 | 17.9; 38 | 53 |
+| 12 ms, and a timer slack of 2 ms instead of 0.5 | 399 | 1.12 | 69 | 17.5; 41 | 48 |
+| 12 ms, and three processors per server instead of five | 403 | 1.32 | 74 | 16.3; 45 | 55 |
+
+| Version | CPU µs | Switches | Allocations | Query p50; p99 ms | Write p99 ms |
+|---|---|---|---|---|---|
+| `560218e`, twice | 417, 404 | 1.76, 1.63 | 124, 118 | 10.2, 12.6; 28, 35 | 34, 334 |
+| Those three changes, receipts and local buffers | **354** | 1.53 | 64 | 10.9; 26 | 29 |
+| The same, but every socket is read at once | 410 | 2.39 | 65 | 8.0; 24 | 23 |
+| The same with a timer slack of 2 ms | 338 | 1.12 | 64 | 9.8; 26 | 24 |
+| The same with the program's text in huge pages | 357 | 1.53 | 65 | 9.2; 26 | 27 |
+| The same with `GOGC=200` and no shrinking of stacks, in twice the memory | 367 | 1.50 | 65 | 10.1; 28 | 44 |
+
+## Profile beside the roofline
+
+The shares of one profile of the 354 µs version, scaled to that total.
+
+| µs per step | Roofline | Before | After |
+|---|---|---|---|
+| Client sockets, HTTP, JSON, query routing | 59 | 105 | 98 |
+| Raft and apply 27, RPC and TLS 29, barriers and views 19, log client and admission 19 | 25 | 105 | 94 |
+| WAL and checkpoints | 27 | 32 | 23 |
+| Fold; search | 12; 16 | 28; 36 | 28; 37 |
+| Flush, object store, disk cache | 46, with a merge | 33 | 21 |
+| Scheduler; garbage collection; other | 0 | 46; 12; 6 | 37; 10; 6 |
+
+The roofline of the second row is too low: AES takes 7 µs, the kernel about 15 for the frames, and three replicas apply each command for 12.
+
+## Not built, or not kept
+
+| Option | Reason |
+|---|---|
+| Requests as coroutines that a few workers resume | The trace above. Any unexpected wait of one request would also stop its worker |
+| Batches of 12 ms | 5 ms more at the median, for a gain within the noise |
+| A timer slack of 2 ms | A thread that sleeps before it steals a goroutine keeps the runtime from waking others, so a parallel scan could start that late |
+| A larger slack only for the monitor thread | Built. Without `CAP_SYS_NICE` a thread sets only its own, and 4 of 11 other threads inherited the large one |
+| An own Raft implementation | The steady state has its gain, and keeps elections and membership in the library |
+| An own HTTP header parser; reading the body in place | The profile bounds them at 4 and 2 µs. Floats and base64 already use AVX2 |
+| A standby that keeps bytes | It must fold them before the log drops them, so only overwritten records are saved. The rest moves to the failover |
+| No copy of a flush in the disk cache | Not measured. Its merge would download it, which a trial of 120 s ends too early to show |
+| `O_DIRECT` for the WAL | Each flush would then read one range per write from the disk |
+| A third replica without vectors | Not tried |
