@@ -160,6 +160,7 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 		}
 		endOffset, batches = endOffset+batch.GetOffsetCount(), remaining
 	}
+	v.prefetchReplacedRows(s.operations)
 	v.locateReplacedRows(s)
 	if err := v.readReplacedRows(ctx, s); err != nil {
 		return nil, err
