@@ -56,6 +56,8 @@ One run each at 10,000 steps/s on an idle VM, with `--flush-age 10s --warmup-sec
 | The same with the program's text in huge pages | 357 | 1.53 | 65 | 9.2; 26 | 27 |
 | The same with `GOGC=200` and no shrinking of stacks, in twice the memory | 367 | 1.50 | 65 | 10.1; 28 | 44 |
 
+A fold now prefetches the rows that it replaces. Overwriting 4 of 1,000 rows in one of 200 tables takes 19.5, 23.9 and 22.1 µs instead of 22.6, 25.6 and 26.4, alternately on a busy machine.
+
 ## Profile beside the roofline
 
 The shares of one profile of the 354 µs version, scaled to that total.
@@ -79,6 +81,7 @@ The roofline of the second row is too low: AES takes 7 µs, the kernel about 15 
 | Batches of 12 ms | 5 ms more at the median, for a gain within the noise |
 | A timer slack of 2 ms | A thread that sleeps before it steals a goroutine keeps the runtime from waking others, so a parallel scan could start that late |
 | A larger slack only for the monitor thread | Built. Without `CAP_SYS_NICE` a thread sets only its own, and 4 of 11 other threads inherited the large one |
+| Also prefetching the destination of a vector | `BenchmarkMixedSteps` folded in 20.5, 17.6 and 12.2 µs, against 15.3, 13.3 and 12.9 |
 | An own Raft implementation | The steady state has its gain, and keeps elections and membership in the library |
 | An own HTTP header parser; reading the body in place | The profile bounds them at 4 and 2 µs. Floats and base64 already use AVX2 |
 | A standby that keeps bytes | It must fold them before the log drops them, so only overwritten records are saved. The rest moves to the failover |
