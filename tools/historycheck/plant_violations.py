@@ -18,7 +18,7 @@ from typing import Any
 
 from local_cluster import LocalCluster
 
-PLANT_COUNT = 200
+PLANT_COUNT, EXTENSION_PLANT_COUNT = 20, 200
 Response = tuple[int, bytes]
 # A Forward takes an optional function that modifies the decoded request.
 Forward = Callable[..., Response]
@@ -254,7 +254,8 @@ PLANTS.update(EXTENSION_PLANTS)
 
 def run_plant(cluster: LocalCluster, name: str, port: int) -> bool:
     expected, method, suffix, body_part, plant = PLANTS[name]
-    planted_counts = [0]
+    planted_counts, has_extensions = [0], name in EXTENSION_PLANTS
+    maximum_count = EXTENSION_PLANT_COUNT if has_extensions else PLANT_COUNT
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def handle_request(self) -> None:
@@ -277,7 +278,7 @@ def run_plant(cluster: LocalCluster, name: str, port: int) -> bool:
                 self.command == method
                 and self.path.endswith(suffix)
                 and body_part in body
-                and planted_counts[0] < PLANT_COUNT
+                and planted_counts[0] < maximum_count
             )
             planted_counts[0] += is_planted
             status, content = plant(forward) if is_planted else forward()
@@ -296,8 +297,11 @@ def run_plant(cluster: LocalCluster, name: str, port: int) -> bool:
         daemon=True,
     ).start()
     flags = f"-endpoints 127.0.0.1:{port} -duration 15s -small-collections 1 -lanes 1x300 -abandoning-clients 0 -delay 30ms"
-    has_extensions = name in EXTENSION_PLANTS
-    flags += f" -extensions={has_extensions} -large-collections {int(has_extensions)} -blocks 10"
+    flags += (
+        " -clients 4 -large-collections 1 -blocks 10"
+        if has_extensions
+        else " -extensions=false -large-collections 0"
+    )
     output = subprocess.run(
         [
             os.environ["HISTORY_BINARY"],
