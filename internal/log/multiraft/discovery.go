@@ -25,7 +25,11 @@ func (h *Host) RunAddressDiscovery(ctx context.Context, hasMap func() bool) {
 	for clock.SleepFor(ctx, discoveryInterval) {
 		if h.isRollbackReported() {
 			s := h.session.Load()
-			s.runLocked(func() { s.startRollbackNotices(s.ctx) })
+			s.runLocked(func() {
+				if containsRollback(s.poller.listWaitingReplicas()) { // The published list may precede the current history.
+					s.startRollbackNotices(s.ctx)
+				}
+			})
 		}
 		awaitedAddresses := map[string]string{}
 		for _, replica := range *h.waitingReplicas.Load() {

@@ -51,7 +51,7 @@ const (
 	methodRepairIntent
 	methodCheckDisk
 	methodAnnounce
-	// methodRollbackNotice carries the name of a node that reports WaitForLostEntries.
+	// methodRollbackNotice carries the name of a node that reports WaitForLostEntries, and its history unless that is 0.
 	methodRollbackNotice
 	methodProbeSync
 	methodReadValue

@@ -123,10 +123,10 @@ func (g *rollbackGuard) ObserveRecordID() { g.session.checkpointer.wakeSignal.se
 
 func (s *session) getDetector() *rollback.Detector { return &s.guard.Load().detector }
 
-func (h *Host) isRollbackReported() bool {
-	return slices.ContainsFunc(*h.waitingReplicas.Load(), func(w WaitingReplica) bool {
-		return w.Reason == WaitForLostEntries
-	})
+func (h *Host) isRollbackReported() bool { return containsRollback(*h.waitingReplicas.Load()) }
+
+func containsRollback(replicas []WaitingReplica) bool {
+	return slices.ContainsFunc(replicas, func(w WaitingReplica) bool { return w.Reason == WaitForLostEntries })
 }
 
 // mayHaveRollback computes statemachine.LogStatus.HasRollback.

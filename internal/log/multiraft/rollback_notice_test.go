@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"log/slog"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -37,6 +38,22 @@ func TestRollbackSuspendsDeletionsOnANodeThatSharesNoGroup(t *testing.T) {
 		c.checkHasRollback(true, c.nodes[3])
 		time.Sleep(time.Minute + time.Second)
 		c.checkHasRollback(false, c.nodes[3])
+	})
+}
+
+func TestRollbackNoticeOfAnEarlierHistoryIsIgnored(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		history, err := rollback.StartHistory(t.Context(), c.nodes[0].host.config.Store, slog.New(slog.DiscardHandler), rollback.AcceptAllLosses)
+		if err != nil {
+			t.Fatal(err)
+		}
+		sender, receiver := c.nodes[0].host.session.Load(), c.nodes[1].host.session.Load()
+		for _, s := range []*session{receiver, sender} {
+			s.runLocked(func() { s.adoptHistory(history) })
+			sender.runLocked(func() { sender.startRollbackNotices(t.Context()) })
+			time.Sleep(5 * time.Second)
+			c.checkHasRollback(s == sender, c.nodes[1])
+		}
 	})
 }
 

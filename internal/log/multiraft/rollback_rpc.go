@@ -2,7 +2,10 @@ package multiraft
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -19,6 +22,9 @@ func (h *Host) registerRollbackHandlers() {
 	h.handleInSession(methodDiskContent, (*session).handleDiskContentRequest)
 }
 
+// historySeparator follows the name in a notice. A release without histories logs the whole text as the name.
+const historySeparator = " history="
+
 // startRollbackNotices suspends the deletions of all log nodes, because the operator may return to other disks, whose
 // state references the objects that any shard has replaced since. It starts a task that calls the seeds and all known
 // nodes on temporary connections, for at most discoveryInterval. The caller holds the loopLock.
@@ -34,22 +40,28 @@ func (s *session) startRollbackNotices(ctx context.Context) (sent chan struct{})
 		}
 	}
 	h.desiredMutex.Unlock()
-	sent = make(chan struct{})
+	sent, notice := make(chan struct{}), []byte(h.config.Node.Name)
+	if history := s.guard.Load().history; history > 0 {
+		notice = fmt.Append(notice, historySeparator, history)
+	}
 	s.startTask(func() error {
 		defer close(sent)
 		client := rpc.NewClient(h.config.Network, rpc.ClientOptions{})
 		defer client.Close()
-		callAddresses[struct{}](ctx, client, addresses, methodRollbackNotice, []byte(h.config.Node.Name))
+		callAddresses[struct{}](ctx, client, addresses, methodRollbackNotice, notice)
 		return nil
 	})
 	return sent
 }
 
-func (s *session) handleRollbackNotice(senderName []byte) ([]byte, error) {
+func (s *session) handleRollbackNotice(notice []byte) ([]byte, error) {
+	senderName, suffix, _ := strings.Cut(string(notice), historySeparator)
+	history, _ := strconv.ParseUint(suffix, 10, 64) // No suffix means history 0.
 	s.runLocked(func() {
-		if s.getDetector().ObserveNotice(time.Now()) {
+		// The sender repeats a notice of an earlier history if its loss remains.
+		if history >= uint64(s.guard.Load().history) && s.getDetector().ObserveNotice(time.Now()) {
 			s.logger.Warn("suspending deletions of objects, because a log node reports a rollback",
-				"reporting_node", string(senderName))
+				"reporting_node", senderName)
 		}
 	})
 	return nil, nil
