@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerola/logvec/internal/backup/verify"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/catalog"
@@ -14,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/slottable"
 )
 
 // slotRepairTimeout covers the creation of the shards that a rollback has lost.
@@ -31,29 +33,36 @@ func waitForSlotOwners(ctx context.Context, shards *shardclient.Client) error {
 	}
 }
 
-// listLostCollections returns the collections of lost slots that their shards lack. A listing creates those again
-// without records, so it returns all collections of the slots that were lost after lossTime, unless that is zero.
+// acceptedLoss is zero outside of `cluster accept-loss`.
+type acceptedLoss struct {
+	time time.Time
+	// shards had no replica left.
+	shards membership.ShardFounders
+}
+
+// listLostCollections returns the collections of lost slots and lost shards that their shards lack. A listing creates those again
+// without records, so it returns all collections of the slots that were lost after loss.time, unless that is zero.
 func listLostCollections(
-	ctx context.Context, log statemachine.Client, tenants *tenant.Client, tenantName string, lossTime time.Time,
+	ctx context.Context, log statemachine.Client, tenants *tenant.Client, tenantName string, loss acceptedLoss,
 ) (damages []verify.Damage, _ error) {
 	shards, names := shardclient.NewClient(log), catalog.NewClient(log)
 	lostSlots, err := shards.ListLostSlots(ctx)
-	if err != nil || len(lostSlots) == 0 {
+	if err != nil || len(lostSlots)+len(loss.shards) == 0 {
 		return nil, err
 	}
-	table, readTime := shards.GetSlotTable(), time.Now()
-	isLost := func(id collection.ID) bool { _, exists := lostSlots[table.GetSlot(id)]; return exists }
+	table, founding, readTime := shards.GetSlotTable(), slottable.NewFoundingTable(log.GetShardCount()), time.Now()
 	owners, err := tenants.ListTenants(ctx, 0, -1)
 	for _, owner := range owners {
 		if err != nil || tenantName != "" && owner.Name != tenantName {
 			continue
 		}
 		err = names.VisitCollections(ctx, owner, func(reference collection.Reference, name string) error {
-			if !isLost(reference.ID) {
+			age, isSlotLost := lostSlots[table.GetSlot(reference.ID)]
+			if !isSlotLost && loss.shards[table.FindOwner(reference.ID)] == nil && loss.shards[founding.FindOwner(reference.ID)] == nil {
 				return nil
 			}
 			found, err := shards.FindCollection(ctx, reference.ID)
-			isRecent := !lossTime.IsZero() && lostSlots[table.GetSlot(reference.ID)] <= readTime.Sub(lossTime)
+			isRecent := isSlotLost && !loss.time.IsZero() && age <= readTime.Sub(loss.time)
 			if err == nil && (found == nil || isRecent) {
 				spec := shardproto.CollectionSpec{Reference: reference}
 				damages = append(damages, verify.Damage{Collection: spec, CollectionName: name, Err: errLostWithSlot})

@@ -19,6 +19,7 @@ import (
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/log/rollback"
+	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -204,7 +205,7 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 	announceHistory(ctx, cluster.Network, addresses, history)
 	a.printLine("Started history %d.", history)
 	if err = recreateShards(ctx, cluster.Log, history, lostShards); err == nil {
-		err = a.finishRecovery(ctx, cluster)
+		err = a.finishRecovery(ctx, cluster, lostShards)
 	}
 	if err != nil {
 		return fmt.Errorf("the loss is accepted, but %w", err)
@@ -213,7 +214,7 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 }
 
 // finishRecovery waits until the system shard serves, and then verifies the collections.
-func (a lossAcceptance) finishRecovery(ctx context.Context, cluster backup.Cluster) error {
+func (a lossAcceptance) finishRecovery(ctx context.Context, cluster backup.Cluster, lostShards membership.ShardFounders) error {
 	_, err := statemachine.ReadVersion(ctx, cluster.Log, statemachine.SystemShard)
 	if err == nil && !a.skipsVerification {
 		err = waitForSlotOwners(ctx, shardclient.NewClient(cluster.Log))
@@ -225,7 +226,7 @@ func (a lossAcceptance) finishRecovery(ctx context.Context, cluster backup.Clust
 		return nil
 	}
 	a.printLine("The cluster serves again. Checking for unreadable collections; an interrupt stops only this check.")
-	return verifyCluster(ctx, cluster, "", a.startTime, a.output)
+	return verifyCluster(ctx, cluster, "", acceptedLoss{time: a.startTime, shards: lostShards}, a.output)
 }
 
 func announceHistory(

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -40,14 +39,14 @@ func newVerifyCommand() *cobra.Command {
 			})
 		}
 		return data.runWithCluster(ctx, func(cluster backup.Cluster) error {
-			return verifyCluster(ctx, cluster, tenantName, time.Time{}, output)
+			return verifyCluster(ctx, cluster, tenantName, acceptedLoss{}, output)
 		})
 	}
 	return command
 }
 
-// verifyCluster checks every tenant if tenantName is empty. lossTime is that of listLostCollections.
-func verifyCluster(ctx context.Context, cluster backup.Cluster, tenantName string, lossTime time.Time, output io.Writer) error {
+// verifyCluster checks every tenant if tenantName is empty.
+func verifyCluster(ctx context.Context, cluster backup.Cluster, tenantName string, loss acceptedLoss, output io.Writer) error {
 	tenants, names := tenant.NewClient(tenant.Config{Client: cluster.Log}), catalog.NewClient(cluster.Log)
 	defer tenants.Close()
 	if tenantName != "" {
@@ -67,7 +66,7 @@ func verifyCluster(ctx context.Context, cluster backup.Cluster, tenantName strin
 	}
 	var lost []verify.Damage
 	if err == nil {
-		lost, err = listLostCollections(ctx, cluster.Log, tenants, tenantName, lossTime)
+		lost, err = listLostCollections(ctx, cluster.Log, tenants, tenantName, loss)
 	}
 	err = writeVerifyReport(output, &report, errors.Join(err, writeDamages(output, "LOST", lost)))
 	if len(lost) > 0 {

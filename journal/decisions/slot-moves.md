@@ -38,6 +38,9 @@ The options below were compared by reading the code. Only the chosen ones were b
 | A source that was rolled back deleted blobs of its intact target | It had forgotten the grants. My first repair ran later and only fixed ownership, so it would also have dropped the writes that the source had acknowledged meanwhile | A shard asks all others before it starts a history. A marker in the object store spares clusters that never moved a slot |
 | A target that was rolled back lost its collections silently | `verify` only read what the shards had | A shard records the slots that it gets without a copy, and `accept-loss` names their collections from the catalogs |
 | A collection with 200,000 idempotency keys stalled its writes | All keys were in the copy of the frozen slot | They are copied in pages before the freeze |
+| A rollback of one cell stopped the whole cluster for good | All shards waited for one that had been added there after the copy | The controller adds an unregistered shard again. `accept-loss` recreates a registered one, because only the operator may decide that it is lost |
+| A move after `accept-loss` deleted live collections | It copied a database deletion that the target had lost | The controller completes such deletions before it orders a move |
+| No slot moved for 10 minutes after `accept-loss` | A rollback notice arrived after the new history | A notice names its history |
 
 ## Not built: removing an emptied Raft group
 

@@ -41,10 +41,11 @@ func planRepairs(
 		maps.DeleteFunc(repair.DecidedSequences, func(source statemachine.ShardID, sequence shardproto.MoveSequence) bool {
 			return !statuses[source].HasLostMove(sequence)
 		})
-		// A hint that leads to the present owner by way of others needs no repair.
+		// A hint that leads to the present owner by way of others needs no repair. The others may have forgotten
+		// their part of a chain that precedes the history.
 		repair.Runs = slices.DeleteFunc(status.Table.ListNewerRuns(owners), func(run slottable.Run) bool {
 			known := status.Table.FindRun(run.Start)
-			return run.Owner != shardID && known.Owner != shardID && known.Epoch.GetHistory() == run.Epoch.GetHistory()
+			return run.Owner != shardID && known.Owner != shardID && known.Epoch.GetHistory() == status.History
 		})
 		for _, owned := range owners.ListOwnedRuns(shardID) {
 			for hint := range hints.IterateRuns(owned.GetRange()) {

@@ -122,6 +122,20 @@ func TestRepairGivesEachSlotToTheShardThatStillHasIt(t *testing.T) {
 	}
 }
 
+func TestRepairContinuesAChainOfHintsThatAShardHasForgotten(t *testing.T) {
+	founding := slottable.NewFoundingTable(shardCount)
+	moveFirstSlot := func(owner statemachine.ShardID, epoch slottable.Epoch) slottable.Table {
+		return founding.MergeRuns([]slottable.Run{slottable.NewRun(slottable.Range{End: 1}, owner, epoch)})
+	}
+	statuses := map[statemachine.ShardID]*shardproto.SlotStatus{}
+	for index, table := range []slottable.Table{moveFirstSlot(2, 1), founding, moveFirstSlot(3, 2)} {
+		statuses[statemachine.ShardID(index+1)] = &shardproto.SlotStatus{Ownership: shardproto.Ownership{Table: table}, History: 1}
+	}
+	if repair := planRepairs(statuses, statuses[3].Table)[2]; repair == nil || repair.Runs[0].Owner != 3 {
+		t.Errorf("shard 2 gets repair=%+v, expected a hint to shard 3", repair)
+	}
+}
+
 func TestOnlyABusySlotWithBusyNeighborsMoves(t *testing.T) {
 	for _, test := range []struct {
 		readCounts    [2]int
