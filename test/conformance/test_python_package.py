@@ -20,6 +20,7 @@ def open_collection(
     def drop_response(response: httpx.Response) -> None:
         if (
             response.request.url.path.endswith("/patch")
+            and response.is_success
             and next(losses, None) is not None
         ):
             raise httpx.ReadError("the response is lost")
