@@ -18,7 +18,8 @@ func (n *Node) ReadCheckpoint(
 	if replica == nil {
 		return errcode.Errorf(errcode.Unavailable, "node=%s has no replica of shard=%d", n.config.Name, shard)
 	}
-	return replica.handle.ReadCheckpoint(n.config.Controller.GetFlow(overload.ClassMaintenance).AttachTo(ctx), minIndex, read)
+	// The reader retains the WAL, as a snapshot does.
+	return replica.handle.ReadCheckpoint(n.config.Controller.GetFlow(overload.ClassCatchUp).AttachTo(ctx), minIndex, read)
 }
 
 // HeaderKey is the checkpoint key of the shard's time and the shard count. It sorts first. Every key of

@@ -10,7 +10,7 @@ const (
 	ClassUrgent Class = iota
 	// ClassFlush moves records from the log to the object store.
 	ClassFlush
-	// ClassCatchUp sends snapshots and committed entries to a lagging replica.
+	// ClassCatchUp sends snapshots and committed entries to a lagging replica, or to a backup.
 	ClassCatchUp
 	// ClassMerge rewrites segments: merges, splits and moves.
 	ClassMerge
