@@ -103,6 +103,17 @@ poll took under 0.25 ms and otherwise falls by 2%. On the busy machine, one run 
 | **Requests in progress, by polls under 0.25 ms** | 91% | 125 | 4.8 |
 | By polls under 0.08 ms | 73% | 240 | 5.0 |
 
+With both changes, all 31 loads of `tools/isolation` ran once for 4 s on the busy machine. The other tenant had no error, and 27 loads passed. The others ran again for 10 s:
+
+| Load | First run | Other tenant's p99 in the repetitions, ms | `d32bbc6`, alternately |
+|---|---|---|---|
+| `burst` | 71 ms | 47; 64; 49 | 39; 58 |
+| `lookups` | 54 ms | 62; 77; 35 | 47; 40 |
+| `updates-of-collections` | 58 ms | 49; 49 | 41 |
+| `writes` | One 503 for the sender | 29; 24, without a 503 | 24 |
+
+These runs do not exclude a regression of `lookups`.
+
 ## What failed
 
 - **A standing state that any delay of 50 ms prolonged by 5 s.** On a contended host it refused 0.2 to 5% of the requests at 1.15C and 65% of the CPU. It now needs such a delay for a fifth of the time.
