@@ -240,17 +240,18 @@ func BenchmarkPartitions(b *testing.B) {
 	makeThreeTerms := func() *filter.Filter {
 		return filter.NewAnd(filter.NewEquals([]byte("category"), makeString(fmt.Sprint("category-", w.IntN(8)))), makeBound(filter.Greater, 0.5), makeUserFilter())
 	}
-	// adviseValues covers the values of each segment, which precede its postings and codes.
-	adviseValues := func(advice int) {
+	// The values of each segment precede its postings and codes, and take 84% of it.
+	advisePrefix := func(advice, percent int) {
 		for _, mapping := range fetcher.mappings.Range {
 			data := mapping.([]byte)
-			for chunk := range slices.Chunk(data[:len(data)/100*84], 128<<10) {
+			for chunk := range slices.Chunk(data[:len(data)*percent/100], 128<<10) {
 				requireNoError(b, unix.Madvise(chunk, advice))
 			}
 		}
 	}
 	// These reads verify every block, as a long-running node has.
-	adviseValues(unix.MADV_WILLNEED)
+	advisePrefix(unix.MADV_WILLNEED, 100)
+	advisePrefix(unix.MADV_POPULATE_READ, 100)
 	warmUp := makeRequests(1, func() *filter.Filter { return filter.NewDocumentContains([]byte("m")) })[0]
 	warmUp.IsExact = true
 	_, err := group.Search(b.Context(), &warmUp)
@@ -278,10 +279,33 @@ func BenchmarkPartitions(b *testing.B) {
 			requests := makeRequests(2*test.rate+1, test.makeFilter)
 			_, err := group.Search(b.Context(), &requests[0])
 			if requireNoError(b, err); test.isPagedOut {
-				adviseValues(unix.MADV_PAGEOUT)
+				advisePrefix(unix.MADV_PAGEOUT, 84)
 			}
 			runOpenLoop(b, group, requests[1:], test.rate)
 			b.ReportMetric(float64(group[0].GetMemoryBytes())*partitionCount/float64(*rowCountFlag), "B/row")
 		})
 	}
+	b.Run("cold", func(b *testing.B) { runWithoutPageCache(b, group, fetcher, makeRequests(31, makeNoFilter)) })
+	b.Run("cold_user", func(b *testing.B) { runWithoutPageCache(b, group, fetcher, makeRequests(31, makeUserFilter)) })
+}
+
+// runWithoutPageCache evicts the mapped pages of all segments before each request, like a node without spare memory.
+func runWithoutPageCache(b *testing.B, group table.Group, fetcher *recordingFetcher, requests []table.SearchRequest) {
+	var latencies []time.Duration
+	var cpuTime time.Duration
+	startReadBytes := getDiskReadBytes(b)
+	for index := range requests {
+		for _, mapping := range fetcher.mappings.Range {
+			requireNoError(b, unix.Madvise(mapping.([]byte), unix.MADV_PAGEOUT))
+		}
+		startTime, startCPUTime := time.Now(), getProcessCPUTime(b)
+		_, err := group.Search(b.Context(), &requests[index])
+		requireNoError(b, err)
+		latencies, cpuTime = append(latencies, time.Since(startTime)), cpuTime+getProcessCPUTime(b)-startCPUTime
+	}
+	slices.Sort(latencies)
+	b.ReportMetric(cpuTime.Seconds()*1000/float64(len(requests)), "cpu-ms")
+	b.ReportMetric(float64(getDiskReadBytes(b)-startReadBytes)/4096/float64(len(requests)), "disk-pages")
+	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(0, "ns/op")
 }
