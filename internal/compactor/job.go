@@ -49,6 +49,7 @@ type jobRun struct {
 	aliasedRanges []*heldRange
 	// exceedsCache is set for a large merge whose inputs do not fit the disk cache.
 	exceedsCache bool
+	isStreaming  bool
 
 	cachedMutex    sync.Mutex // guards cachedSegments
 	cachedSegments []collection.Segment
@@ -142,7 +143,7 @@ func (r *jobRun) executeSteps(ctx context.Context) (_ shardproto.CommitResult, e
 	case shardproto.ClassLargeMerge:
 		err = r.writeLargeMerge(ctx, fetcher)
 	default:
-		err = r.writeBlobs(ctx, fetcher)
+		err = r.writeDrain(ctx, fetcher)
 	}
 	if err != nil {
 		return shardproto.CommitResult{}, err
@@ -157,6 +158,23 @@ func (r *jobRun) executeSteps(ctx context.Context) (_ shardproto.CommitResult, e
 	return result, err
 }
 
+// writeDrain bounds the memory of updates, whose size says nothing about the vectors that they inherit.
+func (r *jobRun) writeDrain(ctx context.Context, fetcher *jobFetcher) error {
+	input := &r.job.Inputs[0]
+	if input.Err != nil || input.Kind != shardproto.TaskFlushIndexed && input.Kind != shardproto.TaskMerge {
+		return r.writeBlobs(ctx, fetcher)
+	}
+	if input.Kind == shardproto.TaskMerge { // A flush has reserved its memory before it read the log.
+		if err := r.reserveFlushMemory(ctx); err != nil {
+			return err
+		}
+	}
+	if r.mergeSpaceBytes > 0 && r.estimateOutputVectorBytes()-r.job.GetLogBytes() > r.mergeSpaceBytes {
+		defer r.beginStreaming()()
+	}
+	return r.writeBlobs(ctx, fetcher)
+}
+
 // writeLargeMerge reserves the disk cache for the inputs. A merge that filled it would slow the flushes beside it.
 func (r *jobRun) writeLargeMerge(ctx context.Context, fetcher *jobFetcher) error {
 	inputBytes := r.sumInputBytes()
@@ -165,6 +183,8 @@ func (r *jobRun) writeLargeMerge(ctx context.Context, fetcher *jobFetcher) error
 			return err
 		}
 		defer r.mergeSpace.Release(inputBytes)
+	} else {
+		defer r.beginStreaming()()
 	}
 	return r.writeBlobs(ctx, fetcher)
 }

@@ -48,7 +48,11 @@ func (r *jobRun) isFirstSplit() bool {
 }
 
 func (r *jobRun) createOutputBlob(ctx context.Context, object collection.ObjectID) *outputBlob {
-	return &outputBlob{objectstore.NewBlobWriter(ctx, uploadObserver{r.config.Store, r}, object.FormatKey()), ctx, object, r.config.Cache.NewBlobCopy(object)}
+	writer := objectstore.NewBlobWriter(ctx, uploadObserver{r.config.Store, r}, object.FormatKey())
+	if r.isStreaming {
+		writer.LimitUploads(streamingUploadCount)
+	}
+	return &outputBlob{writer, ctx, object, r.config.Cache.NewBlobCopy(object)}
 }
 
 func (b *outputBlob) Write(data []byte) (writtenBytes int, _ error) {

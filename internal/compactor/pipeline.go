@@ -157,11 +157,27 @@ func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 	return err
 }
 
+// vectorBytesPerIndexByte is the ratio of float32 vectors to the memory of index.Build.
+const vectorBytesPerIndexByte = 6
+
+// estimateOutputVectorBytes bounds the vectors that a drain indexes. An update inherits one that is not in the log.
+func (r *jobRun) estimateOutputVectorBytes() int64 {
+	input := &r.job.Inputs[0]
+	startOffset := input.Offsets.Start
+	for _, entry := range input.Manifest.Segments {
+		if entry.Kind == collection.SegmentDelta && input.Offsets.Start == input.Manifest.CompactedOffset {
+			startOffset = min(startOffset, entry.Offsets.Start)
+		}
+	}
+	return 4 * int64(input.Dimension) * int64(input.Offsets.End-startOffset)
+}
+
 // reserveFlushMemory must follow the reservations of the flush's predecessors, because it cannot commit before them.
 func (r *jobRun) reserveFlushMemory(ctx context.Context) error {
 	input, logBytes := &r.job.Inputs[0], r.job.GetLogBytes()
 	vectorBytes := min(logBytes, 4*int64(input.Dimension)*int64(input.Offsets.End-input.Offsets.Start))
-	sizeBytes := min(vectorBytes+valueExpansionFactor*(logBytes-vectorBytes), r.config.FlushMemoryBytes)
+	indexBytes := r.estimateOutputVectorBytes() / vectorBytesPerIndexByte
+	sizeBytes := min(vectorBytes+valueExpansionFactor*(logBytes-vectorBytes)+indexBytes, r.config.FlushMemoryBytes)
 	if err := r.flushMemory.Acquire(ctx, sizeBytes); err != nil {
 		return err
 	}

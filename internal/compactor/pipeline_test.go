@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/shard"
@@ -116,4 +118,23 @@ func TestAliasedLogIsNotReusedByALaterFlush(t *testing.T) {
 			f.Errorf("the segment of the updates has row_count=%d, expected %d", rowCount, recordCount)
 		}
 	})
+}
+
+func TestFlushReservesTheIndexOfInheritedVectors(t *testing.T) {
+	const dimension, deltaRecordCount, tailRecordCount, budgetBytes = 4096, 5000, 7000, 1 << 30
+	var input shardclient.Input
+	input.Dimension, input.Manifest.CompactedOffset = dimension, 100+deltaRecordCount
+	input.Offsets = collection.OffsetRange{Start: input.Manifest.CompactedOffset, End: input.Manifest.CompactedOffset + tailRecordCount}
+	input.Manifest.Segments = []collection.Segment{
+		{Kind: collection.SegmentIndexed, Offsets: collection.OffsetRange{End: 100}},
+		{Kind: collection.SegmentDelta, Offsets: collection.OffsetRange{Start: 100, End: input.Manifest.CompactedOffset}},
+	}
+	run := jobRun{
+		Compactor: &Compactor{config: Config{FlushMemoryBytes: budgetBytes}, flushMemory: semaphore.NewWeighted(budgetBytes)},
+		job:       &shardclient.Job{Inputs: []shardclient.Input{input}},
+	}
+	const indexBytes = (deltaRecordCount + tailRecordCount) * dimension * 5 / 8
+	if err := run.reserveFlushMemory(t.Context()); err != nil || run.reservedBytes < indexBytes || run.reservedBytes > 2*indexBytes {
+		t.Errorf("reserved_bytes=%d error=%v, expected about %d", run.reservedBytes, err, indexBytes)
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/process"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -19,9 +20,17 @@ import (
 const (
 	// maxUncachedBuildCount bounds the memory of those builds.
 	maxUncachedBuildCount = 2
+	// streamingUploadCount parts are uploaded at once by a job that streams its inputs, whose downloads take longer anyway.
+	streamingUploadCount = 2
 	// uncachedBlockBytes is the unit of a segment's checksums, so that one row costs no more memory than needed.
 	uncachedBlockBytes = 16 << 10
 )
+
+// beginStreaming reduces the buffers and the garbage of a job whose inputs exceed the disk cache, until end is called.
+func (r *jobRun) beginStreaming() (end func()) {
+	r.isStreaming = true
+	return process.ReduceHeapGrowth()
+}
 
 // writeSegmentWithinCapacity is segmentPlan.writeSegment, without the disk cache if that is too small.
 func (r *jobRun) writeSegmentWithinCapacity(ctx context.Context, plan *segmentPlan, fetcher table.Fetcher, caches segmentCaches, output *outputBlob) (collection.Segment, error) {

@@ -48,3 +48,13 @@ up to 204 MiB. No setting met the limit of 187 MiB, in three runs each, so none 
 
 Only the index grows with the vectors, at 5/32 of their size. Streaming it would need further passes over the object store, because its header and its order depend on
 all rows. That was not attempted.
+
+**The budget.** A flush reserved memory by the size of its log, and a drain of delta segments reserved none. Both now reserve the index of every vector that they may inherit.
+A job whose inputs exceed the disk cache also uploads two parts at a time instead of eight, and a process without a heap budget then collects after 10% of growth.
+
+| Updated vectors | Peak before, MiB | After |
+|---|---|---|
+| 187 MiB | 272 to 274 (3 runs); 266 to 373 with five scripts at once (4 runs) | 163 and 166; 174 to 235 with five at once (8 runs) |
+| 562 MiB, with five scripts at once | 455 | 239 and 251 |
+
+So the script still fails on a busy machine. In the passing runs the heap stayed below 95 MiB; the rest includes 32 MiB of the cache's overflow memory.

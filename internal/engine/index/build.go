@@ -78,6 +78,7 @@ func Build(ctx context.Context, input BuildInput, output io.Writer) (sizeBytes i
 		return 0, err
 	}
 	b.encoder = newRowEncoder(trainQuantizer(input.Space, sample))
+	sample, sampleRows = thinSample(sample), thinSample(sampleRows)
 	x, err := b.buildPartitioned(ctx)
 	if x == nil && err == nil {
 		x, err = b.buildUnpartitioned(ctx)

@@ -14,17 +14,24 @@ const (
 	distinctSampleRowCount = 256
 )
 
+// thinSample returns distinctSampleRowCount evenly spaced elements of sample.
+func thinSample[T any](sample []T) []T {
+	kept := make([]T, distinctSampleRowCount)
+	for index := range kept {
+		kept[index] = sample[index*len(sample)/len(kept)]
+	}
+	return kept
+}
+
 // hasDistinctRows reports whether no sampled row of x, which has no lists, has a similar row in x.
-func (b *builder) hasDistinctRows(ctx context.Context, x *Index, sampleRows []uint32, sample [][]float32) (bool, error) {
+func (b *builder) hasDistinctRows(ctx context.Context, x *Index, rows []uint32, sample [][]float32) (bool, error) {
 	if b.RowCount < minPartitionedRowCount {
 		return false, nil
 	}
-	rows, scans := make([]uint32, distinctSampleRowCount), make([]vector.SignScan, distinctSampleRowCount)
+	scans := make([]vector.SignScan, distinctSampleRowCount)
 	residual, sums := b.encoder.transformed, make([]uint16, tileRowCount)
 	for index := range rows {
-		sampleIndex := index * len(sample) / len(rows)
-		rows[index] = sampleRows[sampleIndex]
-		b.encoder.transformRow(residual, sample[sampleIndex])
+		b.encoder.transformRow(residual, sample[index])
 		_, bias := vector.GetSignFactors(x.locateSigns(int(rows[index])))
 		scans[index] = vector.SignScan{
 			Tables: new(vector.SignTables), Masks: make([]uint64, tileBlockCount),

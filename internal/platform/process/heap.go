@@ -11,6 +11,8 @@ const (
 	// minHeapGrowthBytes is the least allocation between two collections. With Go's default, a node with
 	// a small heap collects after every few MiB. See journal/decisions/runtime-settings.md.
 	minHeapGrowthBytes = 256 << 20
+	// reducedHeapGrowthBytes replaces it during ReduceHeapGrowth.
+	reducedHeapGrowthBytes = 16 << 20
 	// A collection's cost follows the part of the heap that has pointers. A heap of mostly vectors therefore grows only
 	// by growthPerPointerByte times that part, and at least by minGrowthPercent (journal/decisions/query-memory.md).
 	growthPerPointerByte = 20
@@ -27,8 +29,9 @@ const (
 
 // These are process-wide, like the runtime's own settings.
 var (
-	heapBudgetBytes atomic.Int64
-	heapObserver    atomic.Pointer[func(retainedBytes int64)]
+	heapBudgetBytes      atomic.Int64
+	growthReductionCount atomic.Int32
+	heapObserver         atomic.Pointer[func(retainedBytes int64)]
 )
 
 // SetHeapBudget bounds the memory of the Go runtime, garbage included. The caller must keep what WatchHeap reports
@@ -37,6 +40,15 @@ func SetHeapBudget(budgetBytes int64) (maxRetainedBytes int64) {
 	heapBudgetBytes.Store(budgetBytes)
 	runtime.GC() // adjustCollector applies the budget after a collection.
 	return budgetBytes * retainedPercent / 100
+}
+
+// ReduceHeapGrowth lets the heap grow only by minGrowthPercent between collections, until restore is called. It suits
+// work that streams data through short-lived buffers, and mostly waits for the network.
+func ReduceHeapGrowth() (restore func()) {
+	if growthReductionCount.Add(1) == 1 && heapBudgetBytes.Load() == 0 {
+		runtime.GC() // adjustCollector applies the change after a collection.
+	}
+	return func() { growthReductionCount.Add(-1) }
 }
 
 // WatchHeap calls observe after each garbage collection, with the live heap plus the runtime's overhead.
@@ -98,6 +110,10 @@ func measureHeap() (scannedBytes, pointerBytes uint64, retainedBytes int64) {
 
 func computeGCPercent(liveBytes, pointerBytes uint64, maxGrowthPercent int) int {
 	liveBytes = max(liveBytes, runtimeMinHeapBytes)
+	// A heap budget already bounds the garbage, and its process answers queries.
+	if growthReductionCount.Load() > 0 && heapBudgetBytes.Load() == 0 {
+		return max(minGrowthPercent, int(100*reducedHeapGrowthBytes/liveBytes))
+	}
 	growthPercent := min(maxGrowthPercent, max(minGrowthPercent, int(100*growthPerPointerByte*pointerBytes/liveBytes)))
 	return max(growthPercent, int(100*minHeapGrowthBytes/liveBytes))
 }

@@ -43,6 +43,9 @@ func NewBlobWriter(ctx context.Context, store Store, key string) *BlobWriter {
 	return &BlobWriter{ctx: ctx, store: store, key: key, uploads: uploads}
 }
 
+// LimitUploads lowers the number of concurrent uploads, each of which holds PartBytes. It must precede Write.
+func (w *BlobWriter) LimitUploads(uploadCount int) { w.uploads.SetLimit(uploadCount) }
+
 // Write appends data. It blocks while partConcurrency uploads are running.
 func (w *BlobWriter) Write(data []byte) (int, error) {
 	if w.ctx.Err() != nil {
