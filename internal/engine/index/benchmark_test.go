@@ -179,6 +179,12 @@ func BenchmarkOpenLoop(b *testing.B) {
 	runInParallel(len(parts), func(index int) { parts[index] = data.buildReflectedPart(b, uint64(index)) })
 	searcher := NewSearcher(SearcherConfig{WorkerCount: 12})
 	defer searcher.Close()
+	// A coordinator sends the largest distance of recent results.
+	hints := MergeHints{HasDistanceLimit: true}
+	for _, values := range data.queries[:recallQueryCount] {
+		last := searchParts(b, searcher, Query{Space: collection.SpaceCosine, Vector: values, Count: 10}, parts...)[9]
+		hints.DistanceLimit = max(hints.DistanceLimit, math.Nextafter32(last.Distance, 2))
+	}
 	latencies, results := make([]time.Duration, len(data.queries)), make([][]Result, len(data.queries))
 	var clients sync.WaitGroup
 	startTime, startCPUTime := time.Now(), getProcessCPUTime(b)
@@ -186,7 +192,7 @@ func BenchmarkOpenLoop(b *testing.B) {
 		scheduledTime := startTime.Add(time.Duration(index) * time.Second / time.Duration(*queryRateFlag))
 		time.Sleep(time.Until(scheduledTime))
 		clients.Go(func() {
-			results[index] = searchParts(b, searcher, Query{Space: collection.SpaceCosine, Vector: values, Count: 10}, parts...)
+			results[index] = searchParts(b, searcher, Query{Space: collection.SpaceCosine, Vector: values, Count: 10, MergeHints: hints}, parts...)
 			latencies[index] = time.Since(scheduledTime)
 		})
 	}

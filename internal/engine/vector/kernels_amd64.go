@@ -96,10 +96,10 @@ func encodeResidualAVX2(signs *byte, nibbles *byte, residual *float32, centroid 
 func computeNibbleProductsAVX2(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
 
 //go:noescape
-func sumMaskedBytesAVX512(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+func sumMaskedBytesAVX512(sums *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
 
 //go:noescape
-func sumMaskedBytesAVX2(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+func sumMaskedBytesAVX2(sums *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
 
 //go:noescape
 func markInterval16AVX2(bitmap *uint64, values *uint16, wordCount int, offset uint64, limit uint64)

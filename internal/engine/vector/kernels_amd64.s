@@ -6009,100 +6009,83 @@ row_end:
 	VZEROUPPER
 	RET
 
-// func sumMaskedBytesAVX512(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
-// Requires: AVX, AVX2, AVX512BW, AVX512DQ, AVX512F, AVX512VL, AVX512VNNI, MMX+
+// func sumMaskedBytesAVX512(sums *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+// Requires: AVX, AVX2, AVX512BW, AVX512DQ, AVX512F, AVX512VNNI
 TEXT ·sumMaskedBytesAVX512(SB), NOSPLIT, $0-56
-	MOVQ products+0(FP), AX
-	MOVQ query+8(FP), CX
-	MOVQ dimension+16(FP), DX
-	MOVQ records+24(FP), BX
-	MOVQ stride+32(FP), SI
-	MOVQ rows+40(FP), DI
-	MOVQ rowCount+48(FP), R8
-	MOVQ DI, R9
-	LEAQ (DI)(R8*4), R10
-	MOVQ $0x00000020, R11
-	CMPQ R11, $0x00000001
-	JL   first_rows_end
-
-first_rows:
-	CMPQ       R9, R10
-	JAE        first_rows_end
-	MOVL       (R9), R12
-	IMULQ      SI, R12
-	ADDQ       BX, R12
-	PREFETCHT0 (R12)
-	MOVQ       SI, R13
-
-first_line:
-	PREFETCHT0 -1(R12)(R13*1)
-	SUBQ       $0x40, R13
-	JG         first_line
-	ADDQ       $0x00000004, R9
-	SUBQ       $0x00000001, R11
-	CMPQ       R11, $0x00000001
-	JGE        first_rows
-
-first_rows_end:
-	CMPQ R8, $0x00000001
-	JL   row_end
-
-row:
-	CMPQ       R9, R10
-	JAE        compute
-	MOVL       (R9), R11
-	IMULQ      SI, R11
-	ADDQ       BX, R11
-	PREFETCHT0 (R11)
-	MOVQ       SI, R12
-
-later_line:
-	PREFETCHT0 -1(R11)(R12*1)
-	SUBQ       $0x40, R12
-	JG         later_line
-	ADDQ       $0x00000004, R9
-
-compute:
-	MOVQ         CX, R11
-	MOVL         (DI), R12
-	IMULQ        SI, R12
-	ADDQ         BX, R12
-	MOVQ         DX, R13
-	MOVL         $0x01010101, R14
-	VMOVD        R14, X0
+	MOVQ         sums+0(FP), AX
+	MOVQ         query+8(FP), CX
+	MOVQ         rows+40(FP), DX
+	MOVL         $0x01010101, BX
+	VMOVD        BX, X0
 	VPBROADCASTD X0, Z0
-	VXORPS       Z1, Z1, Z1
-	CMPQ         R13, $0x00000040
-	JL           dimensions_end
+	MOVQ         records+24(FP), BX
+	MOVQ         stride+32(FP), SI
+	MOVQ         dimension+16(FP), DI
+	SHRQ         $0x03, DI
+	MOVQ         rowCount+48(FP), R8
+	CMPQ         R8, $0x00000004
+	JL           group_end
 
-dimensions:
-	KMOVQ      (R12), K1
-	VMOVDQU8.Z Z0, K1, Z2
-	VPDPBUSD   (R11), Z2, Z1
-	ADDQ       $0x00000008, R12
-	ADDQ       $0x00000040, R11
-	SUBQ       $0x00000040, R13
-	CMPQ       R13, $0x00000040
-	JGE        dimensions
+group:
+	VXORPS Z1, Z1, Z1
+	VXORPS Z2, Z2, Z2
+	VXORPS Z3, Z3, Z3
+	VXORPS Z4, Z4, Z4
+	MOVQ   DI, R9
+	MOVL   (DX), R10
+	IMULQ  SI, R10
+	ADDQ   BX, R10
+	ADDQ   $0x00000004, DX
+	MOVL   (DX), R11
+	IMULQ  SI, R11
+	ADDQ   BX, R11
+	ADDQ   $0x00000004, DX
+	MOVL   (DX), R12
+	IMULQ  SI, R12
+	ADDQ   BX, R12
+	ADDQ   $0x00000004, DX
+	MOVL   (DX), R13
+	IMULQ  SI, R13
+	ADDQ   BX, R13
+	ADDQ   $0x00000004, DX
 
-dimensions_end:
-	VEXTRACTF64X4 $0x01, Z1, Y0
-	VPADDD        Y0, Y1, Y1
-	VEXTRACTF32X4 $0x01, Y1, X0
-	VPADDD        X0, X1, X1
-	VPERMILPS     $0x4e, X1, X0
-	VPADDD        X0, X1, X1
-	VPERMILPS     $0xb1, X1, X0
-	VPADDD        X0, X1, X1
+word:
+	VMOVUPS       -64(CX)(R9*8), Z5
+	KMOVQ         -8(R10)(R9*1), K1
+	VMOVDQU8.Z    Z0, K1, Z6
+	VPDPBUSD      Z5, Z6, Z1
+	KMOVQ         -8(R11)(R9*1), K1
+	VMOVDQU8.Z    Z0, K1, Z6
+	VPDPBUSD      Z5, Z6, Z2
+	KMOVQ         -8(R12)(R9*1), K1
+	VMOVDQU8.Z    Z0, K1, Z6
+	VPDPBUSD      Z5, Z6, Z3
+	KMOVQ         -8(R13)(R9*1), K1
+	VMOVDQU8.Z    Z0, K1, Z6
+	VPDPBUSD      Z5, Z6, Z4
+	SUBQ          $0x08, R9
+	JG            word
+	VEXTRACTI64X4 $0x01, Z1, Y5
+	VPADDD        Y5, Y1, Y1
+	VEXTRACTI64X4 $0x01, Z2, Y5
+	VPADDD        Y5, Y2, Y2
+	VEXTRACTI64X4 $0x01, Z3, Y5
+	VPADDD        Y5, Y3, Y3
+	VEXTRACTI64X4 $0x01, Z4, Y5
+	VPADDD        Y5, Y4, Y4
+	VPHADDD       Y2, Y1, Y1
+	VPHADDD       Y4, Y3, Y5
+	VPHADDD       Y5, Y1, Y1
+	VEXTRACTI128  $0x01, Y1, X5
+	VPADDD        X5, X1, X1
 	VCVTDQ2PS     X1, X1
-	VMOVSS        X1, (AX)
-	ADDQ          $0x00000004, AX
-	ADDQ          $0x00000004, DI
-	SUBQ          $0x00000001, R8
-	CMPQ          R8, $0x00000001
-	JGE           row
+	VMOVUPS       X1, (AX)
+	ADDQ          $0x00000010, AX
+	SUBQ          $0x00000004, R8
+	CMPQ          R8, $0x00000004
+	JGE           group
 
-row_end:
+group_end:
 	VZEROUPPER
 	RET
 
@@ -6126,122 +6109,109 @@ DATA highBitShifts<>+24(SB)/4, $0x00000007
 DATA highBitShifts<>+28(SB)/4, $0x00000007
 GLOBL highBitShifts<>(SB), RODATA|NOPTR, $32
 
-DATA byteOnes<>+0(SB)/4, $0x01010101
-DATA byteOnes<>+4(SB)/4, $0x01010101
-DATA byteOnes<>+8(SB)/4, $0x01010101
-DATA byteOnes<>+12(SB)/4, $0x01010101
-DATA byteOnes<>+16(SB)/4, $0x01010101
-DATA byteOnes<>+20(SB)/4, $0x01010101
-DATA byteOnes<>+24(SB)/4, $0x01010101
-DATA byteOnes<>+28(SB)/4, $0x01010101
-GLOBL byteOnes<>(SB), RODATA|NOPTR, $32
-
-DATA wordOnes<>+0(SB)/4, $0x00010001
-DATA wordOnes<>+4(SB)/4, $0x00010001
-DATA wordOnes<>+8(SB)/4, $0x00010001
-DATA wordOnes<>+12(SB)/4, $0x00010001
-DATA wordOnes<>+16(SB)/4, $0x00010001
-DATA wordOnes<>+20(SB)/4, $0x00010001
-DATA wordOnes<>+24(SB)/4, $0x00010001
-DATA wordOnes<>+28(SB)/4, $0x00010001
-GLOBL wordOnes<>(SB), RODATA|NOPTR, $32
-
-// func sumMaskedBytesAVX2(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
-// Requires: AVX, AVX2, MMX+
+// func sumMaskedBytesAVX2(sums *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+// Requires: AVX, AVX2
 TEXT ·sumMaskedBytesAVX2(SB), NOSPLIT, $0-56
-	MOVQ products+0(FP), AX
-	MOVQ query+8(FP), CX
-	MOVQ dimension+16(FP), DX
-	MOVQ records+24(FP), BX
-	MOVQ stride+32(FP), SI
-	MOVQ rows+40(FP), DI
-	MOVQ rowCount+48(FP), R8
-	MOVQ DI, R9
-	LEAQ (DI)(R8*4), R10
-	MOVQ $0x00000020, R11
-	CMPQ R11, $0x00000001
-	JL   first_rows_end
+	MOVQ         sums+0(FP), AX
+	MOVQ         query+8(FP), CX
+	MOVQ         rows+40(FP), DX
+	MOVL         $0x01010101, BX
+	VMOVD        BX, X0
+	VPBROADCASTD X0, Y0
+	MOVL         $0x00010001, BX
+	VMOVD        BX, X1
+	VPBROADCASTD X1, Y1
+	VMOVDQU      lowBitShifts<>+0(SB), Y2
+	VMOVDQU      highBitShifts<>+0(SB), Y3
+	MOVQ         records+24(FP), BX
+	MOVQ         stride+32(FP), SI
+	MOVQ         dimension+16(FP), DI
+	SHRQ         $0x03, DI
+	MOVQ         rowCount+48(FP), R8
+	CMPQ         R8, $0x00000004
+	JL           group_end
 
-first_rows:
-	CMPQ       R9, R10
-	JAE        first_rows_end
-	MOVL       (R9), R12
-	IMULQ      SI, R12
-	ADDQ       BX, R12
-	PREFETCHT0 (R12)
-	MOVQ       SI, R13
-
-first_line:
-	PREFETCHT0 -1(R12)(R13*1)
-	SUBQ       $0x40, R13
-	JG         first_line
-	ADDQ       $0x00000004, R9
-	SUBQ       $0x00000001, R11
-	CMPQ       R11, $0x00000001
-	JGE        first_rows
-
-first_rows_end:
-	CMPQ R8, $0x00000001
-	JL   row_end
-
-row:
-	CMPQ       R9, R10
-	JAE        compute
-	MOVL       (R9), R11
-	IMULQ      SI, R11
-	ADDQ       BX, R11
-	PREFETCHT0 (R11)
-	MOVQ       SI, R12
-
-later_line:
-	PREFETCHT0 -1(R11)(R12*1)
-	SUBQ       $0x40, R12
-	JG         later_line
-	ADDQ       $0x00000004, R9
-
-compute:
-	MOVQ   CX, R11
-	MOVL   (DI), R12
+group:
+	VXORPS Y4, Y4, Y4
+	VXORPS Y5, Y5, Y5
+	VXORPS Y6, Y6, Y6
+	VXORPS Y7, Y7, Y7
+	MOVQ   DI, R9
+	MOVL   (DX), R10
+	IMULQ  SI, R10
+	ADDQ   BX, R10
+	ADDQ   $0x00000004, DX
+	MOVL   (DX), R11
+	IMULQ  SI, R11
+	ADDQ   BX, R11
+	ADDQ   $0x00000004, DX
+	MOVL   (DX), R12
 	IMULQ  SI, R12
 	ADDQ   BX, R12
-	MOVQ   DX, R13
-	VXORPS Y0, Y0, Y0
-	CMPQ   R13, $0x00000040
-	JL     dimensions_end
+	ADDQ   $0x00000004, DX
+	MOVL   (DX), R13
+	IMULQ  SI, R13
+	ADDQ   BX, R13
+	ADDQ   $0x00000004, DX
 
-dimensions:
-	VPBROADCASTQ (R12), Y1
-	VPSRLVD      lowBitShifts<>+0(SB), Y1, Y2
-	VPAND        byteOnes<>+0(SB), Y2, Y2
-	VPMADDUBSW   (R11), Y2, Y2
-	VPSRLVD      highBitShifts<>+0(SB), Y1, Y1
-	VPAND        byteOnes<>+0(SB), Y1, Y1
-	VPMADDUBSW   32(R11), Y1, Y1
-	VPADDW       Y1, Y2, Y2
-	VPMADDWD     wordOnes<>+0(SB), Y2, Y2
-	VPADDD       Y2, Y0, Y0
-	ADDQ         $0x00000008, R12
-	ADDQ         $0x00000040, R11
-	SUBQ         $0x00000040, R13
-	CMPQ         R13, $0x00000040
-	JGE          dimensions
+word:
+	VMOVUPS      -64(CX)(R9*8), Y8
+	VMOVUPS      -32(CX)(R9*8), Y9
+	VPBROADCASTQ -8(R10)(R9*1), Y10
+	VPSRLVD      Y2, Y10, Y11
+	VPAND        Y0, Y11, Y11
+	VPMADDUBSW   Y8, Y11, Y11
+	VPSRLVD      Y3, Y10, Y10
+	VPAND        Y0, Y10, Y10
+	VPMADDUBSW   Y9, Y10, Y10
+	VPADDW       Y10, Y11, Y11
+	VPMADDWD     Y1, Y11, Y11
+	VPADDD       Y11, Y4, Y4
+	VPBROADCASTQ -8(R11)(R9*1), Y10
+	VPSRLVD      Y2, Y10, Y11
+	VPAND        Y0, Y11, Y11
+	VPMADDUBSW   Y8, Y11, Y11
+	VPSRLVD      Y3, Y10, Y10
+	VPAND        Y0, Y10, Y10
+	VPMADDUBSW   Y9, Y10, Y10
+	VPADDW       Y10, Y11, Y11
+	VPMADDWD     Y1, Y11, Y11
+	VPADDD       Y11, Y5, Y5
+	VPBROADCASTQ -8(R12)(R9*1), Y10
+	VPSRLVD      Y2, Y10, Y11
+	VPAND        Y0, Y11, Y11
+	VPMADDUBSW   Y8, Y11, Y11
+	VPSRLVD      Y3, Y10, Y10
+	VPAND        Y0, Y10, Y10
+	VPMADDUBSW   Y9, Y10, Y10
+	VPADDW       Y10, Y11, Y11
+	VPMADDWD     Y1, Y11, Y11
+	VPADDD       Y11, Y6, Y6
+	VPBROADCASTQ -8(R13)(R9*1), Y10
+	VPSRLVD      Y2, Y10, Y11
+	VPAND        Y0, Y11, Y11
+	VPMADDUBSW   Y8, Y11, Y11
+	VPSRLVD      Y3, Y10, Y8
+	VPAND        Y0, Y8, Y8
+	VPMADDUBSW   Y9, Y8, Y8
+	VPADDW       Y8, Y11, Y11
+	VPMADDWD     Y1, Y11, Y11
+	VPADDD       Y11, Y7, Y7
+	SUBQ         $0x08, R9
+	JG           word
+	VPHADDD      Y5, Y4, Y4
+	VPHADDD      Y7, Y6, Y5
+	VPHADDD      Y5, Y4, Y4
+	VEXTRACTI128 $0x01, Y4, X5
+	VPADDD       X5, X4, X4
+	VCVTDQ2PS    X4, X4
+	VMOVUPS      X4, (AX)
+	ADDQ         $0x00000010, AX
+	SUBQ         $0x00000004, R8
+	CMPQ         R8, $0x00000004
+	JGE          group
 
-dimensions_end:
-	VEXTRACTF128 $0x01, Y0, X1
-	VPADDD       X1, X0, X0
-	VPERMILPS    $0x4e, X0, X1
-	VPADDD       X1, X0, X0
-	VPERMILPS    $0xb1, X0, X1
-	VPADDD       X1, X0, X0
-	VCVTDQ2PS    X0, X0
-	VMOVSS       X0, (AX)
-	ADDQ         $0x00000004, AX
-	ADDQ         $0x00000004, DI
-	SUBQ         $0x00000001, R8
-	CMPQ         R8, $0x00000001
-	JGE          row
-
-row_end:
+group_end:
 	VZEROUPPER
 	RET
 

@@ -113,16 +113,11 @@ func (q *SecondBitQuery) SetCodes(codes []int8) {
 
 // SumSelectedCodes sets sums[i] to the sum of the query's codes whose bit is set in the second-bit record rows[i].
 func (q *SecondBitQuery) SumSelectedCodes(sums []float32, records []byte, rows []uint32) {
-	dimension, stride := len(q.codes), GetSecondBitSize(len(q.codes))
+	stride := GetSecondBitSize(len(q.codes))
 	if !checkGather(sums, records, stride, stride, rows) {
 		return
 	}
-	switch activeInstructionSet {
-	case avx512:
-		sumMaskedBytesAVX512(&sums[0], &q.codes[0], dimension, &records[0], stride, &rows[0], len(rows))
-	case avx2:
-		sumMaskedBytesAVX2(&sums[0], &q.codes[0], dimension, &records[0], stride, &rows[0], len(rows))
-	case portable:
+	if activeInstructionSet == portable {
 		for index, row := range rows {
 			record, sum := records[int(row)*stride:], int32(0)
 			for component, code := range q.codes {
@@ -130,5 +125,24 @@ func (q *SecondBitQuery) SumSelectedCodes(sums []float32, records []byte, rows [
 			}
 			sums[index] = float32(sum)
 		}
+		return
+	}
+	const groupLength = 4
+	q.sumGroups(sums, records, rows)
+	if doneCount := len(rows) &^ (groupLength - 1); doneCount < len(rows) {
+		var lastSums [groupLength]float32
+		lastRows := [groupLength]uint32{rows[0], rows[0], rows[0], rows[0]}
+		copy(lastRows[:], rows[doneCount:])
+		q.sumGroups(lastSums[:], records, lastRows[:])
+		copy(sums[doneCount:], lastSums[:])
+	}
+}
+
+// sumGroups runs the assembly kernel, which processes whole groups of 4 rows.
+func (q *SecondBitQuery) sumGroups(sums []float32, records []byte, rows []uint32) {
+	if stride := GetSecondBitSize(len(q.codes)); activeInstructionSet == avx512 {
+		sumMaskedBytesAVX512(&sums[0], &q.codes[0], len(q.codes), &records[0], stride, &rows[0], len(rows))
+	} else {
+		sumMaskedBytesAVX2(&sums[0], &q.codes[0], len(q.codes), &records[0], stride, &rows[0], len(rows))
 	}
 }

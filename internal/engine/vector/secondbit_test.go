@@ -72,3 +72,25 @@ func TestSumSelectedCodes(t *testing.T) {
 		}
 	})
 }
+
+// BenchmarkSecondBitTest lists 3% of the rows of a tile, and tests their second bits in the CPU cache.
+func BenchmarkSecondBitTest(b *testing.B) {
+	const dimension, rowCount = 384, 2048
+	random, masks := rand.New(rand.NewPCG(1, 1)), make([]uint64, 1<<16)
+	for index := range masks {
+		masks[index] = random.Uint64() & random.Uint64() & random.Uint64() & random.Uint64() & random.Uint64()
+	}
+	var query SecondBitQuery
+	query.SetCodes(make([]int8, dimension))
+	records, buffer, sums := make([]byte, rowCount*GetSecondBitSize(dimension)), make([]uint32, rowCount), make([]float32, rowCount)
+	b.Run("list", func(b *testing.B) {
+		for start := 0; b.Loop(); start = (start + rowCount/64) % len(masks) {
+			ListPositions(buffer, masks[start:][:rowCount/64])
+		}
+	})
+	b.Run("sum", func(b *testing.B) {
+		for rows := ListPositions(buffer, masks[:rowCount/64]); b.Loop(); {
+			query.SumSelectedCodes(sums[:len(rows)], records, rows)
+		}
+	})
+}
