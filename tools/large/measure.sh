@@ -71,7 +71,7 @@ for scenario in "$@"; do
   start_ticks=$(read_cpu_ticks)
   run_bench --rate "${rate}e-3" --filtered-share "$filtered_share" --results "$result_count" --duration "${duration}s" ${recall:+--audit-share 0.0001} |
     tee "$directory/$scenario.log" | awk -v name="$scenario" '
-      /^query / {printf "%s: %s/s, p50 %s, p99 %s, p99.9 %s ms, %s failed; ", name, $2, $3, $4, $5, $7}
+      /^query / && NF > 3 {printf "%s: %s/s, p50 %s, p99 %s, p99.9 %s ms, %s failed; ", name, $2, $3, $4, $5, $7}
       /^write / {printf "write p99 %s ms; ", $4}
       /^recall: ./ || /WRONG/ {printf "%s; ", $0}'
   fetch_url "${metrics_urls[@]}" | awk -v ticks=$(($(read_cpu_ticks) - start_ticks)) -v count=$((rate * duration)) '
