@@ -26,6 +26,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/engine/vector"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -41,6 +42,7 @@ var (
 	segmentRowCountFlag = flag.Int("table.segment-rows", 125_000, "rows per segment of BenchmarkPartitions")
 	isClusteredFlag     = flag.Bool("table.clustered", false, "BenchmarkPartitions draws vectors around topics")
 	directoryFlag       = flag.String("table.directory", "", "directory in which BenchmarkPartitions keeps its segments for later runs")
+	vectorFileFlag      = flag.String("table.vectors", "", "file of float32 rows for BenchmarkSegmentMemory")
 )
 
 // vectorSource draws unit vectors like those of `logvec bench`.
@@ -308,4 +310,31 @@ func runWithoutPageCache(b *testing.B, group table.Group, fetcher *recordingFetc
 	b.ReportMetric(float64(getDiskReadBytes(b)-startReadBytes)/4096/float64(len(requests)), "disk-pages")
 	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
 	b.ReportMetric(0, "ns/op")
+}
+
+// BenchmarkSegmentMemory reports the memory of one segment that holds the vectors of -table.vectors. Run it with -benchtime 1x.
+func BenchmarkSegmentMemory(b *testing.B) {
+	if *vectorFileFlag == "" {
+		b.Skip("-table.vectors is not set")
+	}
+	contents, err := os.ReadFile(*vectorFileFlag)
+	requireNoError(b, err)
+	objects, rowCount := objectstore.NewMemory(), min(*rowCountFlag, len(contents)/4/benchmarkDimension)
+	cache, err := blobcache.Open(blobcache.Config{Directory: b.TempDir(), Store: objects})
+	requireNoError(b, err)
+	b.Cleanup(func() { requireNoError(b, cache.Close()) })
+	cache.SetPinLimit(1 << 40)
+	w, stored := newWorkload(rowCount/rowsPerUser), cachedCollection{objects: objects, config: table.Config{Fetcher: table.CacheFetcher{Cache: cache}}}
+	var batches []byte
+	for number := range rowCount {
+		added := w.makeRecord(number)
+		added.Vector = wire.CastFromBytes[float32](contents)[number*benchmarkDimension:][:benchmarkDimension]
+		batches = appendBatch(batches, record.OperationAdd, nil, added)
+	}
+	stored.flushIndexed(b, batches)
+	loaded, err := table.Load(b.Context(), stored.config, &stored.manifest)
+	requireNoError(b, err)
+	b.Cleanup(loaded.Close)
+	b.ReportMetric(float64(loaded.GetMemoryBytes())/float64(rowCount), "B/row")
+	b.ReportMetric(float64(cache.GetPinnedBytes())/float64(rowCount), "code-B/row")
 }
