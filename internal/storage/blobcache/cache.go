@@ -84,10 +84,14 @@ type Cache struct {
 	reads          *prometheus.CounterVec
 
 	pinBudget pinBudget
-	packLocks [packLockCount]sync.Mutex
+	// residentSlot makes MakeResident read one range at a time.
+	residentSlot chan struct{}
+	packLocks    [packLockCount]sync.Mutex
 
 	mutex                    sync.Mutex // guards the fields below, and the accounting fields of sharedFile
 	usedBytes, overflowBytes int64
+	// residentBytes is the size of the ranges that MakeResident has accepted.
+	residentBytes int64
 	// retiredFileCount counts the retired files that are still open.
 	retiredFileCount int
 	// capacityBytes is at most config.CapacityBytes.

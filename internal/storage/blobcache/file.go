@@ -165,6 +165,7 @@ func (c *Cache) releaseFile(shared *sharedFile, isSparse bool) bool {
 	if shared.referenceCount--; shared.referenceCount > 0 {
 		return false
 	}
+	shared.mapping.releaseResidentBytesLocked()
 	shared.mapping, shared.closedAt = nil, time.Now()
 	c.releaseOverflowLocked(shared)
 	if shared.isRetired {

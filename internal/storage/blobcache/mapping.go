@@ -20,6 +20,9 @@ type mapping struct {
 	pinned                         pinnedRanges
 	unregister                     func()
 	damageLogOnce                  sync.Once
+	// Cache.mutex guards these two.
+	residentBytes      int64
+	isBecomingResident bool
 
 	mutex sync.Mutex // guards fetches
 	// fetches holds the request of each block that is being fetched.

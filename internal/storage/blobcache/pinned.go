@@ -36,6 +36,7 @@ type pinnedRanges struct {
 // SetPinLimit sets the memory that PinRange may use, which is 0 otherwise. It must precede any call of PinRange.
 func (c *Cache) SetPinLimit(limitBytes int64) {
 	c.pinBudget.limitBytes, c.pinBudget.copySlots = limitBytes, make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+	c.residentSlot = make(chan struct{}, 1)
 }
 
 // GetPinnedBytes returns the memory of all pinned ranges, which is outside the Go heap.
