@@ -119,6 +119,11 @@ func (c *codeQuery) computeCentroidTerms(centroid []float32) centroidTerms {
 	if c.isInnerProduct {
 		squaredDistance = float64(vector.ComputeSquaredDistance(c.transformed, centroid))
 	}
+	return c.deriveTerms(base, squaredDistance)
+}
+
+// deriveTerms returns the terms of a centroid with the score base, at squaredDistance from the query.
+func (c *codeQuery) deriveTerms(base, squaredDistance float64) centroidTerms {
 	return centroidTerms{
 		base:          base,
 		roundingError: c.distanceError + relativeRoundingError*math.Abs(base) + c.transformError*(c.transformError+math.Sqrt(squaredDistance)),

@@ -46,6 +46,8 @@ const (
 	scanAllTiles scanMethod = iota
 	// gatherAllowedRows reads only the codes of the allowed rows.
 	gatherAllowedRows
+	// refineAllowedRows reads the resident records of the allowed rows of an Index, without a scan.
+	refineAllowedRows
 )
 
 // codeScan is the work of one search on one part that has 1-bit and 4-bit codes.
@@ -53,7 +55,7 @@ type codeScan struct {
 	scanTarget
 	scanSchedule
 	query codeQuery
-	// terms belong to the only list of an Index.
+	// terms belong to the only list of an Index. With lists, they have the widest margins of any, and no base.
 	terms centroidTerms
 	// listScores holds, for a full scan, a lower bound on the score of each list's centroid, or +Inf if the list is done.
 	listScores []float32
@@ -68,8 +70,9 @@ type scanTarget struct {
 	filter    rowFilter
 	method    scanMethod
 	// cost is in rows of a 1-bit scan.
-	cost      int
-	quantizer *quantizer
+	cost           int
+	quantizer      *quantizer
+	centroidBounds centroidBounds
 	// Either index or tiles is set.
 	index *Index
 	tiles []codeTile
@@ -78,6 +81,10 @@ type scanTarget struct {
 // chooseMethod selects the cheapest method, and sets its cost.
 func (c *codeScan) chooseMethod() {
 	filter, cost, gatherCost := &c.filter, c.filter.rowCount, gatherCostRatio*c.filter.allowedCount
+	if c.index != nil && gatherCost <= cost && gatherCostRatio*c.search.allowedCount <= maxUnsharedCost && c.index.hasResidentRecords() {
+		c.method, c.cost = refineAllowedRows, setupCost
+		return
+	}
 	if c.index != nil && !c.index.hasMappedCodes {
 		gatherCost = blockCostRatio * filter.allowedCount
 	}
@@ -136,7 +143,10 @@ func (c *codeScan) prepareQuery() bool {
 	if !c.query.prepareQuery(c.quantizer, query.Vector, needsTables, query.IsCopyLookup()) {
 		return false
 	}
-	if c.index != nil && !c.index.HasLists() {
+	if c.hasLists() {
+		c.centroidBounds = newCentroidBounds(&c.query, &c.index.listCentroids)
+		c.terms = c.query.deriveTerms(0, c.centroidBounds.maxSquaredDistance)
+	} else if c.index != nil {
 		c.terms = c.query.computeSecondBitTerms(c.index)
 		c.query.secondBits.SetCodes(c.query.bytes)
 	}
@@ -158,6 +168,7 @@ func runWholeScan(scans []*codeScan, scratch *scanScratch) {
 		for unit := range c.getUnitCount() {
 			scanUnit(scans, unit, scratch)
 		}
+	case c.method == refineAllowedRows: // planPart has read the records.
 	case c.index == nil:
 		c.gatherSetRows(scratch)
 	default:

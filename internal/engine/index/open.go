@@ -24,9 +24,11 @@ type Storage struct {
 
 // RecordFile reads the 4-bit records of an Index from a disk.
 type RecordFile interface {
-	// ReadRecords passes the index of each location and its verified record to visit, on the calling goroutine. The
-	// locations may be in other files of the same type, so that the reads of all parts of a search overlap.
+	// ReadRecords passes the index of each location and its verified record to visit, on the calling goroutine and in any
+	// order. The locations may be in other files of the same type, so that the reads of all parts of a search overlap.
 	ReadRecords(ctx context.Context, locations []RecordLocation, visit func(index int, record []byte)) error
+	// IsResident reports whether the records are probably in memory.
+	IsResident() bool
 }
 
 // RecordLocation identifies a record.
@@ -94,6 +96,13 @@ func (s *Storage) verifyCopy(used, source []byte) {
 	if s.Verify != nil && position < uintptr(len(s.Data)) {
 		s.Verify(int(position), used)
 	}
+}
+
+func (x *Index) hasResidentRecords() bool {
+	if x.storage.Records == nil {
+		return x.storage.Verify == nil
+	}
+	return x.storage.Records.IsResident()
 }
 
 // verifyCodes follows a scan of codes. It accepts a nil Index.

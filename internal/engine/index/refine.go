@@ -14,7 +14,7 @@ const (
 	// maxRoundLength bounds the reads between two checks for cancellation.
 	maxRoundLength = 4096
 	// scoredRecordCount records are scored together.
-	scoredRecordCount = 16
+	scoredRecordCount = 64
 	// prefetchedRecordCount covers the memory latency for records on the heap.
 	prefetchedRecordCount = 8
 )
@@ -22,7 +22,8 @@ const (
 // refinement is the part of a search that reads the 4-bit records of pending rows.
 type refinement struct {
 	// estimates predicts the distance of the last result, without reading a vector.
-	estimates nearestRows
+	estimates   nearestRows
+	allowedRows []scoredRow
 	// fileRows is parallel to locations.
 	fileRows  []scoredRow
 	locations []RecordLocation
@@ -96,19 +97,37 @@ func (s *search) refinePartPositions(ctx context.Context, partIndex int, positio
 
 // refineRows offers the 4-bit bounds of rows, which hold positions, to the candidates. It overwrites rows.
 func (s *search) refineRows(ctx context.Context, rows []scoredRow) error {
+	rows = slices.DeleteFunc(rows, func(row scoredRow) bool {
+		part := &s.parts[row.partIndex]
+		return part.IsExcluded != nil && part.IsExcluded(part.Index.getRow(row.row))
+	})
+	slices.SortFunc(rows, compareLocations)
+	return s.readRecords(ctx, rows)
+}
+
+func (s *search) refineAllowedRows(ctx context.Context, c *codeScan) error {
+	s.allowedRows = s.allowedRows[:0]
+	cursor := 0
+	for rows := c.filter.readBatch(&cursor, s.scratch.rows[:]); len(rows) > 0; rows = c.filter.readBatch(&cursor, s.scratch.rows[:]) {
+		for _, row := range rows {
+			s.allowedRows = append(s.allowedRows, scoredRow{partIndex: int32(c.partIndex), row: c.index.getPosition(row)})
+		}
+	}
+	return s.readRecords(ctx, s.allowedRows)
+}
+
+// readRecords is refineRows for rows that are not excluded, and are grouped by part.
+func (s *search) readRecords(ctx context.Context, rows []scoredRow) error {
 	if err := s.chargeWork(ctx, gatherCostRatio*len(rows)); err != nil {
 		return err
 	}
-	slices.SortFunc(rows, compareLocations)
 	heapRows := rows[:0]
 	s.fileRows, s.locations, s.records, s.recordPositions = s.fileRows[:0], s.locations[:0], s.records[:0], s.recordPositions[:0]
 	for _, row := range rows {
-		switch part := &s.parts[row.partIndex]; {
-		case part.IsExcluded != nil && part.IsExcluded(part.Index.getRow(row.row)):
-		case part.Index.storage.Records == nil:
+		if file := s.parts[row.partIndex].Index.storage.Records; file == nil {
 			heapRows = append(heapRows, row)
-		default:
-			s.fileRows, s.locations = append(s.fileRows, row), append(s.locations, RecordLocation{part.Index.storage.Records, row.row})
+		} else {
+			s.fileRows, s.locations = append(s.fileRows, row), append(s.locations, RecordLocation{file, row.row})
 		}
 	}
 	s.recordScan = nil
@@ -143,7 +162,7 @@ func (s *search) addRecord(row scoredRow) []byte {
 	return s.records[start:]
 }
 
-var recordIndexes = [scoredRecordCount]uint32{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
+var recordIndexes = appendSetBits(nil, getLowBits(scoredRecordCount), 0)
 
 // scoreRecords offers the rows of s.records to the candidates, and empties it.
 func (s *search) scoreRecords() {
@@ -153,13 +172,26 @@ func (s *search) scoreRecords() {
 	c, products := s.recordScan, s.scratch.products[:len(s.recordPositions)]
 	x, recordSize := c.index, c.quantizer.getRecordSize()
 	vector.ComputeNibbleProducts(products, c.query.bytes, s.records, recordSize, recordIndexes[:len(products)])
-	terms, listEnd := c.terms, uint32(0)
-	for index, position := range s.recordPositions {
-		if x.HasLists() && position >= listEnd {
-			listIndex := x.findList(position)
-			terms, listEnd = c.query.computeCentroidTerms(x.getCentroid(listIndex)), x.listEnds[listIndex]
+	terms, widestTerms, termsListIndex := c.terms, c.terms, -1
+	listIndexes, listScores := s.scratch.positions[:len(products)], s.scratch.products[scoredRecordCount:][:len(products)]
+	if x.HasLists() {
+		for index, position := range s.recordPositions {
+			listIndexes[index] = uint32(x.findList(position))
 		}
-		lower, upper := c.query.boundDistance(&terms, getRecordFactors(s.records, recordSize, uint32(index)), products[index])
+		c.centroidBounds.boundScores(listScores, listIndexes)
+	}
+	for index, position := range s.recordPositions {
+		factors := getRecordFactors(s.records, recordSize, uint32(index))
+		if x.HasLists() && int(listIndexes[index]) != termsListIndex {
+			// The 4-bit code of the centroid rejects most rows, and is an eighth of its size.
+			widestTerms.base = float64(listScores[index])
+			if lower, _ := c.query.boundDistance(&widestTerms, factors, products[index]); lower > s.candidates.getThreshold() {
+				continue
+			}
+			termsListIndex = int(listIndexes[index])
+			terms = c.query.computeCentroidTerms(x.getCentroid(termsListIndex))
+		}
+		lower, upper := c.query.boundDistance(&terms, factors, products[index])
 		if lower <= s.candidates.getThreshold() {
 			s.candidates.addRowLocked(c.partIndex, boundedRow{lower, upper, x.getRow(position)})
 			// This is one standard deviation above the estimate, or NaN, which addRow disregards.

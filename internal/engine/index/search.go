@@ -358,7 +358,10 @@ func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64)
 	if target.quantizer != nil {
 		scan := s.addScan(target)
 		if scan.chooseMethod(); scan.prepareQuery() {
-			if s.partScans[partIndex] = scan; scan.hasLists() {
+			if s.partScans[partIndex] = scan; scan.method == refineAllowedRows {
+				return s.refineAllowedRows(ctx, scan)
+			}
+			if scan.hasLists() {
 				return s.chargeWork(ctx, min(target.filter.allowedCount, target.filter.rowCount-target.filter.allowedCount))
 			}
 			return nil

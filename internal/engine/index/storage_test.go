@@ -24,6 +24,8 @@ type countingFile struct {
 	err       error
 }
 
+func (*countingFile) IsResident() bool { return false }
+
 func (*countingFile) ReadRecords(_ context.Context, locations []RecordLocation, visit func(int, []byte)) error {
 	for index, location := range locations {
 		file := location.File.(*countingFile)

@@ -167,6 +167,8 @@ func (r *Reader) getBytes(request *ValueRequest) []byte {
 type columnReader struct {
 	Reader
 	requests []ValueRequest
+	// indexes is parallel to requests, for callers that request only some of their values.
+	indexes []int
 }
 
 var columnReaderPool = sync.Pool{New: func() any { return new(columnReader) }}

@@ -2,10 +2,12 @@ package segment
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/engine/vector"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
@@ -14,11 +16,14 @@ const (
 	bytesPerRandomRead = 128 << 10
 	// residencyInterval is the least time between two sequential reads of the same records.
 	residencyInterval = 30 * time.Second
+	// residentBatchLength records are prefetched ahead, and their copies are timed together.
+	residentBatchLength = 16
 )
 
 // residentSource is a Source that can keep a range in spare memory.
 type residentSource interface {
 	MakeResident(position, length int64)
+	IsResident() bool
 }
 
 var _ residentSource = (*blobcache.File)(nil)
@@ -44,23 +49,63 @@ func (s *Indexed) newRecordFile(layout index.Layout) *recordFile {
 	return file
 }
 
+// IsResident implements index.RecordFile. Records without their own checksums cost more to verify than to avoid.
+func (f *recordFile) IsResident() bool {
+	source, isResidentSource := f.segment.file.source.(residentSource)
+	return isResidentSource && f.column == columnChecksummedRecord && source.IsResident()
+}
+
+func (f *recordFile) locateRecord(position uint32) extent {
+	return extent{f.position + int(position)*f.stride, f.stride}
+}
+
 // ReadRecords implements index.RecordFile.
 func (*recordFile) ReadRecords(ctx context.Context, locations []index.RecordLocation, visit func(int, []byte)) error {
 	r := acquireColumnReader(false)
 	defer r.releaseReader()
-	firstIndex := 0
-	for locationIndex, location := range locations {
-		file := location.File.(*recordFile)
-		if endIndex := locationIndex + 1; endIndex == len(locations) || locations[endIndex].File != location.File {
-			file.addReads(endIndex - firstIndex)
-			firstIndex = endIndex
+	r.indexes = r.indexes[:0]
+	for start, end := 0, 0; start < len(locations); start = end {
+		file := locations[start].File.(*recordFile)
+		for end < len(locations) && locations[end].File.(*recordFile) == file {
+			end++
 		}
-		r.requests = append(r.requests, ValueRequest{
-			Segment: file.segment, Column: file.column,
-			location: extent{file.position + int(location.Position)*file.stride, file.stride},
-		})
+		if file.addReads(end - start); file.IsResident() {
+			r.window = slices.Grow(r.window[:0], file.stride)[:file.stride]
+			start = file.copyResidentRecords(r.window, locations[:end], start, visit)
+		}
+		for ; start < end; start++ {
+			request := ValueRequest{Segment: file.segment, Column: file.column, location: file.locateRecord(locations[start].Position)}
+			r.requests, r.indexes = append(r.requests, request), append(r.indexes, start)
+		}
 	}
-	return r.VisitValues(ctx, r.requests, visit)
+	return r.VisitValues(ctx, r.requests, func(requestIndex int, record []byte) { visit(r.indexes[requestIndex], record) })
+}
+
+// copyResidentRecords visits the locations from start on, at a third of the cost of a Reader. It returns the index at which a
+// Reader must continue, because a record is absent or damaged, or because pages have left the page cache.
+func (f *recordFile) copyResidentRecords(buffer []byte, locations []index.RecordLocation, start int, visit func(int, []byte)) int {
+	file, prefetchedEnd := &f.segment.file, start
+	startTime, previousDuration := time.Now(), time.Duration(0)
+	for next := start; next < len(locations); next++ {
+		if (next-start)%residentBatchLength == 0 {
+			duration := time.Since(startTime)
+			if duration-previousDuration >= minDiskReadTime {
+				return next
+			}
+			for previousDuration = duration; prefetchedEnd < min(len(locations), next+2*residentBatchLength); prefetchedEnd++ {
+				vector.Prefetch(file.getUnverifiedBytes(f.locateRecord(locations[prefetchedEnd].Position)))
+			}
+		}
+		e := f.locateRecord(locations[next].Position)
+		if !file.hasExtent(e) {
+			return next
+		}
+		if copy(buffer, file.getUnverifiedBytes(e)); !f.segment.verifyValue(e.position, buffer) {
+			return next
+		}
+		visit(next, buffer[:len(buffer)-checksumSize])
+	}
+	return len(locations)
 }
 
 // addReads requests all records once their random reads may have cost as much as that.

@@ -53,6 +53,7 @@ func TestRecordsStayOnTheDiskAndTheirDamageIsRepaired(t *testing.T) {
 			}
 			expected, err := loaded.Search(t.Context(), request)
 			requireNoError(t, err)
+			synctest.Wait() // The records become resident.
 			start := bytes.Index(c.segmentBytes, []byte("LVIX"))
 			if isPaged := c.segmentBytes[start+4] > 1; isPaged != (clusterVersion == version.PagedIndexes) {
 				t.Errorf("cluster_version=%d: index_format=%d", clusterVersion, c.segmentBytes[start+4])

@@ -4,6 +4,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,6 +21,7 @@ type mapping struct {
 	pinned                         pinnedRanges
 	unregister                     func()
 	damageLogOnce                  sync.Once
+	isResident                     atomic.Bool
 	// Cache.mutex guards these two.
 	residentBytes      int64
 	isBecomingResident bool

@@ -14,6 +14,7 @@ func (m *mapping) MakeResident(position, length int64) {
 	}
 	m.releaseResidentBytesLocked()
 	if c.pinBudget.usedBytes.Load()+c.residentBytes+length > c.pinBudget.limitBytes {
+		m.isResident.Store(false)
 		return
 	}
 	c.residentBytes += length
@@ -28,12 +29,16 @@ func (m *mapping) MakeResident(position, length int64) {
 			}
 		}
 		<-c.residentSlot
+		m.isResident.Store(true)
 		c.mutex.Lock()
 		m.isBecomingResident = false
 		c.mutex.Unlock()
 		_ = reference.Close() // It returns no error.
 	})
 }
+
+// IsResident reports whether MakeResident has read its range, and has not refused it since.
+func (m *mapping) IsResident() bool { return m.isResident.Load() }
 
 // releaseResidentBytesLocked needs Cache.mutex.
 func (m *mapping) releaseResidentBytesLocked() {
