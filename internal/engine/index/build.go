@@ -211,9 +211,11 @@ func (b *builder) buildPartitioned(ctx context.Context) (*Index, error) {
 		return nil, err
 	}
 	x.computeListRadii()
-	if x.probeRowCounts, err = calibrateProbes(ctx, x, queries); err != nil || float64(x.probeRowCounts[0]) > maxProbedShare*float64(b.RowCount) {
+	probeRowCount, err := calibrateProbes(ctx, x, queries)
+	if err != nil || float64(probeRowCount) > maxProbedShare*float64(b.RowCount) {
 		return nil, err
 	}
+	x.probeRowCounts = [2]uint32{probeRowCount, probeRowCount}
 	return x, nil
 }
 

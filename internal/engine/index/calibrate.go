@@ -10,7 +10,7 @@ import (
 
 // See journal/decisions/search-ivf.md for the measurements behind these constants.
 const (
-	calibrationQueryCount = 256
+	calibrationQueryCount, calibratedResultCount = 256, 10
 	// calibratedListRecall is the share of true neighbours that must lie in the probed lists.
 	calibratedListRecall = 0.985
 	// maxProbedShare: an index whose neighbours are spread over more of its rows has one list, and second bits
@@ -26,9 +26,6 @@ const (
 	// from its neighbours. A duplicate shares the query's list, which a fresh query's neighbours need not.
 	duplicateCosine = 0.85
 )
-
-// calibratedCounts are the result counts for which an index stores the number of rows to probe.
-var calibratedCounts = [...]int{10, 100}
 
 // calibrationQuery is a row that was not used to train the centroids.
 type calibrationQuery struct {
@@ -82,16 +79,16 @@ func estimateProbedShare(q *quantizer, lists *listCentroids, sample []float32, s
 	return float64(computeQuantile(depths, sampleListRecall, len(sampleLists))) / float64(len(sampleLists))
 }
 
-// calibrateProbes returns, for each of calibratedCounts, how many rows a query must probe to reach
+// calibrateProbes returns how many rows a query must probe to reach
 // calibratedListRecall. It ranks neighbours by their 4-bit bounds in a scan of all lists, so it reads no
-// float32 vector. x.probeRowCounts must be the row count.
-func calibrateProbes(ctx context.Context, x *Index, queries []calibrationQuery) (probeRowCounts [len(calibratedCounts)]uint32, err error) {
+// float32 vector.
+func calibrateProbes(ctx context.Context, x *Index, queries []calibrationQuery) (probeRowCount uint32, _ error) {
 	listRowCounts := make([]int, x.listCount)
 	for listIndex := range listRowCounts {
 		list := x.getList(listIndex)
 		listRowCounts[listIndex] = list.end - list.start
 	}
-	var depths [len(calibratedCounts)][]int
+	var depths []int
 	var prepared codeQuery
 	state, encoder, allowed := new(search), newRowEncoder(x.quantizer), make([]uint64, (x.rowCount+63)/64)
 	for _, query := range queries {
@@ -101,24 +98,18 @@ func calibrateProbes(ctx context.Context, x *Index, queries []calibrationQuery) 
 		allowDistinctRows(allowed, x, encoder, query)
 		// The search reads float32 vectors only if a handful of rows is allowed; zeros then leave no bounds.
 		parts := []Part{{Index: x, AllowedBitmap: allowed, Fetch: func(context.Context, []uint32, []float32) error { return nil }}}
-		if err := state.collectCandidates(ctx, nil, Query{Space: x.space, Vector: query.values, Count: slices.Max(calibratedCounts[:])}, parts, infinity); err != nil {
-			return probeRowCounts, err
+		if err := state.collectCandidates(ctx, nil, Query{Space: x.space, Vector: query.values, Count: calibratedResultCount}, parts, infinity); err != nil {
+			return 0, err
 		}
 		if err := state.refinePendingRows(ctx, &state.estimates); err != nil {
-			return probeRowCounts, err
+			return 0, err
 		}
 		neighbors, precedingRowCounts := state.candidates.upperBounds.rows, countPrecedingRows(&prepared, &x.listCentroids, listRowCounts)
-		slices.SortFunc(neighbors, compareDistances)
-		for index, count := range calibratedCounts {
-			for _, neighbor := range neighbors[:min(count, len(neighbors))] {
-				depths[index] = append(depths[index], precedingRowCounts[x.findList(x.getPosition(neighbor.row))]+1)
-			}
+		for _, neighbor := range neighbors {
+			depths = append(depths, precedingRowCounts[x.findList(x.getPosition(neighbor.row))]+1)
 		}
 	}
-	for index := range probeRowCounts {
-		probeRowCounts[index] = uint32(computeQuantile(depths[index], calibratedListRecall, x.rowCount))
-	}
-	return probeRowCounts, nil
+	return uint32(computeQuantile(depths, calibratedListRecall, x.rowCount)), nil
 }
 
 // allowDistinctRows sets allowed to all rows except the query's own row and its duplicates.

@@ -11,7 +11,9 @@ const (
 	// maxCandidateCount, plus 4 per requested result, bounds the rows whose bounds a search stores. It is
 	// reached only if that many rows are within the 4-bit error of the last result. Further rows are deferred.
 	maxCandidateCount = 1 << 15
-	minPruneLength    = 1024
+	// maxPendingCount is the same bound for the rows that wait for their refinement.
+	maxPendingCount = 1 << 17
+	minPruneLength  = 1024
 )
 
 // boundedRow is a row whose distance is in [lower, upper].
@@ -36,15 +38,16 @@ type candidateSet struct {
 	mutex       sync.Mutex
 	upperBounds nearestRows
 	// rows holds lower bounds.
-	rows        []scoredRow
-	pruneLength int
+	rows                     []scoredRow
+	pruneLength, maxRowCount int
 	// deferred is indexed by part. It is nil until a row is deferred.
 	deferred []deferredRows
 }
 
 // reset empties the set. exactThreshold is the distance of the count-th of some allowed rows, or +Inf.
-func (c *candidateSet) reset(count int, minDistance, exactThreshold float64) {
+func (c *candidateSet) reset(count, maxRowCount int, minDistance, exactThreshold float64) {
 	c.upperBounds.reset(count)
+	c.maxRowCount = maxRowCount + 4*count
 	c.rows, c.pruneLength, c.minDistance = c.rows[:0], minPruneLength, minDistance
 	c.threshold.Store(math.Float64bits(exactThreshold))
 	c.deferred, c.hasFixedThreshold = nil, exactThreshold < infinity
@@ -90,7 +93,7 @@ func (c *candidateSet) addRowLocked(partIndex int, row boundedRow) {
 func (c *candidateSet) pruneRowsLocked() {
 	threshold := c.getThreshold()
 	c.rows = slices.DeleteFunc(c.rows, func(row scoredRow) bool { return row.distance > threshold })
-	if keptCount := maxCandidateCount + 4*c.upperBounds.capacity; len(c.rows) > keptCount {
+	if keptCount := c.maxRowCount; len(c.rows) > keptCount {
 		selectNearestRows(c.rows, keptCount)
 		for _, row := range c.rows[keptCount:] {
 			c.deferRowLocked(row)

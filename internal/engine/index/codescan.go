@@ -139,7 +139,7 @@ func (c *codeScan) hasLists() bool { return c.index != nil && c.index.HasLists()
 
 // prepareQuery transforms the query. It returns false if the codes cannot represent it.
 func (c *codeScan) prepareQuery() bool {
-	query, needsTables := &c.search.query, c.method == scanAllTiles || c.index != nil
+	query, needsTables := &c.search.query, c.method == scanAllTiles || c.method == gatherAllowedRows && c.index != nil
 	if !c.query.prepareQuery(c.quantizer, query.Vector, needsTables, query.IsCopyLookup()) {
 		return false
 	}
@@ -148,7 +148,9 @@ func (c *codeScan) prepareQuery() bool {
 		c.terms = c.query.deriveTerms(0, c.centroidBounds.maxSquaredDistance)
 	} else if c.index != nil {
 		c.terms = c.query.computeSecondBitTerms(c.index)
-		c.query.secondBits.SetCodes(c.query.bytes)
+		if needsTables {
+			c.query.secondBits.SetCodes(c.query.bytes)
+		}
 	}
 	return true
 }

@@ -59,8 +59,9 @@ const (
 
 type indexHeader struct {
 	Magic, Version, Space, Dimension, RowCount, ListCount uint32
-	ProbeRowCounts                                        [len(calibratedCounts)]uint32
-	InputScale, RowNorm                                   float64
+	// ProbeRowCounts is the result of calibrateProbes, twice. Only earlier releases use it, to order their scan.
+	ProbeRowCounts      [2]uint32
+	InputScale, RowNorm float64
 	// HasDistinctRows is the result of builder.hasDistinctRows, from version 3.
 	HasDistinctRows bool
 }

@@ -19,6 +19,7 @@ func compareDistances(a, b scoredRow) int {
 	return 0
 }
 
+//go:norace
 func compareLocations(a, b scoredRow) int {
 	return cmp.Compare(int64(a.partIndex)<<32|int64(a.row), int64(b.partIndex)<<32|int64(b.row))
 }

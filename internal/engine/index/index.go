@@ -22,9 +22,8 @@ type Index struct {
 	// hasMappedCodes is set if a scan reads Storage.Data, and must verify it afterwards.
 	hasMappedCodes bool
 	// copiedBytes is the size of the sections that Open has copied or derived.
-	copiedBytes int
-	// probeRowCounts holds, for each of calibratedCounts, the rows to scan for the calibrated recall.
-	probeRowCounts  [len(calibratedCounts)]uint32
+	copiedBytes     int
+	probeRowCounts  [2]uint32
 	listEnds        []uint32
 	rows, positions packedArray
 	// listRadii bounds the residual norms of each list. It is +Inf for a list with a row that is too large to encode.

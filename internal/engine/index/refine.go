@@ -11,8 +11,8 @@ const (
 	// The first round of a refinement reads minRoundLength records, and roundLengthPerResult for each result. It finds most
 	// of the result, which excludes most other pending rows. Each later round is roundGrowth times as long.
 	minRoundLength, roundLengthPerResult, roundGrowth = 32, 4, 4
-	// maxRoundLength bounds the reads between two checks for cancellation.
-	maxRoundLength = 4096
+	// maxReadCount bounds the reads between two checks for cancellation.
+	maxReadCount = 4096
 	// scoredRecordCount records are scored together.
 	scoredRecordCount = 64
 	// prefetchedRecordCount covers the memory latency for records on the heap.
@@ -37,7 +37,7 @@ type refinement struct {
 // first. That limit may fall meanwhile. The other rows stay pending.
 func (s *search) refinePendingRows(ctx context.Context, nearest *nearestRows) error {
 	getLimit := func() float64 { return min(nearest.limit, s.candidates.getThreshold()) }
-	for length := s.getFirstRoundLength(); len(s.pending.rows) > 0; length = min(roundGrowth*length, maxRoundLength) {
+	for length := s.getFirstRoundLength(); len(s.pending.rows) > 0; length = roundGrowth * min(length, len(s.pending.rows)) {
 		pendingCount := len(s.pending.rows)
 		if err := s.refineNearestRows(ctx, getLimit(), length); err != nil {
 			return err
@@ -52,7 +52,7 @@ func (s *search) refinePendingRows(ctx context.Context, nearest *nearestRows) er
 		}
 		s.pending.deferred[partIndex].bitmap = nil
 		filter, cursor := rowFilter{rowCount: s.filters[partIndex].rowCount, bitmap: deferred.bitmap}, 0
-		buffer := make([]uint32, maxRoundLength)
+		buffer := make([]uint32, maxReadCount)
 		for positions := filter.readBatch(&cursor, buffer); len(positions) > 0; positions = filter.readBatch(&cursor, buffer) {
 			if err := s.refinePartPositions(ctx, partIndex, positions); err != nil {
 				return err
@@ -63,7 +63,7 @@ func (s *search) refinePendingRows(ctx context.Context, nearest *nearestRows) er
 }
 
 func (s *search) getFirstRoundLength() int {
-	return min(minRoundLength+roundLengthPerResult*s.query.Count, maxRoundLength)
+	return min(minRoundLength+roundLengthPerResult*s.query.Count, maxReadCount)
 }
 
 // refineNearestRows refines about length of the pending rows whose lower bound is within limit, or all if they are fewer. It
@@ -102,7 +102,12 @@ func (s *search) refineRows(ctx context.Context, rows []scoredRow) error {
 		return part.IsExcluded != nil && part.IsExcluded(part.Index.getRow(row.row))
 	})
 	slices.SortFunc(rows, compareLocations)
-	return s.readRecords(ctx, rows)
+	for batch := range slices.Chunk(rows, maxReadCount) {
+		if err := s.readRecords(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *search) refineAllowedRows(ctx context.Context, c *codeScan) error {

@@ -234,10 +234,10 @@ func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, quer
 	if query.HasDistanceLimit {
 		s.nearest.limit = float64(query.DistanceLimit) - vector.GetDistanceOffset(query.Space)
 	}
-	s.candidates.reset(query.Count, minDistance, exactThreshold)
+	s.candidates.reset(query.Count, maxCandidateCount, minDistance, exactThreshold)
 	s.candidates.isCopyLookup = query.IsCopyLookup()
 	s.candidates.lowerThresholdLocked(s.nearest.limit)
-	s.pending.reset(max(query.Count, SmallResultCount), minDistance, exactThreshold)
+	s.pending.reset(max(query.Count, SmallResultCount), maxPendingCount, minDistance, exactThreshold)
 	s.pending.lowerThresholdLocked(s.nearest.limit)
 	s.estimates.reset(query.Count)
 	s.scannedRowCount.Store(0)

@@ -3,6 +3,8 @@ package index
 import "math/rand/v2"
 
 // partitionByDistance moves the rows whose distance is at most limit to the front, and returns their number.
+//
+//go:norace
 func partitionByDistance(rows []scoredRow, limit float64) (count int) {
 	for index := range rows {
 		if rows[index].distance <= limit {
@@ -14,6 +16,8 @@ func partitionByDistance(rows []scoredRow, limit float64) (count int) {
 }
 
 // selectNearestRows moves the count nearest rows to the front, in linear expected time (quickselect).
+//
+//go:norace
 func selectNearestRows(rows []scoredRow, count int) {
 	var random rand.PCG
 	for 0 < count && count < len(rows) {

@@ -106,8 +106,7 @@ func TestPagedFixtures(t *testing.T) {
 
 func TestSimilarRowsKeepTheWideMargin(t *testing.T) {
 	for _, similarRowStride := range []uint32{0, 64} {
-		data, random := *getUniformDataset(), rand.New(rand.NewPCG(1, 1))
-		data.vectors = slices.Clone(data.vectors)
+		data, random := newDataset("uniform", minPartitionedRowCount, 64, 0), rand.New(rand.NewPCG(1, 1))
 		for row := similarRowStride; row > 0 && int(row) < data.rowCount; row += similarRowStride {
 			copy(data.getVector(row), data.getVector(row/2+1))
 			addGaussian(random, data.getVector(row), 0.5)
@@ -124,7 +123,7 @@ func TestSimilarRowsKeepTheWideMargin(t *testing.T) {
 
 // Lists cross the boundaries of work units, and each search has scanned other lists before it joins the pass.
 func TestSharedPassOverListsVisitsEveryRowOnce(t *testing.T) {
-	data := newDataset("shifted_queries", unitRowCount+5000, 40, 8)
+	data := newDataset("shifted_queries", unitRowCount+5000, 24, 3)
 	part := data.buildIndexPart(t, collection.SpaceL2)
 	if !part.Index.HasLists() {
 		t.Fatal("the index has no lists")

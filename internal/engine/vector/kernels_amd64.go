@@ -78,6 +78,9 @@ func fillSignTablesAVX512(tables *byte, terms *float32, tableCount int, inverseS
 func listPositionsAVX512(positions *uint32, masks *uint64, wordCount int) (positionCount int)
 
 //go:noescape
+func listPositionsAVX2(positions *uint32, masks *uint64, wordCount int) (positionCount int)
+
+//go:noescape
 func scaleAndSubtractAVX2(destination *float32, values *float32, offsets *float32, count int, scale float32)
 
 //go:noescape

@@ -5402,6 +5402,56 @@ word_end:
 	VZEROUPPER
 	RET
 
+// func listPositionsAVX2(positions *uint32, masks *uint64, wordCount int) (positionCount int)
+// Requires: BMI, POPCNT
+TEXT ·listPositionsAVX2(SB), NOSPLIT, $0-32
+	MOVQ positions+0(FP), AX
+	MOVQ masks+8(FP), CX
+	XORQ DX, DX
+	XORQ BX, BX
+	MOVQ wordCount+16(FP), SI
+	CMPQ SI, $0x00000001
+	JL   word_end
+
+word:
+	MOVQ    (CX), DI
+	LEAQ    (AX)(DX*4), R8
+	POPCNTQ DI, R9
+	ADDQ    R9, DX
+
+store:
+	TZCNTQ DI, R9
+	ADDQ   BX, R9
+	MOVL   R9, (R8)
+	LEAQ   -1(DI), R9
+	ANDQ   R9, DI
+	TZCNTQ DI, R9
+	ADDQ   BX, R9
+	MOVL   R9, 4(R8)
+	LEAQ   -1(DI), R9
+	ANDQ   R9, DI
+	TZCNTQ DI, R9
+	ADDQ   BX, R9
+	MOVL   R9, 8(R8)
+	LEAQ   -1(DI), R9
+	ANDQ   R9, DI
+	TZCNTQ DI, R9
+	ADDQ   BX, R9
+	MOVL   R9, 12(R8)
+	LEAQ   -1(DI), R9
+	ANDQ   R9, DI
+	LEAQ   16(R8), R8
+	JNZ    store
+	ADDQ   $0x00000040, BX
+	ADDQ   $0x00000008, CX
+	SUBQ   $0x00000001, SI
+	CMPQ   SI, $0x00000001
+	JGE    word
+
+word_end:
+	MOVQ DX, positionCount+24(FP)
+	RET
+
 // func scaleAndSubtractAVX2(destination *float32, values *float32, offsets *float32, count int, scale float32)
 // Requires: AVX
 TEXT ·scaleAndSubtractAVX2(SB), NOSPLIT, $0-36

@@ -32,6 +32,7 @@ var (
 	scanSignBlocksAVX2x4         func(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
 	scanSignBlocksAVX512x4       func(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
 	fillSignTablesAVX512         func(tables *byte, terms *float32, tableCount int, inverseStep float32)
+	listPositionsAVX2            func(positions *uint32, masks *uint64, wordCount int) (positionCount int)
 	listPositionsAVX512          func(positions *uint32, masks *uint64, wordCount int) (positionCount int)
 	scaleAndSubtractAVX2         func(destination *float32, values *float32, offsets *float32, count int, scale float32)
 	applyRotationRoundAVX2       func(destination *float32, values *float32, signs *float32, count int)

@@ -3,6 +3,8 @@ package vector
 import (
 	"encoding/binary"
 	"math"
+
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // The 2-bit code with the least squared error for a unit Gaussian has the levels +-FirstBitLevel +-SecondBitLevel. Its
@@ -49,6 +51,8 @@ var nibblePairs = func() (pairs [256]nibblePair) {
 type ScaleRatios struct{ Sign, TwoBits float32 }
 
 // DeriveSecondBits writes to the start of record the second bits of row blockRow of the sign block, whose 4-bit code is nibbles.
+//
+//go:norace
 func DeriveSecondBits(record, block []byte, blockRow int, nibbles []byte) ScaleRatios {
 	var nibbleProduct, signProduct, outerProduct uint64
 	for ; len(nibbles) > 0; record, block, nibbles = record[8:], block[8*BlockRowCount:], nibbles[32:] {
@@ -71,17 +75,16 @@ func DeriveSecondBits(record, block []byte, blockRow int, nibbles []byte) ScaleR
 }
 
 // ComputeTwoBitScale returns the squared norm of residual divided by its product with its 2-bit code, or 0 for a norm of 0.
+//
+//go:norace
 func ComputeTwoBitScale(residual []float32) float32 {
 	squaredNorm := ComputeDotProduct(residual, residual)
 	boundary := math.Float32bits(float32(3 * nibbleStep * math.Sqrt(float64(squaredNorm)/float64(len(residual)))))
 	levels := [2]float32{FirstBitLevel + SecondBitLevel, FirstBitLevel - SecondBitLevel}
-	weighComponent := func(value float32) float32 {
-		magnitude := math.Float32bits(value) &^ (1 << 31)
-		return math.Float32frombits(magnitude) * levels[(magnitude-boundary)>>31]
-	}
 	var product float32
-	for ; len(residual) >= 4; residual = residual[4:] {
-		product += weighComponent(residual[0]) + weighComponent(residual[1]) + (weighComponent(residual[2]) + weighComponent(residual[3]))
+	for words := wire.CastFromBytes[uint32](wire.CastToBytes(residual)); len(words) >= 2; words = words[2:] {
+		first, second := words[0]&^(1<<31), words[1]&^(1<<31)
+		product += math.Float32frombits(first)*levels[(first-boundary)>>31] + math.Float32frombits(second)*levels[(second-boundary)>>31]
 	}
 	return squaredNorm / max(product, minQuantizedMagnitude)
 }
@@ -105,8 +108,10 @@ func (q *SecondBitQuery) SetCodes(codes []int8) {
 	checkLength(len(codes), PadDimension(len(codes)))
 	q.codes = append(q.codes[:0], codes...)
 	if activeInstructionSet == avx2 {
-		for index, code := range codes {
-			q.codes[index&^63|index&7<<3|index>>3&7] = code
+		for start := 0; start < len(codes); start += 8 {
+			source, column := (*[8]int8)(codes[start:]), (*[57]int8)(q.codes[start&^63|start>>3&7:])
+			column[0], column[8], column[16], column[24] = source[0], source[1], source[2], source[3]
+			column[32], column[40], column[48], column[56] = source[4], source[5], source[6], source[7]
 		}
 	}
 }

@@ -111,6 +111,8 @@ func (s *SignScan) testRows(blocks []byte) {
 func getSumIndex(row uint32) uint32 { return row&^63 | row&31<<1 | row>>5&1 }
 
 // GetProducts sets products[i] to the product of rows[i], which ScanBlocks has kept.
+//
+//go:norace
 func (s *SignScan) GetProducts(products []float32, rows []uint32) {
 	sums, step, offset := s.Sums, s.Tables.step, s.Tables.offset
 	products = products[:len(rows)]
@@ -140,21 +142,14 @@ func ListPositions(buffer []uint32, masks []uint64) []uint32 {
 	if len(masks) > 0 && activeInstructionSet == avx512 {
 		return buffer[:listPositionsAVX512(&buffer[0], &masks[0], len(masks))]
 	}
-	positionCount := 0
+	if len(masks) > 0 && activeInstructionSet == avx2 {
+		return buffer[:listPositionsAVX2(&buffer[0], &masks[0], len(masks))]
+	}
+	positions := buffer[:0]
 	for wordIndex, mask := range masks {
-		// Most words have under 4 bits. Writing 4 positions in any case saves a mispredicted branch.
-		base, output := uint32(wordIndex*BlockRowCount), buffer[positionCount:]
-		positionCount += bits.OnesCount64(mask)
-		for {
-			second := mask & (mask - 1)
-			third := second & (second - 1)
-			fourth := third & (third - 1)
-			output[3], output[2] = base+uint32(bits.TrailingZeros64(fourth)), base+uint32(bits.TrailingZeros64(third))
-			output[1], output[0] = base+uint32(bits.TrailingZeros64(second)), base+uint32(bits.TrailingZeros64(mask))
-			if mask, output = fourth&(fourth-1), output[4:]; mask == 0 {
-				break
-			}
+		for ; mask != 0; mask &= mask - 1 {
+			positions = append(positions, uint32(wordIndex*BlockRowCount+bits.TrailingZeros64(mask)))
 		}
 	}
-	return buffer[:positionCount]
+	return positions
 }

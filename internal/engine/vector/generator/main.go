@@ -37,6 +37,7 @@ func main() {
 	}
 	generateWideTables()
 	generatePositionList()
+	generateScalarPositionList()
 	// These kernels are bound by memory latency or are a small share of their caller, so AVX-512 CPUs
 	// run the AVX2 version too.
 	generateScaleAndSubtract()

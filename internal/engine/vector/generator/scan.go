@@ -408,3 +408,34 @@ func generatePositionList() {
 	Store(count, ReturnIndex(0))
 	emitReturn()
 }
+
+// generateScalarPositionList is generatePositionList for AVX2. The compiler's BSF is slow on AMD CPUs. Most words have
+// under 4 bits, so it writes 4 positions in any case, which saves a mispredicted branch.
+func generateScalarPositionList() {
+	declareFunction("listPositionsAVX2", "func(positions *uint32, masks *uint64, wordCount int) (positionCount int)")
+	positions, masks, count, base := loadParameter("positions"), loadParameter("masks"), GP64(), GP64()
+	XORQ(count, count)
+	XORQ(base, base)
+	emitLoop("word", loadParameter("wordCount"), 1, func() {
+		mask, output, bitCount := GP64(), GP64(), GP64()
+		MOVQ(formAddress(masks, 0), mask)
+		LEAQ(Mem{Base: positions, Index: count, Scale: 4}, output)
+		POPCNTQ(mask, bitCount)
+		ADDQ(bitCount, count)
+		Label("store")
+		for index := range 4 {
+			position, decremented := GP64(), GP64()
+			TZCNTQ(mask, position)
+			ADDQ(base, position)
+			MOVL(position.As32(), formAddress(output, 4*index))
+			LEAQ(formAddress(mask, -1), decremented)
+			ANDQ(decremented, mask)
+		}
+		LEAQ(formAddress(output, 16), output)
+		JNZ(LabelRef("store"))
+		advancePointers(blockRowCount, base)
+		advancePointers(8, masks)
+	})
+	Store(count, ReturnIndex(0))
+	RET()
+}
