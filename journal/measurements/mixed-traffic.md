@@ -19,7 +19,7 @@ The versions alternated, three times each.
 | Query nodes' CPU per answered query, with the writes, ms | 5.8; 4.7; 6.1 | 2.2; 2.3; 2.4 |
 
 Every run had a recall of 1.000 and no wrong answer. A p99 of 50 ms is not shown. `tools/large/mixed.sh` runs the size at which the regression was found,
-3.6 million rows at 1,300 queries/s; that size has not been measured again.
+3.6 million rows at 1,300 queries/s; see below.
 
 With 60,000 rows, `--distribution planted` and `embeddings` (a file of 20,000 rows) had a recall of 1.000, filtered and not, in one run each.
 
@@ -29,3 +29,18 @@ A profile of `e462288` had 11% in `push.Buffer.findBatch`. With 1,500 writes/s o
 
 The buffer dropped the *newest* batches once a collection had 4,096 entries. By the code, a view then waits 150 ms for a batch that never arrives, and searches all entries after
 each message meanwhile. The buffer now evicts the oldest entry, as it does at its limit of bytes. `TestEntryLimitKeepsTheNewestBatches` shows the drop; the effect on latency was not measured.
+
+## 3.6 million rows
+
+`tools/large/mixed.sh` on an idle VM with 32 vCPUs and AVX2 only. All nodes and the object store shared one disk, with 37 GB. The runs did not alternate, and their warm-ups differ.
+
+| Version | Run | Failed queries | Query p50; p99 ms | Write p99 ms | Query cores |
+|---|---|---|---|---|---|
+| `d32bbc6` | 20 s, 10 s after the load | 38% | 1,229; failed | 516 | 17.8 |
+| | 20 s, 15 s after a restart | 47% | 3,981; failed | 226 | 14.2 |
+| [Disk tier](../decisions/disk-tier.md) with all margins at 3.5, and an indexed `push.Buffer` | 30 s, 10 s after the load | 36%, none after 15 s | 41; failed | 242 | 11.7 |
+| | 20 s, 25 s after a restart | 1.0% | 15; 477 | 1,180 | 15.2 |
+| With the narrower margins and resident records | 30 s, 45 s after the load | 2.3% | 14; failed | 1,983 | 15.0 |
+
+In `d32bbc6`, 4-bit codes took 35% of the CPU time, and `findBatch` 9.5%. Single intervals of 5 s now have a p99 of 26 to 27 ms. The others coincide with writes that wait for up to seconds, presumably for the shared disk
+while the caches fill. That was not tested on separate disks. **A p99 of 50 ms over a whole run is not shown.**
