@@ -4,7 +4,40 @@
 
 After [rounds](rounds.md), a step still took 88% of the CPU time of `52382ff`, 117 allocations and 40 KB of disk writes. The targets are 55%, 40 and 27 KB.
 
-RESULT
+**All three are still missed:** a step takes 74% of that CPU time, 52 allocations and 30 KB.
+
+## Result
+
+`tools/peerbench/step_cost.py BINARY` on an idle 32-vCPU AMD EPYC VM, alternately. A trial lasts 47 s, not T1's 120 s. No run had an error or a wrong answer.
+
+| Version | Steps/s | CPU µs | Switches | Allocations | KB written | Query p50; p99 ms | Write p50; p99 ms |
+|---|---|---|---|---|---|---|---|
+| `52382ff` | 10,000 | 505, 493, 488 | 2.0 to 2.2 | 183, 186, 184 | 30 to 31 | 7; 31, 29, 19 | 7; 96, 108, 41 |
+| **With these changes** | 10,000 | **364, 353, 379** | 1.2 | 50, 53, 52 | 30 to 31 | 10; 24, 34, 31 | 11 to 12; 23, 144, 83 |
+| `52382ff`, once for 28 s | 16,000 | 439 | 0.9 | 156 | 32 | 12; 108 | 12; 110 |
+| With these changes, the same | 16,000 | 382 | 0.7 | 64 | 32 | 16; **156** | 16; 199 |
+
+The gain shrinks near saturation, where the old version batches by itself. **No higher passing rate was shown**; the disk slowed down during the last run.
+PostgreSQL was not measured again. Its [earlier](rounds.md#result) 1,189 µs give a ratio of 3.3. Creating the 4,000 collections took 0.9 to 1.0 s, against 0.6 to 0.7.
+
+The earlier 40 KB came from `/proc/PID/io`, which still reports 39 to 43. The device receives 30 KB from both versions, so nothing was gained there.
+
+At 100 steps/s on tmpfs, on 8 cores of a busy machine, the median query took 2.1, 2.2 and 1.9 ms, against 2.3, 4.1 and 1.8 for `52382ff`.
+The median write took 2.6, 2.6 and 2.3 ms, against 2.7, 5.0 and 2.3. That was before the direct writes and with a timer slack of 0.5 ms; 2 ms gave the same.
+
+### Other routes
+
+`--routes --collections 1000`: 64 requests in flight, one run each, on 8 cores of a machine with a load average above 100. A cell has CPU µs and p50 ms, routed and then unrouted.
+
+| Route | `52382ff` | `d32bbc6` | With these changes |
+|---|---|---|---|
+| `get_or_create` | 151, 4.4; 242, 5.1 | 149, 5.0; 229, 6.5 | 148, 5.3; 235, 6.2 |
+| Get by ID | 258, 4.7; 273, 4.3 | 198, 3.9; 252, 4.0 | 208, 4.0; 236, 4.1 |
+| Top 50 | 296, 4.8; 336, 4.4 | 289, 4.8; 368, 5.1 | 274, **5.6**; 392, **6.6** |
+| Upsert of 100 | 3,285, 35; 5,972, 51 | 3,230, 37; 5,215, 43 | 3,315, 36; 4,375, 41 |
+| Delete by ID | 312, 5.2; 359, 6.0 | 298, 4.9; 335, 5.4 | **440, 7.1**; 324, **6.5** |
+
+Closed loops gain almost nothing, and the bold cells were also worse in a second run. The delayed polls may explain the medians. The routed deletes overlap the flush of the upserts. Neither was isolated.
 
 ## What the traces showed
 

@@ -40,6 +40,12 @@ With either version on the disk, the probe's syncs took at most 10 ms until abou
 In the last run, the slowest syncs of the probe and of the WALs both came after about 29 s. Writeback on the host would explain that, but the host was not observed.
 The tail of the first row, which includes the queries, is not explained.
 
+## The device's counters
+
+Six later [runs](../decisions/step-cost.md#result) sampled `/proc/diskstats` every 5 s. In five, of both versions, the time spent in writes rose from 2 to 3 s per interval to 6 to 12 s
+for 10 to 15 s, after about 13 GB and at an unchanged 300 MB/s. Their write p99 was 41 to 144 ms. The sixth had no such phase, and 23 ms.
+Discards took under 0.3 s per interval, so the deletion of files is an unlikely cause.
+
 ## Conclusion
 
 - **The tail is not specific to the new code.** `52382ff` had the worst run, and one binary had both 25 and 157 ms. No code was changed.
