@@ -11,6 +11,8 @@ import (
 // See journal/decisions/search-ivf.md for the measurements behind these constants.
 const (
 	calibrationQueryCount, calibratedResultCount = 256, 10
+	// maxCalibrationRoundLength bounds the cost of rows that the 1-bit codes cannot tell apart.
+	maxCalibrationRoundLength = 512
 	// calibratedListRecall is the share of true neighbours that must lie in the probed lists.
 	calibratedListRecall = 0.985
 	// maxProbedShare: an index whose neighbours are spread over more of its rows has one list, and second bits
@@ -89,6 +91,7 @@ func calibrateProbes(ctx context.Context, x *Index, queries []calibrationQuery) 
 		listRowCounts[listIndex] = list.end - list.start
 	}
 	var depths []int
+	distantCount := 0
 	var prepared codeQuery
 	state, encoder, allowed := new(search), newRowEncoder(x.quantizer), make([]uint64, (x.rowCount+63)/64)
 	for _, query := range queries {
@@ -101,12 +104,20 @@ func calibrateProbes(ctx context.Context, x *Index, queries []calibrationQuery) 
 		if err := state.collectCandidates(ctx, nil, Query{Space: x.space, Vector: query.values, Count: calibratedResultCount}, parts, infinity); err != nil {
 			return 0, err
 		}
-		if err := state.refinePendingRows(ctx, &state.estimates); err != nil {
-			return 0, err
+		for length := state.getFirstRoundLength(); length <= maxCalibrationRoundLength; length *= roundGrowth {
+			if err := state.refineNearestRows(ctx, state.estimates.limit, length); err != nil {
+				return 0, err
+			}
 		}
 		neighbors, precedingRowCounts := state.candidates.upperBounds.rows, countPrecedingRows(&prepared, &x.listCentroids, listRowCounts)
 		for _, neighbor := range neighbors {
-			depths = append(depths, precedingRowCounts[x.findList(x.getPosition(neighbor.row))]+1)
+			depth := precedingRowCounts[x.findList(x.getPosition(neighbor.row))] + 1
+			if depths = append(depths, depth); float64(depth) > maxProbedShare*float64(x.rowCount) {
+				distantCount++
+			}
+		}
+		if float64(distantCount-1) > (1-calibratedListRecall)*float64(len(queries)*calibratedResultCount) {
+			return uint32(x.rowCount), nil // The other queries cannot bring the quantile below maxProbedShare.
 		}
 	}
 	return uint32(computeQuantile(depths, calibratedListRecall, x.rowCount)), nil
