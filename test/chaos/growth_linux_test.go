@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -55,15 +56,20 @@ func TestGrowthAndShrinkingFailNoRequest(t *testing.T) {
 	probes := stopProbes()
 	c.logEvent("probes: successes=%d longest_gap=%s", probes.successCount, probes.longestGap)
 	requireNoError(t, probes.getError())
-	// The clients also use collections that other clients have deleted.
+	c.runCommand("verify", seedsFlag, "--s3-endpoints="+c.getStoreEndpoint())
+	clients.stopClients()
 	outcomes, _ := clients.recorder.TakeProgress()
-	for outcome := range outcomes {
-		if outcome != "success" && outcome != "404" {
+	// The clients use collections that other clients have deleted, and their conditional writes conflict.
+	for label, count := range clients.finishAndCheck().ConditionalWrites {
+		if strings.HasSuffix(label, " 409") {
+			outcomes["409"] -= count
+		}
+	}
+	for outcome, count := range outcomes {
+		if count != 0 && outcome != "success" && outcome != "404" {
 			t.Errorf("outcomes=%v, expected no failed request", outcomes)
 		}
 	}
-	c.runCommand("verify", seedsFlag, "--s3-endpoints="+c.getStoreEndpoint())
-	clients.finishAndCheck()
 }
 
 func (c *cluster) waitForShardCount(expectedCount int) {

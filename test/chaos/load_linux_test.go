@@ -66,14 +66,14 @@ func (l *load) waitForSuccesses(count int) {
 
 // finishAndCheck stops the clients, compares the bucket with the manifests, reads everything from empty
 // caches, and checks the history.
-func (l *load) finishAndCheck() {
+func (l *load) finishAndCheck() history.Result {
 	l.stopClients()
 	l.requireExactBucket()
 	l.emptyQueryCaches()
-	l.checkHistory()
+	return l.checkHistory()
 }
 
-func (l *load) checkHistory() {
+func (l *load) checkHistory() history.Result {
 	ctx, cancel := context.WithTimeout(l.t.Context(), hangTimeout)
 	defer cancel()
 	if err := l.recorder.Audit(ctx); err != nil {
@@ -85,6 +85,7 @@ func (l *load) checkHistory() {
 	if result.ViolationCount > 0 {
 		l.t.Errorf("%d violations with -chaos.seed=%d:\n%s", result.ViolationCount, *seedFlag, strings.Join(result.Violations, "\n"))
 	}
+	return result
 }
 
 // emptyQueryCaches keeps only the log node's files of a server.
