@@ -47,16 +47,21 @@ var reference = collection.Reference{ID: collection.ID{1}, Tenant: "tenant", Dat
 
 // startShard creates the collection, and returns a selector with which every write conflicts.
 func startShard(t *testing.T) (context.Context, *shardclient.Client, Selector) {
-	log := statemachinetest.NewCluster(1, shard.NewService(shard.Config{}))
+	ctx, shards := startConfiguredShard(t, shard.Config{})
+	pattern, _ := filter.NewDocumentRegex([]byte("a+b"))
+	return ctx, shards, Selector{Filter: filter.AppendFilter(nil, pattern)}
+}
+
+func startConfiguredShard(t *testing.T, config shard.Config) (context.Context, *shardclient.Client) {
+	log := statemachinetest.NewCluster(1, shard.NewService(config))
 	t.Cleanup(log.Close)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	t.Cleanup(cancel)
 	shards := shardclient.NewClient(log)
-	pattern, _ := filter.NewDocumentRegex([]byte("a+b"))
 	if err := shards.CreateCollection(ctx, shardproto.CollectionSpec{Reference: reference}); err != nil {
 		t.Fatal(err)
 	}
-	return ctx, shards, Selector{Filter: filter.AppendFilter(nil, pattern)}
+	return ctx, shards
 }
 
 func TestAbandonedDeleteEndsItsReservation(t *testing.T) {

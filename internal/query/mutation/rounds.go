@@ -78,8 +78,21 @@ func (c *Coordinator) commitMutation(
 			return offsets, err
 		}
 		current.ReadOffset, current.isPrepared, current.isReserved = headOffset, true, duration > 0
-		isReservationHeld = current.isReserved
+		if isReservationHeld = current.isReserved; isReservationHeld {
+			c.includeDueExpiry(ctx, target.Collection, &current)
+		}
 	}
+}
+
+// includeDueExpiry logs an expiry that was due before the reservation of current, and advances ReadOffset past it.
+// The round's own read would otherwise log it, and conflict with it. A failure costs only that conflict.
+func (c *Coordinator) includeDueExpiry(ctx context.Context, reference collection.Reference, current *round) {
+	request := shardproto.TailRequest{Reference: reference, OmitManifest: true, OmitBatches: true, IsHint: true}
+	tail, _ := c.shards.ReadTail(ctx, request)
+	if tail.IsExpiryDue {
+		tail.HeadOffset, _ = c.readHeadOffset(ctx, reference, false)
+	}
+	current.ReadOffset = max(current.ReadOffset, tail.HeadOffset)
 }
 
 func (c *Coordinator) releaseReservation(ctx context.Context, reference collection.Reference, current *round) {

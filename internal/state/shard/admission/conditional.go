@@ -81,6 +81,8 @@ func (a *Admitter) admitPreparation(
 type reservation struct {
 	token              uint64
 	startTime, endTime statemachine.Time
+	// grantTime is when the appends that were admitted before the reservation have been proposed.
+	grantTime statemachine.Time
 	// resumeTime is when every append that the reservation delayed has asked again. The next reservation waits
 	// for it, unless it continues a series, so that reservations cannot starve the appends.
 	resumeTime statemachine.Time
@@ -129,6 +131,7 @@ func (t reservationTable) reserveCollection(
 		current.seriesEndTime = startTime + min(startTime-now, maxSeriesDuration)
 	}
 	t.removeExpiredSample(now)
+	current.grantTime = startTime
 	current.token, current.startTime, current.endTime = request.Token, now, startTime+statemachine.Time(
 		min(request.Reservation, MaxReservation),
 	)
