@@ -151,8 +151,10 @@ func TestSmallUploadsPassAQueueOfMediumOnes(t *testing.T) {
 		var path uploadPath
 		var uploads sync.WaitGroup
 		defer uploads.Wait()
+		var startedCount atomic.Int64
 		runUpload := func(byteCount int, duration time.Duration) {
 			_ = path.runUpload(t.Context(), byteCount, func() error {
+				startedCount.Add(1)
 				time.Sleep(duration)
 				return nil
 			})
@@ -164,6 +166,9 @@ func TestSmallUploadsPassAQueueOfMediumOnes(t *testing.T) {
 		startTime := time.Now()
 		if runUpload(300_000, time.Second); time.Since(startTime) > time.Second {
 			t.Errorf("duration=%s, expected no wait", time.Since(startTime))
+		}
+		if count := startedCount.Load(); count > 5 {
+			t.Errorf("started_count=%d, expected at most 4 medium uploads and the small one", count)
 		}
 	})
 }
