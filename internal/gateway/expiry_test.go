@@ -62,6 +62,7 @@ func TestPatchesAndDeletesCompleteWhileRecordsExpire(t *testing.T) {
 			s.requireResponse(owner.key, "POST", path+"/delete", `{"where":{"k":{"$ne":0}}}`, 200, `"deleted":1`)
 		}
 		s.log.SetInterceptor(nil)
+		time.Sleep(time.Second) // A canceled read of the last delete's change feed may still sleep in the interceptor.
 	})
 }
 
