@@ -22,8 +22,8 @@ PostgreSQL was not measured again. Its [earlier](rounds.md#result) 1,189 µs giv
 
 The earlier 40 KB came from `/proc/PID/io`, which still reports 39 to 43. The device receives 30 KB from both versions, so nothing was gained there.
 
-At 100 steps/s on tmpfs, on 8 cores of a busy machine, the median query took 2.1, 2.2 and 1.9 ms, against 2.3, 4.1 and 1.8 for `52382ff`.
-The median write took 2.6, 2.6 and 2.3 ms, against 2.7, 5.0 and 2.3. That was before the direct writes and with a timer slack of 0.5 ms; 2 ms gave the same.
+At 100 steps/s on tmpfs, alternately on 8 cores of a busy machine, the median query took 1.6, 2.5 and 1.9 ms, against 1.6, 1.8 and 2.3 for `52382ff`.
+The median write took 2.0, 3.4 and 2.5 ms, against 1.9, 2.2 and 3.2. The differences are within the noise.
 
 ### Other routes
 
