@@ -49,6 +49,8 @@ const (
 	// These bound the rows up to the end of an ordered page, and their sort keys.
 	maxOrderedRowCount = 1 << 20
 	maxSortKeyBytes    = 128 << 20
+	// A sort key has up to two bytes per byte of its values, and is copied once.
+	bufferBytesPerValueByte = 4
 )
 
 // CheckOrderedSize returns errcode.TooLarge if the rows up to the end of an ordered page exceed a limit.
@@ -182,7 +184,9 @@ type orderedPage struct {
 	meter *overload.Meter
 	// sortKeyBytes is an upper bound on the sort keys in rows. They are measured when their memory may exceed reservedBytes.
 	sortKeyBytes, reservedBytes int
-	err                         error
+	// bufferBytes covers the longest sort key so far, and its copy.
+	bufferBytes int
+	err         error
 }
 
 func newOrderedPage(order *Order, request *GetRequest, meter *overload.Meter) *orderedPage {
@@ -224,7 +228,7 @@ func (o *orderedPage) getOffsetBounds() (low, high collection.Offset) {
 
 // offerRow copies sortKey. It returns false if isAfterPage is true for it.
 func (o *orderedPage) offerRow(sortKey []byte, location rowLocation) bool {
-	const compareCost, sortCost, rowBytes = 30 * time.Nanosecond, 500 * time.Nanosecond, 128
+	const compareCost, sortCost = 30 * time.Nanosecond, 500 * time.Nanosecond
 	if o.isAfterPage(sortKey) {
 		return false
 	}
@@ -234,14 +238,41 @@ func (o *orderedPage) offerRow(sortKey []byte, location rowLocation) bool {
 	}
 	o.rows.addValue(orderedRow{bytes.Clone(sortKey), location})
 	o.sortKeyBytes += len(sortKey)
-	if o.err = o.meter.Charge(sortCost); o.err != nil || o.sortKeyBytes+rowBytes*len(o.rows.values) <= o.reservedBytes {
-		return true
+	if o.err = o.meter.Charge(sortCost); o.err == nil {
+		o.err = o.reserveMemory()
+	}
+	return true
+}
+
+// prepareSortKey precedes Order.appendFields, so that a request holds no long sort key while it waits for memory.
+func (o *orderedPage) prepareSortKey(stored *storedRow) error {
+	metadataBytes := len(stored.values[segment.ColumnMetadata]) + sumPatchBytes(stored.patches)
+	if o.err != nil || bufferBytesPerValueByte*len(o.Keys)*metadataBytes <= overload.SmallAllocationBytes {
+		return o.err
+	}
+	valueBytes := 0
+	for index := range o.Keys {
+		if key := &o.Keys[index]; key.Source == OrderByMetadata {
+			valueBytes += len(findScalar(stored.getMetadata(), key.MetadataKey))
+		}
+	}
+	o.bufferBytes = max(o.bufferBytes, bufferBytesPerValueByte*valueBytes)
+	if o.err = o.reserveMemory(); o.err == nil {
+		o.err = o.meter.Charge(time.Duration(valueBytes) * time.Nanosecond)
+	}
+	return o.err
+}
+
+func (o *orderedPage) reserveMemory() error {
+	const rowBytes = 128
+	if o.bufferBytes+o.sortKeyBytes+rowBytes*len(o.rows.values) <= o.reservedBytes {
+		return nil
 	}
 	o.sortKeyBytes = sumSortKeyBytes(o.rows.values)
 	// rows holds at most twice the rows of the page.
-	o.err = CheckOrderedSize(0, o.sortKeyBytes/2)
-	if neededBytes := 2 * (o.sortKeyBytes + rowBytes*len(o.rows.values)); o.err == nil && neededBytes > o.reservedBytes {
-		o.err, o.reservedBytes = o.meter.ReserveMemory(neededBytes-o.reservedBytes), neededBytes
+	err := CheckOrderedSize(0, o.sortKeyBytes/2)
+	if neededBytes := o.bufferBytes + 2*(o.sortKeyBytes+rowBytes*len(o.rows.values)); err == nil && neededBytes > o.reservedBytes {
+		err, o.reservedBytes = o.meter.ReserveMemory(neededBytes-o.reservedBytes), neededBytes
 	}
-	return true
+	return err
 }

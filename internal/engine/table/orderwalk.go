@@ -69,6 +69,9 @@ func (w *orderedWalk) scanAndOfferRows(ctx context.Context, rows *rowSet) error 
 
 func (w *orderedWalk) readAndOfferRows(ctx context.Context, rows iter.Seq[uint32]) error {
 	return w.part.scanRows(ctx, &w.s.reader, rows, w.page.getColumns(), func(row uint32, stored *storedRow) error {
+		if err := w.page.prepareSortKey(stored); err != nil {
+			return err
+		}
 		w.offerRow(w.page.appendFields(w.sortKey[:0], w.part, row, stored), row)
 		return w.page.err
 	})

@@ -83,13 +83,14 @@ func (g Group) CountValues(ctx context.Context, request *CountValuesRequest) (_ 
 	counter, isReserved := valueCounter{rowCounts: map[string]*int{}}, false
 	var value record.Value
 	err = g.visitMetadata(ctx, &request.Selector, func(metadata record.PatchedMetadata) error {
-		if !isReserved && counter.getMemoryBytes() > overload.SmallAllocationBytes {
+		scalar := findScalar(metadata, request.Key)
+		if !isReserved && counter.getMemoryBytes()+len(scalar) > overload.SmallAllocationBytes {
 			isReserved = true
 			if err := overload.GetMeter(ctx).ReserveMemory(MaxValueCounterBytes); err != nil {
 				return err
 			}
 		}
-		value = filter.AppendCanonicalValue(value[:0], findScalar(metadata, request.Key))
+		value = filter.AppendCanonicalValue(value[:0], scalar)
 		return counter.addRows(value, 1)
 	})
 	if err != nil {
