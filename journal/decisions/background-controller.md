@@ -30,6 +30,9 @@ Each row is one run on an idle 32-vCPU AMD EPYC, with files in tmpfs. Cells have
 | And the [target for requests in progress](load-controller.md#requests-in-progress) | 38; 3.0 | 35; 3.0 | 70; 3.7 | 582; 4.6 |
 | And newest first from a wait of 15 ms | 30; 2.9 | 24; 2.8 | 393; 3.4 | 315; 4.8 |
 
+The [repeated comparison](../../docs/performance.md#overload) also includes other changes to the request path. Its p99 at 3C did not improve. 3C is now only a little above saturation, so the
+burst period, with waits of up to 1 s, probably fell into the measured seconds: two runs had no refusal in the first 3 s. A higher load was not run.
+
 Traces and `perf` on a busy machine show what remains:
 
 1. **The collections outgrow the benchmark's heap budget of 1,800 MiB** after about 35 s. Loads of evicted collections then took 10% of the CPU, garbage collection 8%, and page faults and the release of
