@@ -101,6 +101,9 @@ func (m *machine) recordHeartbeatLocked(message heartbeat, now statemachine.Time
 		message.Statistics = nil
 	}
 	if lag := m.observations.heartbeats[message.Node.Name].Sequence - message.Sequence; lag == 0 || lag > maxOvertakingCount {
+		if message.SlowCause != "" && m.observations.heartbeats[message.Node.Name].SlowCause == "" {
+			m.observations.nextLayoutTime = now
+		}
 		m.observations.heartbeats[message.Node.Name] = receivedHeartbeat{heartbeat: message, receiveTime: now}
 	}
 	return nil
