@@ -45,6 +45,8 @@ type shardHistory struct {
 	warmUpStartTime statemachine.Time
 	// previousLeader still has most of the shard in its disk cache.
 	previousLeader string
+	// substitute holds the replica of evacuatedNode, which gets it back if it returns: its disk has most of the shard.
+	evacuatedNode, substitute string
 	// nextHandoverTime is the earliest time of a handover for balance, and nextMoveTime that of a move to another cell.
 	nextHandoverTime, nextMoveTime statemachine.Time
 }

@@ -169,6 +169,8 @@ type draftNode struct {
 	isCongested       bool
 	// handoverCount is the number of shards for which the node is warming up.
 	handoverCount int
+	// incomingCount is the number of replicas that are moving to the node.
+	incomingCount int
 	// isReserved keeps a successor out of the cells until its predecessor is dead or has returned.
 	isReserved bool
 }

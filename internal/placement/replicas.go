@@ -7,8 +7,9 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// maxMovingShardCount bounds the shards of one cell that are moving when another move starts, because each move
-// transfers a snapshot. Moves off dead and draining nodes are not limited.
+// maxMovingShardCount bounds the shards that are moving when another move starts, because each move transfers a
+// snapshot. It applies to each receiver, and to each group of as many nodes of a cell as a shard has replicas. Moves off
+// dead and draining nodes are not limited.
 const maxMovingShardCount = 2
 
 // getWeight returns 0 for the system shard and an unused one, and otherwise 1.
@@ -26,6 +27,9 @@ func (s *draftShard) appendReplica(node *draftNode) {
 
 // replaceReplica puts destination last, so that the standby succeeds a replaced leader.
 func (s *draftShard) replaceReplica(source, destination *draftNode) {
+	if source.Name == s.substitute || destination.Name == s.evacuatedNode {
+		s.evacuatedNode, s.substitute = "", ""
+	}
 	if source == s.target[0] {
 		s.previousLeader = source.Name
 	}
@@ -72,10 +76,18 @@ func (s *draftShard) selectEligibleDestination(nodes []*draftNode, source *draft
 }
 
 func (d *draft) moveReplicas() {
-	movingCounts := map[CellID]int{}
+	movingCounts, cellWidths := map[CellID]int{}, make(map[CellID]int, len(d.cells))
+	for _, cell := range d.cells {
+		cellWidths[cell.id] = len(cell.nodes) / d.replicationFactor
+	}
 	countMove := func(shard *draftShard) {
 		for _, id := range shard.listCells() {
 			movingCounts[id]++
+		}
+		for _, node := range shard.target {
+			if !shard.hasVoter(node) {
+				node.incomingCount++
+			}
 		}
 	}
 	for _, shard := range d.shards {
@@ -89,9 +101,15 @@ func (d *draft) moveReplicas() {
 		}
 	}
 	isMovable := func(shard *draftShard) bool {
-		return shard.isConverged() && !slices.ContainsFunc(shard.listCells(), func(id CellID) bool { return movingCounts[id] >= maxMovingShardCount })
+		isBusy := func(id CellID) bool { return movingCounts[id] >= maxMovingShardCount*max(1, cellWidths[id]) }
+		return shard.isConverged() && !slices.ContainsFunc(shard.listCells(), isBusy)
 	}
 	for _, cell := range d.cells {
+		for _, shard := range cell.shards {
+			if shard.substitute != "" && isMovable(shard) && shard.returnReplica(cell) {
+				countMove(shard)
+			}
+		}
 		for moved := cell.improveReplicas(isMovable); moved != nil; moved = cell.improveReplicas(isMovable) {
 			countMove(moved)
 		}
@@ -140,15 +158,18 @@ func (s *draftShard) evacuateReplica(nodes []*draftNode) {
 		}
 		if destination != nil {
 			s.replaceReplica(source, destination)
+			if source.MayReturn {
+				s.evacuatedNode, s.substitute = source.Name, destination.Name
+			}
 			return
 		}
 	}
 }
 
-// cancelEvacuation ends a copy to another cell if the replica's node has returned, and is still a voter.
+// cancelEvacuation ends a copy to a substitute or to another cell if the replica's node has returned, and is still a voter.
 func (s *draftShard) cancelEvacuation(nodes []*draftNode) {
 	copyIndex := slices.IndexFunc(s.target, func(node *draftNode) bool {
-		return node.cellID != s.cellID && !s.hasVoter(node)
+		return (node.cellID != s.cellID || node.Name == s.substitute) && !s.hasVoter(node)
 	})
 	if copyIndex < 0 {
 		return
@@ -159,6 +180,28 @@ func (s *draftShard) cancelEvacuation(nodes []*draftNode) {
 			return
 		}
 	}
+}
+
+// returnReplica undoes a completed evacuation if its node is available in cell, and reports whether it did.
+func (s *draftShard) returnReplica(cell *draftCell) bool {
+	source, destination := findNode(s.target, s.substitute), findNode(cell.nodes, s.evacuatedNode)
+	if source == nil || destination == nil || !destination.isAvailable() || slices.Contains(s.target, destination) {
+		return false
+	}
+	keepsZones := s.countZonePeers(destination, source) <= s.countZonePeers(source, source)
+	if !keepsZones || destination.incomingCount >= maxMovingShardCount || !s.canMoveReplica(source) {
+		return false
+	}
+	s.replaceReplica(source, destination)
+	return true
+}
+
+// findNode returns nil if nodes lacks name.
+func findNode(nodes []*draftNode, name string) *draftNode {
+	if index := slices.IndexFunc(nodes, func(node *draftNode) bool { return node.Name == name }); index >= 0 {
+		return nodes[index]
+	}
+	return nil
 }
 
 // improveReplicas makes the one move that most improves zone diversity, or else brings a shard closest to its cell,
@@ -176,7 +219,7 @@ func (c *draftCell) improveReplicas(isMovable func(*draftShard) bool) *draftShar
 		// Followers win ties, because a leader's move empties caches.
 		for _, source := range slices.Backward(shard.target) {
 			destination := shard.selectDestination(c.nodes, source)
-			if destination == nil || !shard.canMoveReplica(source) {
+			if destination == nil || destination.incomingCount >= maxMovingShardCount || !shard.canMoveReplica(source) {
 				continue
 			}
 			zoneGain, cellGain := shard.countZonePeers(source, source)-shard.countZonePeers(destination, source), 0

@@ -149,7 +149,7 @@ func (c *cluster) startHosts() {
 			return connection, nil
 		},
 	}
-	c.initial = membership.InitialCluster{ShardCount: c.ShardCount, ReplicationFactor: c.ReplicationFactor}
+	c.initial = membership.InitialCluster{ShardCount: c.ShardCount, ReplicationFactor: c.ReplicationFactor, CellSize: c.CellSize}
 	for index := range c.LogNodeCount {
 		name := fmt.Sprintf("%s-%d", membership.RoleLog, index)
 		c.initial.LogNodes = append(c.initial.LogNodes, membership.Node{Name: name, Address: name + rpcPort, Zone: name})

@@ -17,7 +17,7 @@ func TestDefaultReplacementUnderFaults(t *testing.T) {
 	runSeeds(t, 1, requiredCounters, func(t *testing.T, seed uint64, totals *counters) {
 		random := rand.New(rand.NewPCG(seed, 3))
 		checkSimulation(t, seed, random, totals, func(selected *scenario) {
-			selected.ReplacementDelay = 0
+			selected.ReplacementDelay, selected.CellSize = 0, pickValue(random, 0, 9)
 			selected.LogNodeCount = max(selected.LogNodeCount, selected.ReplicationFactor+1)
 			selected.LongOutage = 13*time.Second + time.Duration(random.Int64N(int64(12*time.Second)))
 			selected.timing = timing{30 * time.Second, time.Second, longTiming.ThinkTime}

@@ -12,6 +12,8 @@ import (
 // traffic cause flushes, merges, splits, truncation, snapshots, eviction and backpressure.
 type scenario struct {
 	LogNodeCount, ReplicationFactor, ShardCount, QueryNodeCount, CompactorCount int
+	// CellSize is 0 for the default.
+	CellSize int
 	// With HasServers, each log node is a server with all roles, and PoolCount servers replace the query nodes and compactors.
 	HasServers bool
 	PoolCount  int

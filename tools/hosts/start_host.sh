@@ -3,7 +3,7 @@
 #
 # Usage: start_host.sh HOST DATA_DIRECTORY OUTPUT_DIRECTORY
 # Required: LOGVEC_BINARY, LOGVEC_CREDENTIALS_DIR, and the host lists SERVER_HOSTS (the founders) and STORE_HOSTS.
-# Optional: POOL_HOSTS, SERVER_FLAGS, POOL_FLAGS, LISTEN_HOST, and RPC_PORT, which the HTTP and metrics ports follow.
+# Optional: POOL_HOSTS, SERVER_FLAGS, POOL_FLAGS, LISTEN_HOST, and RPC_PORT, which the HTTP, metrics and query ports follow.
 set -eu
 host=$1 data_directory=$2 output_directory=$3
 listen_host=${LISTEN_HOST:-0.0.0.0} rpc_port=${RPC_PORT:-7000}
@@ -34,6 +34,7 @@ LOGVEC_S3_ENDPOINTS=$(join_hosts "$STORE_HOSTS" "http://%h:$rpc_port")
 export LOGVEC_SEEDS LOGVEC_S3_ENDPOINTS
 zone=$(join_hosts "$SERVER_HOSTS ${POOL_HOSTS:-}" "%h %z" | tr , '\n' | awk -v host="$host" '$1 == host { print $2 }')
 server_flags=(--name "$host" --zone "$zone" --data-dir "$data_directory" --listen "$listen_host:$rpc_port"
+  --query-listen "$listen_host:$((rpc_port + 3))"
   --advertise "$host:$rpc_port" --http-listen "$listen_host:$((rpc_port + 1))" --metrics-listen "$metrics_address")
 if has_role "$STORE_HOSTS"; then
   start_process logvec "$LOGVEC_BINARY" objectstore --data-dir "$data_directory" --listen "$listen_host:$rpc_port"

@@ -18,7 +18,9 @@ type InitialCluster struct {
 	ShardCount int
 	// ReplicationFactor is 3 or 5, or 1 for tests. The default is 3, or 1 with fewer than three nodes.
 	ReplicationFactor int
-	// CellSize is the number of log nodes per cell. The default is ReplicationFactor.
+	// CellSize is the number of log nodes per cell. The default is ReplicationFactor. 9 lowers the peak latency and
+	// link load after a loss, but costs about 17% more CPU and raises the usual p99. Choose it if links limit the
+	// servers (journal/decisions/cell-size.md).
 	CellSize int
 }
 
