@@ -34,6 +34,17 @@ func TestRelievedNodeGetsItsLoadBackWhenAPeerFails(t *testing.T) {
 	}
 }
 
+func TestRecoveredNodeLosesItsBackoffWhileAPeerIsDown(t *testing.T) {
+	stalledIndexes := []int{0}
+	c := newStallingCluster(t, 3, 3, &stalledIndexes)
+	c.runPlans(10 * time.Second)
+	stalledIndexes = nil
+	c.stopNode(1)
+	if c.runPlans(20 * time.Second); c.countRelievedNodes() != 0 || c.sumRates(2) > 18*shardRate {
+		t.Errorf("backoffs=%v, and the survivors have rates %.0f and %.0f", c.layout.Backoffs, c.sumRates(0), c.sumRates(2))
+	}
+}
+
 func TestRelievedNodeStaysRelievedAfterALeaderChange(t *testing.T) {
 	c := newStallingCluster(t, 3, 3, &[]int{0})
 	c.runPlans(10 * time.Second)

@@ -185,9 +185,10 @@ func (b *leaderBalancer) canHandOver(index int) bool {
 func (s *draftShard) canBeLedBy(node *draftNode) bool { return node.isAvailable() && s.hasVoter(node) }
 
 // isHandoverUrgent reports whether a warm-up would cost more than it saves: the preferred leader is slow, or so
-// overloaded that a slow successor is better.
+// overloaded that a slow successor is better, or it carries the load of a replica that is down.
 func (s *draftShard) isHandoverUrgent(successor *draftNode) bool {
-	return s.target[0].IsSlow && s.hasHealthyMajority() || successor.IsSlow
+	hasInheritedLoad := s.getLeaderRank(s.target[0]) == 0 && countMatches(s.target, (*draftNode).mayBeLive) < len(s.target)
+	return s.target[0].IsSlow && s.hasHealthyMajority() || successor.IsSlow || hasInheritedLoad
 }
 
 func (s *draftShard) canWarmUpOn(node *draftNode) bool {

@@ -68,7 +68,8 @@ func (c *modelCluster) runPlans(duration time.Duration) (hasChanged bool) {
 			c.replicaMoveCount += countMatches(target, func(name string) bool { return !slices.Contains(previous, name) })
 			if target[0] != previous[0] {
 				c.handoverCount++
-				if len(previous) > 1 && target[0] != previous[1] && next.Backoffs[previous[0]].Level+next.Backoffs[target[0]].Level == 0 {
+				isUrgent := next.Backoffs[previous[0]].Level+next.Backoffs[target[0]].Level > 0
+				if len(previous) > 1 && target[0] != previous[1] && !isUrgent && !isDown[previous[1]] {
 					c.Fatalf("shard=%d moved from %v to a leader that was not its standby: %v", id, previous, target)
 				}
 			}
