@@ -64,8 +64,27 @@ var mutations = []mutation{
 	{"orphan_sweep", "compactor/sweep.go", []string{"if len(objects) > 0 {", "if false {"}},
 }
 
-// writeOverlay writes the mutated file, and returns the path for "go build -overlay".
+// preparations holds, by the name of a mutation, a harmless change of another file that sends the traffic through the mutated code.
+var preparations = map[string]mutation{
+	"sync_before_acknowledgment": {path: "log/multiraft/steady_state.go", replacements: []string{"return r.handleSteadyAppend(m)", "return false"}},
+}
+
+// writeOverlay writes the mutated files, and returns the path for "go build -overlay".
 func (m mutation) writeOverlay(t *testing.T) string {
+	mutatedPaths := jsonObject{}
+	m.writeFile(t, mutatedPaths)
+	if preparation, exists := preparations[m.name]; exists {
+		preparation.writeFile(t, mutatedPaths)
+	}
+	overlayPath := filepath.Join(t.TempDir(), "overlay.json")
+	overlay, err := json.Marshal(jsonObject{"Replace": mutatedPaths})
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
+}
+
+// writeFile writes the mutated file, and adds it to mutatedPaths under the original's path.
+func (m mutation) writeFile(t *testing.T, mutatedPaths jsonObject) {
 	originalPath, err := filepath.Abs(filepath.Join("../../internal", m.path))
 	requireNoError(t, err)
 	original, err := os.ReadFile(originalPath)
@@ -77,12 +96,9 @@ func (m mutation) writeOverlay(t *testing.T) string {
 		}
 		source = strings.Replace(source, m.replacements[index], m.replacements[index+1], 1)
 	}
-	mutatedPath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
-	overlay, err := json.Marshal(jsonObject{"Replace": jsonObject{originalPath: mutatedPath}})
-	requireNoError(t, err)
+	mutatedPath := filepath.Join(t.TempDir(), "mutated.go")
 	requireNoError(t, os.WriteFile(mutatedPath, []byte(source), 0o600))
-	requireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	return overlayPath
+	mutatedPaths[originalPath] = mutatedPath
 }
 
 func requireNoError(t *testing.T, err error) {
