@@ -165,6 +165,24 @@ A diverged replica now suspends deletions until its directory is emptied.
 
 **Test.** `TestSupersededDiskKeepsTheLostWrite` fails without the fix. The script's case passed three of three runs.
 
+## A snapshot preceded the first answer of the poll
+
+**Symptom.** `TestLastOfTheLatestDisksKeepsTheLostWrite/last_replica_returned` failed 7 of 210 runs. The last holder lost the acknowledged write, and reported nothing.
+
+**Cause.** Its replica had been moved away and back, so the leader sent a snapshot for a new replica ID. Only `HoldsLostEntries` refused such a snapshot. That flag is not stored,
+and each start derives it from the answers to its poll. In the failing runs the holder restarted, and the leader added a learner for the new process and installed its snapshot 50 ms later, before the poll had set the flag.
+This file had listed the race as open and never observed.
+
+**Fix.** An unconfirmed replica refuses a snapshot for a later replica ID until the sender has answered its current round, with a configuration that has the removal.
+The other members get one election timeout to answer. A refusal also polls the sender, which the replica's configuration may lack.
+
+**Tests.** `TestSnapshotBeforeTheFirstPollAnswerKeepsTheLostWrite` forces the order by failing the polls. `TestUnreachableVoterDelaysASuccessorSnapshotByOneElectionTimeout` bounds the delay.
+Each failed 20 of 20 runs without the fix, and passed 20 of 20 with it. The flaky test is unchanged, and passed 200 of 200 runs.
+
+**Cost.** A refused snapshot is retried after 0.5 s. An unreachable member extends the refusal to 0.6 s.
+
+**Rejected.** Storing the flag, because that misses the first start on the latest disk. Waiting for a complete round, because that blocks the replacement of a failed voter.
+
 ## What remains
 
 Since the [start gate](../decisions/start-gate.md), all of this needs a shard that has served on the earlier disks: after a loss that no record covers, or after the operator's override. `--commit-record-sync` excludes the former.
@@ -174,5 +192,5 @@ Since the [start gate](../decisions/start-gate.md), all of this needs a shard th
 - **Fewer than a majority of the latest disks return** (`--case minority`). They lose the entries whose commit index they have not stored. No fix is possible, by the argument about the first disk above.
 - **The evidence is gone.** A gap [expires](a24-rolled-back-majority.md#elections-displaced-the-evidence) after 16 or more further restarts of a majority, or after 32 terms if the disks were also rolled back one at a time.
   A skip record expires after 32 later ones. It is also lost if its node crashes before the checkpoint that the record starts, and each other member does so too or changes its disk. Earlier releases keep neither.
-- **A node whose replica was moved away and back** accepts a snapshot for the new replica until its poll has an answer. Refusing that to every unconfirmed replica would block the replacement of a dead voter. No run showed this race.
+- **A node whose replica was moved away and back** accepts a snapshot for the new replica if the leader lacks the other skip records, and no member that has them answers within an election timeout.
 - **Deletions** continue before the detection, and on a node that no notice reaches. Waiting for an answer of every node would let one unreachable node stop all deletions.

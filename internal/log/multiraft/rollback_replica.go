@@ -122,7 +122,22 @@ func (r *Replica) checkCommittedHistory(answers map[string]replicaSummary) {
 	}
 }
 
-// RetainsRemovedLog needs no complete round, because a snapshot for a later replica of this node does not wait for one.
+// needsAnswersBeforeReplacement reports whether this removed replica may hold lost entries that its poll has not detected
+// yet, so that a snapshot from senderName for a later replica ID must wait. The answer of senderName is required, because
+// it has the gap. Other members may have further skip records, but get only electionTicks to answer, because
+// the replacement of a failed voter may depend on the snapshot.
+func (r *Replica) needsAnswersBeforeReplacement(senderName string) bool {
+	if !r.restart.IsUnconfirmed() {
+		return false
+	}
+	round := r.restart.GetRound()
+	if round == nil || !round.Answers[senderName].Config.IsRemoved(r.id) {
+		return true
+	}
+	return !round.IsComplete() && r.session.tickCount-round.StartTick < electionTicks
+}
+
+// RetainsRemovedLog needs no complete round, because a snapshot for a later replica of this node may precede one.
 func (g rollbackGate) RetainsRemovedLog(answers map[string]replicaSummary) bool {
 	r := g.replica
 	r.checkCommittedHistory(answers)

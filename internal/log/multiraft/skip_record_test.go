@@ -2,12 +2,15 @@ package multiraft
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/log/wal/waltest"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/rpc"
 )
 
 // loseUnrecordedWrite lets the first holderCount nodes acknowledge a write, and all nodes continue on disks from before it.
@@ -152,5 +155,66 @@ func TestSupersededDiskKeepsTheLostWrite(t *testing.T) {
 			time.Sleep(10 * time.Second)
 		}
 		c.checkWaitReason(holder, WaitForLostEntries)
+	})
+}
+
+// The holder's replica was moved away and back, so the leader sends a snapshot for a new replica ID.
+// Polls fail for 5 s after the holder's start, so that this snapshot precedes the first answer.
+func TestSnapshotBeforeTheFirstPollAnswerKeepsTheLostWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4, 3, 1)
+		var arePollsFailing atomic.Bool
+		c.beforeServe = func(n *testNode) {
+			host := n.host
+			n.server.Handle(methodPoll, func(call *rpc.ServerCall) {
+				if arePollsFailing.Load() {
+					call.Reply(errcode.Errorf(errcode.Unavailable, "injected poll failure"))
+					return
+				}
+				body, err := host.session.Load().poller.handlePoll(call.Body)
+				call.Reply(err, body)
+			})
+		}
+		restoreLatestDisk, _ := c.loseUnrecordedWrite(2)
+		holder := c.nodes[1]
+		for _, nodes := range [][]*testNode{c.getOtherNodes(holder), c.nodes[:3]} {
+			c.setPlacement(0, nodes...)
+			c.waitUntil("the move ends", time.Minute, func() bool { return c.isConverged(0) })
+		}
+		for index, restoreDisk := range restoreLatestDisk {
+			n := c.nodes[index]
+			c.cutPowerOfNodes(n)
+			restoreDisk()
+			arePollsFailing.Store(n == holder)
+			c.restartNode(n)
+			time.Sleep(5 * time.Second)
+		}
+		arePollsFailing.Store(false)
+		time.Sleep(5 * time.Second)
+		c.checkWaitReason(holder, WaitForLostEntries)
+	})
+}
+
+// Node 3 sends the snapshot, and is absent from the replica's stored configuration. Nodes 1 and 2 never answer.
+func TestUnreachableVoterDelaysASuccessorSnapshotByOneElectionTimeout(t *testing.T) {
+	runScriptedGroup(t, func(t *testing.T, g *scriptedGroup) {
+		s := g.nodes[0].host.session.Load()
+		g.waitUntil("the node runs", time.Second, s.isRunning.Load)
+		successor := member{Node: g.nodes[0].Node, Incarnation: s.incarnation, BootID: s.bootID, IsLearner: true}
+		config := g.configs[3].AddMember(successor).RemoveMember(1)
+		header := snapshotHeader{
+			Sender: g.nodes[3].Node, Identity: nodeIdentity{Incarnation: initialIncarnation},
+			State: replicaState{ReplicaID: g.configs[3].NextReplicaID, Config: config},
+		}
+		g.setAnswers(3, config, logPosition{Term: 1, Index: 9})
+		startTime := time.Now()
+		g.waitUntil("the snapshot is accepted", time.Minute, func() (isAccepted bool) {
+			s.runLocked(func() { isAccepted = s.snapshots.checkSnapshot(&header) == nil })
+			return isAccepted
+		})
+		const electionTimeout = electionTicks * tickInterval
+		if delay := time.Since(startTime); delay < electionTimeout-tickInterval || delay >= 2*electionTimeout {
+			t.Errorf("the snapshot was accepted after delay=%s, expected about election_timeout=%s", delay, electionTimeout)
+		}
 	})
 }

@@ -161,6 +161,11 @@ func (receiver *snapshotReceiver) checkHeader(header *snapshotHeader) error {
 		reason = "the snapshot is already installed"
 	case !s.transport.getPeer(header.Sender).acceptIdentity(header.Identity):
 		reason = "the sender's disk is superseded"
+	case !isExisting && current != nil && current.needsAnswersBeforeReplacement(header.Sender.Name):
+		reason = "the node's previous replica has not compared its log with those of the members"
+		if current.restart.GetRound() != nil { // The round's configuration may lack the sender.
+			s.poller.queuePoll(s.transport.getPeer(header.Sender), current)
+		}
 	default:
 		return nil
 	}
