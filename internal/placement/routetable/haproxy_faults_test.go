@@ -42,8 +42,7 @@ func startRequest(t *testing.T, method, url string, bodyBytes int) <-chan proxyR
 }
 
 // startOwnerAndStandby routes everything to server-0, which calls interceptRequest, and otherwise to server-1.
-func startOwnerAndStandby(t *testing.T, interceptRequest func(*http.Request), environment ...string) (url string) {
-	c := &mockCluster{}
+func (c *mockCluster) startOwnerAndStandby(t *testing.T, interceptRequest func(*http.Request), environment ...string) (url string) {
 	c.startNodes(t, 2, httptest.NewServer, func(index int, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body)
 		if index == 0 {
@@ -78,7 +77,7 @@ func TestHAProxyRepeatsReadsAndNeverWrites(t *testing.T) {
 			resumed := make(chan struct{})
 			resumeOwner := sync.OnceFunc(func() { close(resumed) })
 			defer resumeOwner()
-			url := startOwnerAndStandby(t, func(request *http.Request) {
+			url := new(mockCluster).startOwnerAndStandby(t, func(request *http.Request) {
 				if request.URL.RawQuery == "crash" {
 					panic(http.ErrAbortHandler)
 				}
@@ -112,7 +111,7 @@ func TestHAProxyRepeatsReadsAndNeverWrites(t *testing.T) {
 
 func TestHAProxyWaitsForASlowReadOfAHealthyNode(t *testing.T) {
 	t.Parallel()
-	url := startOwnerAndStandby(t, sleepForQueryDuration)
+	url := new(mockCluster).startOwnerAndStandby(t, sleepForQueryDuration)
 	if response := <-startRequest(t, http.MethodPost, url+recordsPath+"/query?2s", 2); response.body != "server-0" {
 		t.Errorf("response=%v, expected that of server-0", response)
 	}
@@ -127,7 +126,9 @@ func TestHAProxyQueuesABurstAndRefusesAStandingQueue(t *testing.T) {
 	t.Parallel()
 	const requestCount = 20
 	var slowCount atomic.Int64
-	url := startOwnerAndStandby(t, func(request *http.Request) {
+	// HAProxy 2.6 does not enforce a server's maxconn atomically, so concurrent threads can exceed it.
+	c := &mockCluster{proxyThreadCount: 1}
+	url := c.startOwnerAndStandby(t, func(request *http.Request) {
 		if request.URL.RawQuery == "3s" {
 			slowCount.Add(1)
 		}

@@ -28,6 +28,7 @@ type mockCluster struct {
 	table            atomic.Pointer[Table]
 	names, endpoints []string
 	servers          []*httptest.Server
+	proxyThreadCount int
 }
 
 func startMockCluster(t *testing.T, nodeCount int) *mockCluster {
@@ -77,7 +78,7 @@ func (c *mockCluster) startHAProxy(t *testing.T, environment ...string) (url str
 		t.Skip("haproxy is not in PATH")
 	}
 	options := haproxy.Options{ConfigurationDirectory: "../../../deploy/haproxy", AdminKey: testAdminKey, Output: t.Output()}
-	options.Environment = environment
+	options.Environment, options.ThreadCount = environment, c.proxyThreadCount
 	for index, server := range c.servers {
 		options.Servers = append(options.Servers, haproxy.Server{Name: c.names[index], Address: server.Listener.Addr().String()})
 	}

@@ -39,6 +39,8 @@ type Options struct {
 	Port int
 	// Cores, unless empty, is a list for taskset. HAProxy starts one thread per core.
 	Cores string
+	// ThreadCount, unless zero, overrides the number of threads.
+	ThreadCount int
 	// Environment holds further NAME=VALUE pairs.
 	Environment []string
 	// Output receives HAProxy's messages.
@@ -142,6 +144,9 @@ func writeConfiguration(directory string, options Options) error {
 		return err
 	}
 	edited := exampleServers.ReplaceAllLiteral(configuration, lines)
+	if options.ThreadCount != 0 {
+		edited = append(fmt.Appendf(nil, "global\n    nbthread %d\n", options.ThreadCount), edited...)
+	}
 	return os.WriteFile(filepath.Join(directory, configurationFile), edited, 0o600)
 }
 
