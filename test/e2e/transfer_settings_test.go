@@ -175,3 +175,26 @@ func TestExportAndImportKeepExpiryTimesAndOrdinaryReservedKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestLiteralTTLKeyHasNoEffectAfterATTL(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "--shards=1")
+	api, dataFlag, path := c.getAPI(0), "--data-dir="+c.dataDirectory, filepath.Join(t.TempDir(), "export.jsonl")
+	checkAddedRecord := func(name string) {
+		var result struct{ Metadatas []nodetest.Object }
+		collectionPath, ids := api.GetOrCreateCollection(t, name), []string{name}
+		api.RequireSuccess(t, http.MethodPost, collectionPath+"/add", nodetest.Object{"ids": ids, "embeddings": [][]int{{1}}}, nil)
+		api.RequireSuccess(t, http.MethodPost, collectionPath+"/get", nodetest.Object{"ids": ids}, &result)
+		if len(result.Metadatas) != 1 || result.Metadatas[0] != nil {
+			t.Errorf("collection=%s: metadatas=%v, expected one record without metadata", name, result.Metadatas)
+		}
+	}
+	api.RequireSuccess(t, http.MethodPost, nodetest.DefaultCollectionsPath,
+		nodetest.Object{"name": "source", "metadata": nodetest.Object{"logvec:ttl_seconds": 7200}}, nil)
+	api.RequireSuccess(t, http.MethodPut, api.GetOrCreateCollection(t, "source"),
+		nodetest.Object{"new_metadata": nodetest.Object{"logvec:literal:ttl_seconds": 3600}}, nil)
+	checkAddedRecord("source")
+	requireCommand(t, "export", path, dataFlag, "--collection", "source")
+	requireCommand(t, "import", path, dataFlag, "--collection", "copy")
+	checkAddedRecord("copy")
+}

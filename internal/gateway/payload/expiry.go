@@ -30,6 +30,8 @@ func (p *Parser) checkReservedField(key []byte, value record.Value, validKey str
 	case isLiteral && validKey != "":
 		if key = append([]byte(reservedPrefix), name...); !isTTL && string(key) == validKey {
 			p.checkReservedField(key, record.AppendNullValue(nil), validKey) // The record does not expire.
+		} else if string(key) == validKey {
+			p.hasReservedKey = false // This value replaces that of a preceding catalog.TTLKey.
 		}
 	case string(key) != validKey && isNull, isTTL && isNull:
 	case string(key) != validKey:
@@ -47,8 +49,19 @@ func (p *Parser) checkReservedField(key []byte, value record.Value, validKey str
 	return key
 }
 
-// FindTTL returns the value of catalog.TTLKey in a collection's stored metadata, or 0 if it has no valid one.
+// encodeCollectionMetadata returns the JSON that the catalog stores for metadata, and whether it sets a TTL.
+func (p *Parser) encodeCollectionMetadata(metadata record.Metadata) (encoded []byte, hasTTL bool) {
+	if encoded = appendMetadata(nil, metadata); p.hasReservedKey {
+		return encoded, true
+	}
+	return catalog.DeactivateTTL(encoded), false
+}
+
+// FindTTL returns the value of catalog.TTLKey in a collection's stored metadata, or 0 if it has no valid, active one.
 func FindTTL(metadata []byte) (seconds float64) {
+	if !catalog.MayHaveTTL(metadata) {
+		return 0
+	}
 	var decoder jsoncodec.Decoder
 	decoder.Reset(metadata)
 	for key := range decoder.IterateObject() {
