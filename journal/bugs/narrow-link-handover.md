@@ -17,3 +17,11 @@ With the first two fixes, 1 of 311 runs failed. With all three, none of 406 did,
 **Tried without success.** Holding the first large append until the other connection had drained avoided more repetitions, but with the first two fixes 3 of 329 runs still failed.
 
 A successor whose queued entries needed longer than the pause still did not get the shard. [B50](b50-forced-handover.md) fixed that.
+
+## The shard returned after the handover
+
+After nodes began to [report their own faults](../decisions/node-faults.md), the test had three elections in 3 of 442 runs, and in 7 runs at 1.5 and 2 MB/s.
+
+**Cause.** The handover's proposal pause drained the link. The node still led the shard, so it recovered without a hold-down, and the planner returned the shard.
+
+**Fix.** A group with paused proposals counts as lost load. `TestRecoveryDuringAProposalPauseHasAHoldDown` covers that.

@@ -61,6 +61,8 @@ type Sample struct {
 	// WriteRate is the bytes per second that the groups under the node's leadership commit.
 	WriteRate   float64
 	LeaderCount int
+	// PausedLeaderCount is the number of groups in LeaderCount whose proposals are paused for a handover.
+	PausedLeaderCount int
 	// PeerDelays holds the delay that each live peer reports for itself.
 	PeerDelays []time.Duration
 }
@@ -178,5 +180,6 @@ func (h *Health) isHeldDown(s *Sample) bool {
 	if len(s.PeerDelays) > 0 && slices.Max(s.PeerDelays) > severeDelay { // That peer needs a healthy successor.
 		holdDown = min(holdDown, minHoldDown)
 	}
-	return !h.isIndependentOfLoad && s.LeaderCount < h.peakLeaderCount && s.Time.Sub(h.startTime) < holdDown
+	hasLostLoad := s.LeaderCount-s.PausedLeaderCount < h.peakLeaderCount
+	return !h.isIndependentOfLoad && hasLostLoad && s.Time.Sub(h.startTime) < holdDown
 }

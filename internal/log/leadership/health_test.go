@@ -18,6 +18,8 @@ type testNode struct {
 	cpuUsage, writeRate             float64
 	// needsLoad makes linkDelay end with the load, and keepsLoad keeps the groups on a slow node.
 	needsLoad, keepsLoad bool
+	// pausesProposals keeps the groups on a slow node, but without their load.
+	pausesProposals bool
 
 	stalls                 StallMeter
 	health                 Health
@@ -44,6 +46,9 @@ func (n *testNode) runTick() {
 	}
 	if sample.LeaderCount > 0 || !n.needsLoad {
 		sample.LinkDelay = n.linkDelay
+	}
+	if n.pausesProposals && n.health.GetSlowCause() != "" {
+		sample.LeaderCount, sample.PausedLeaderCount = 10, 10
 	}
 	n.health.ObserveSample(sample)
 }
@@ -103,6 +108,14 @@ func TestNodeThatIsSlowOnlyUnderLoadBacksOffExponentially(t *testing.T) {
 	expected := []time.Duration{time.Minute, 4 * time.Minute, maxHoldDown, maxHoldDown, time.Minute}
 	if !slices.Equal(holdDowns, expected) {
 		t.Errorf("hold_downs=%v, expected %v", holdDowns, expected)
+	}
+}
+
+func TestRecoveryDuringAProposalPauseHasAHoldDown(t *testing.T) {
+	node := testNode{linkDelay: time.Second, needsLoad: true, pausesProposals: true}
+	node.runUntilChange()
+	if duration := node.runUntilChange(); duration != minHoldDown {
+		t.Errorf("the node recovered after %s, expected %s", duration, minHoldDown)
 	}
 }
 

@@ -30,6 +30,9 @@ func (l *latencyMonitor) updateHealth(sample leadership.Sample) {
 	for _, r := range s.replicas {
 		if r.leadership.IsLeader {
 			sample.LeaderCount++
+			if r.policy.GetAwaitedSuccessor(s.tickCount) != 0 {
+				sample.PausedLeaderCount++
+			}
 			sample.WriteRate += float64(r.sumRecentCommittedBytes()) / (maxSuccessorLagTicks * tickInterval).Seconds()
 		}
 	}
