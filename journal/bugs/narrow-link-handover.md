@@ -20,8 +20,11 @@ A successor whose queued entries needed longer than the pause still did not get 
 
 ## The shard returned after the handover
 
-After nodes began to [report their own faults](../decisions/node-faults.md), the test had three elections in 3 of 442 runs, and in 7 runs at 1.5 and 2 MB/s.
+After nodes began to [report their own faults](../decisions/node-faults.md), the test had three elections in 3 of 442 runs, and in 4 of 7 with a link of 2 instead of 3 MB/s.
 
 **Cause.** The handover's proposal pause drained the link. The node still led the shard, so it recovered without a hold-down, and the planner returned the shard.
 
 **Fix.** A group with paused proposals counts as lost load. `TestRecoveryDuringAProposalPauseHasAHoldDown` covers that.
+The unchanged test then passed 108 of 108 runs, and none of 102 runs at 2 MB/s had three elections.
+
+**Limit.** After a forced handover, the other follower can win, and then transfers the shard to the planned successor. Two elections occurred in 9 of 102 runs at 2 MB/s, and in 42 of 100 at 1.5 MB/s (3 of 5 before the fix).
