@@ -65,6 +65,7 @@ var mutations = []mutation{
 }
 
 // preparations holds, by the name of a mutation, a harmless change of another file that sends the traffic through the mutated code.
+// TestSimulation alone would miss that defect, so multiraft has TestCommitWaitsForAFollowersSyncOnBothPaths.
 var preparations = map[string]mutation{
 	"sync_before_acknowledgment": {path: "log/multiraft/steady_state.go", replacements: []string{"return r.handleSteadyAppend(m)", "return false"}},
 }

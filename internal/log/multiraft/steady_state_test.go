@@ -117,3 +117,20 @@ func TestSteadyFollowerTakesOnlyAppendsThatContinueItsLog(t *testing.T) {
 		})
 	})
 }
+
+// A small entry takes the steady state, and a large one the Raft library.
+func TestCommitWaitsForAFollowersSyncOnBothPaths(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		const syncDelay = 50 * time.Millisecond
+		leaderNode, leader := c.waitForLeader(0)
+		for _, follower := range c.getOtherNodes(leaderNode) {
+			follower.disk.SyncDelay.Store(int64(syncDelay))
+		}
+		for _, length := range []int{64, 64, rpc.MinLargeMessageBytes, 64} {
+			startTime := time.Now()
+			if err := c.tryCommand(leader, c.lastCommandID.Add(1), length); err != nil || time.Since(startTime) < syncDelay {
+				t.Errorf("length=%d: error=%v after %v, expected a commit after sync_delay=%v", length, err, time.Since(startTime), syncDelay)
+			}
+		}
+	})
+}
