@@ -261,9 +261,14 @@ func TestBusyCollectionHasFewSegmentsAndIsRarelyRewritten(t *testing.T) {
 }
 
 func TestJobReadsLogAcrossPages(t *testing.T) {
+	t.Run("small tasks", func(t *testing.T) { checkJobReadsLogAcrossPages(t, []int{1, 4, 2}) })
+	t.Run("large tasks", func(t *testing.T) { checkJobReadsLogAcrossPages(t, []int{6, 12, 7}) })
+}
+
+func checkJobReadsLogAcrossPages(t *testing.T, batchCounts []int) {
 	runWithFixture(t, Config{}, func(f *fixture) {
 		expected := make([][]byte, 3)
-		for index, batchCount := range []int{1, 12, 2} {
+		for index, batchCount := range batchCounts {
 			reference := f.createCollection(index+1, "a")
 			for recordCount := 200; recordCount < 200+batchCount; recordCount++ {
 				batch := makeBatch(record.OperationAdd, recordCount, 1024)

@@ -23,6 +23,8 @@ import (
 const (
 	// maxPackBytes bounds the input of a pack job, which the compactor holds in memory.
 	maxPackBytes = 32 << 20
+	// A task of minLargeTaskBytes shares its pack only with such tasks, because a pack commits after its slowest part.
+	minLargeTaskBytes = maxPackBytes / 8
 	// maxPackSegments bounds the GETs of a pack job whose inputs cannot be coalesced.
 	maxPackSegments = 8192
 	// MaxJobEntries bounds a collection's tasks in one job times its manifest entries, because each task reads and
@@ -75,6 +77,9 @@ type planBuilder struct {
 	tasks        []shardproto.Task
 	byteCount    uint64
 	segmentCount int
+	// hasLargeTasks is the size class of the pack. deferredCount tasks of the other class are left for the next job.
+	hasLargeTasks bool
+	deferredCount int
 	// splitPartitionRows, if not 0, is the JobPlan.PartitionRows of an early split.
 	splitPartitionRows int
 }
@@ -257,7 +262,18 @@ func (p *planBuilder) getTaskLimit(entries []manifest.Entry) int {
 }
 
 func (p *planBuilder) hasRoom() bool {
-	return len(p.tasks) < p.maxTasks && p.byteCount < maxPackBytes && p.segmentCount < maxPackSegments
+	return max(len(p.tasks), p.deferredCount) < p.maxTasks && p.byteCount < maxPackBytes && p.segmentCount < maxPackSegments
+}
+
+// admitToPack reports whether a task of byteCount has the size class of the pack's first task, which is the most overdue.
+func (p *planBuilder) admitToPack(byteCount uint64) bool {
+	isLarge := byteCount >= minLargeTaskBytes
+	if len(p.tasks) > 0 && isLarge != p.hasLargeTasks {
+		p.deferredCount++
+		return false
+	}
+	p.hasLargeTasks = isLarge
+	return true
 }
 
 func (p *planBuilder) isFlushDue(oldest *registry.Batch, cutoffTime statemachine.Time) bool {
@@ -323,9 +339,10 @@ func (p *planBuilder) planPackFlush() {
 			// With no older segment, indexing reads no object either, and saves a merge.
 			kind = shardproto.TaskFlushIndexed
 		}
-		task, byteCount := newFlush(c, kind, batches, p.getDeltaLimit())
-		p.tasks = append(p.tasks, task)
-		p.byteCount += byteCount
+		if task, byteCount := newFlush(c, kind, batches, p.getDeltaLimit()); p.admitToPack(byteCount) {
+			p.tasks = append(p.tasks, task)
+			p.byteCount += byteCount
+		}
 		return p.hasRoom()
 	})
 }
@@ -424,7 +441,8 @@ func (p *planBuilder) addDueMerges(c *registry.Collection, queue queueID, cutoff
 	for _, merge := range merges {
 		isSamePartition := func(task shardproto.Task) bool { return task.Hashes == merge.task.Hashes }
 		if merge.queue == queue && merge.dueTime <= cutoffTime && len(p.tasks) < min(p.maxTasks, taskLimit) &&
-			!slices.ContainsFunc(p.tasks[firstIndex:], isSamePartition) {
+			!slices.ContainsFunc(p.tasks[firstIndex:], isSamePartition) &&
+			(queue != queuePackMerge || p.admitToPack(merge.byteCount)) {
 			p.addMerge(c, &merge)
 		}
 	}
