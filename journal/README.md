@@ -346,6 +346,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Measurement: [What the correctness fixes cost together](measurements/cost-of-the-fixes.md)
 - Measurement: [The full load on separate machines](measurements/full-load.md)
 - Measurement: [The full data set on cells](measurements/full-size-runs.md)
+- Measurement: [The full load after the redesign](measurements/full-load-after-the-redesign.md)
 - Measurement: [Filtered and grouped counts](measurements/grouped-counts.md)
 - Measurement: [Large collections before the pool](measurements/large-collection-baseline.md)
 - Measurement: [Separate machines at `49a45f1`](measurements/separate-machines-baseline.md)
