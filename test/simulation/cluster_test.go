@@ -67,8 +67,10 @@ type cluster struct {
 	auditOverflow func() error
 	// jobPause, if not nil, pauses the next job that reaches its step.
 	jobPause atomic.Pointer[jobPause]
-	// moveCrash, if not nil, crashes the next leader that has taken that step of a slot move.
-	moveCrash atomic.Pointer[policy.MoveStep]
+	// moveCrash is nil unless a crash waits for a slot move.
+	moveCrash atomic.Pointer[moveCrash]
+	// A slot move that receives a context from movePauses after a step waits until it ends.
+	movePauses [policy.MoveStepCount]chan context.Context
 	// backgroundCount counts delayed requests and paused jobs.
 	backgroundCount atomic.Int64
 
@@ -131,6 +133,9 @@ func createLogger(output *bytes.Buffer, startTime time.Time) *slog.Logger {
 }
 
 func (c *cluster) startHosts() {
+	for step := range c.movePauses {
+		c.movePauses[step] = make(chan context.Context)
+	}
 	c.network, c.store = rpctest.NewNetwork(), newObjectStore(c)
 	c.network.SetDelay(func(from, to string) time.Duration {
 		delay := drawDuration(c.noise, c.NetworkLatency)

@@ -12,13 +12,21 @@ import (
 	"github.com/nerola/logvec/internal/platform/clock"
 )
 
+// waitForReplication returns false if the fault period ends first.
+func (f *fault) waitForReplication() bool {
+	if f.HasSlotMoves && pollUntil(f.ctx, f.checkReplication) == nil {
+		f.pauseNextMove() // The earlier pause may have ended meanwhile.
+	}
+	return pollUntil(f.ctx, f.checkReplication) == nil
+}
+
 // damageDisk calls damage once the cluster is fully replicated, and prevents other damage until it is again.
 // damage reports whether it did anything.
 func (f *fault) damageDisk(damage func(*host) bool) {
 	if !f.isDiskDamaged.CompareAndSwap(false, true) {
 		return
 	}
-	if pollUntil(f.ctx, f.checkReplication) != nil {
+	if !f.waitForReplication() {
 		return
 	}
 	if h := f.pickLogHost(); damage(h) {
@@ -118,6 +126,7 @@ func (f *fault) damageMinimalQuorum() {
 			steps[index]()
 		}
 		time.Sleep(writePeriod)
+		f.recordPausedMove()
 		for _, h := range intact {
 			if h.stopProcess(outage{duration: intactOutage}); f.random.IntN(2) == 0 {
 				defer f.redirectAddress(h, pickValue(f.random, hosts[:intactIndex]...))()
@@ -134,11 +143,11 @@ func (f *fault) damageMinimalQuorum() {
 
 // corruptDisk flips one bit. No disk is damaged after it, because the node may find the flipped bit much later.
 func (f *fault) corruptDisk() {
-	if f.isDiskDamaged.Swap(true) || pollUntil(f.ctx, f.checkReplication) != nil {
+	if f.isDiskDamaged.Swap(true) || !f.waitForReplication() {
 		return
 	}
 	h := f.pickLogHost()
-	f.replaceDisk(h, func(disk *waltest.Disk) *waltest.Disk {
+	isStopped := f.replaceDisk(h, func(disk *waltest.Disk) *waltest.Disk {
 		files := disk.ReadFiles(dataDirectory)
 		maps.DeleteFunc(files, func(_ string, contents []byte) bool { return len(contents) == 0 })
 		path := pickValue(f.random, slices.Sorted(maps.Keys(files))...)
@@ -151,4 +160,7 @@ func (f *fault) corruptDisk() {
 		disk.FlipBit(f.t, path, offset)
 		return disk
 	})
+	if isStopped {
+		f.recordPausedMove()
+	}
 }

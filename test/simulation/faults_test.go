@@ -14,6 +14,7 @@ import (
 
 const (
 	maxAddedLogNodes = 2
+	addedLogNodeName = "added log node"
 	// statusDelay is the time after which the cluster status reflects a change.
 	statusDelay = 2 * membership.HeartbeatInterval
 )
@@ -25,6 +26,9 @@ type fault struct {
 	random   *rand.Rand
 	name     string
 	duration time.Duration
+	// movePause, if not nil, has not ended while a slot move waits for the start of the fault. resumeMove ends it.
+	movePause  context.Context
+	resumeMove context.CancelFunc
 }
 
 type faultKind struct {
@@ -61,7 +65,7 @@ var faultKinds = []faultKind{
 	{name: "backlog overflow", inject: (*fault).overflowBacklog},
 	{name: "object store failures", inject: (*fault).failStoreRequests},
 	{name: "compactor pause", inject: (*fault).pauseJobs},
-	{name: "added log node", inject: func(f *fault) { f.addLogNode() }},
+	{name: addedLogNodeName, inject: func(f *fault) { f.addLogNode() }},
 	{name: "drained log node", inject: (*fault).drainLogNode},
 	{name: "destroyed log node", inject: (*fault).destroyLogNode},
 }
@@ -94,13 +98,20 @@ func (c *cluster) injectFaults(ctx context.Context, random *rand.Rand) {
 		next := &fault{injector: shared, ctx: ctx, random: deriveRandom(random), name: kind.name, duration: drawDuration(random, c.FaultDuration)}
 		if kind.isExclusive {
 			running.Wait()
-			kind.inject(next)
+			next.injectKind(kind)
 		} else {
-			running.Go(func() { kind.inject(next) })
+			running.Go(func() { next.injectKind(kind) })
 		}
 	}
 	running.Wait()
 	c.recordEvent("end of faults")
+}
+
+func (f *fault) injectKind(kind faultKind) {
+	f.pauseNextMove()
+	if kind.inject(f); f.isMovePaused() {
+		f.resumeMove()
+	}
 }
 
 // crashDuringCreation interrupts the first start of some log nodes, before the cluster exists.
@@ -111,6 +122,7 @@ func (c *cluster) crashDuringCreation(random *rand.Rand) {
 
 func (f *fault) recordFault(attributes ...any) {
 	f.recordEvent(f.name, append(attributes, "duration", f.duration)...)
+	f.recordPausedMove()
 }
 
 const allHosts = 100
@@ -321,7 +333,9 @@ func (f *fault) addLogNode() bool {
 	if f.addedNodeCount.Add(1) > maxAddedLogNodes {
 		return false
 	}
-	f.recordEvent("added log node", "node", f.addHost(membership.RoleLog))
+	addition := *f
+	addition.name = addedLogNodeName
+	addition.recordFault("node", f.addHost(membership.RoleLog))
 	return true
 }
 

@@ -8,7 +8,9 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/state/shard/policy"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -16,12 +18,39 @@ import (
 	"github.com/nerola/logvec/internal/statemachine/slottable"
 )
 
-// TestSlotMovesUnderFaults is TestSimulation while the shard count changes and the slots with collections move. A
-// source's leader also crashes after each step of a move.
+// moveCrash crashes nodes when the next move has taken step.
+type moveCrash struct {
+	step  policy.MoveStep
+	scope crashScope
+}
+
+// crashScope selects among the source's leader and the other log nodes, which are a quorum of the source and the target.
+type crashScope struct {
+	name                           string
+	includesLeader, includesOthers bool
+}
+
+var crashScopes = []crashScope{
+	{"the source's leader", true, false}, {"the other log nodes", false, true}, {"all log nodes", true, true},
+}
+
+func (m moveCrash) formatCounter() string {
+	return fmt.Sprintf("crash of %s after move step %d", m.scope.name, m.step)
+}
+
+const duringMoveSuffix = " during a move"
+
+// TestSlotMovesUnderFaults is TestSimulation while the shard count changes and the slots with collections move. Each
+// kind of fault also starts between two steps of a move, and each crashScope crashes after each step.
 func TestSlotMovesUnderFaults(t *testing.T) {
-	requiredCounters := []string{"moved collection", "added shard", "compared replicas", "checked operations"}
+	requiredCounters := append(listRequestCounters(), "moved collection", "added shard", "compared replicas")
 	for step := range policy.MoveStepCount {
-		requiredCounters = append(requiredCounters, fmt.Sprint("crash after move step ", step))
+		for _, scope := range crashScopes {
+			requiredCounters = append(requiredCounters, moveCrash{step, scope}.formatCounter())
+		}
+	}
+	for _, kind := range faultKinds {
+		requiredCounters = append(requiredCounters, kind.name+duringMoveSuffix)
 	}
 	runSeeds(t, 3, requiredCounters, func(t *testing.T, seed uint64, totals *counters) {
 		checkSimulation(t, seed, rand.New(rand.NewPCG(seed, 3)), totals, func(selected *scenario) {
@@ -43,7 +72,7 @@ func (c *cluster) runSlotMoves(ctx context.Context, random *rand.Rand) {
 	tasks.Go(func() {
 		defer c.moveCrash.Store(nil)
 		for clock.SleepFor(ctx, drawDuration(random, c.FaultPeriod/3)) {
-			c.moveCrash.Store(new(policy.MoveStep(random.IntN(int(policy.MoveStepCount)))))
+			c.moveCrash.Store(&moveCrash{drawMoveStep(random), pickValue(random, crashScopes...)})
 		}
 	})
 	for clock.SleepFor(ctx, drawDuration(random, c.FaultPeriod/40)) {
@@ -66,12 +95,55 @@ func (c *cluster) orderRandomMove(ctx context.Context, random *rand.Rand) {
 	}
 }
 
+func drawMoveStep(random *rand.Rand) policy.MoveStep {
+	return policy.MoveStep(random.IntN(int(policy.MoveStepCount)))
+}
+
+func (f *fault) isMovePaused() bool { return f.movePause != nil && f.movePause.Err() == nil }
+
+// pauseNextMove waits for a move to take a random step, and pauses it there until resumeMove.
+func (f *fault) pauseNextMove() {
+	if !f.HasSlotMoves || f.isMovePaused() {
+		return
+	}
+	f.movePause, f.resumeMove = context.WithTimeout(f.ctx, 2*f.FaultDuration+time.Second)
+	select {
+	case f.movePauses[drawMoveStep(f.random)] <- f.movePause:
+	case <-time.After(f.FaultDuration):
+		f.resumeMove()
+	}
+}
+
+// recordPausedMove is called in the instant in which the fault takes effect.
+func (f *fault) recordPausedMove() {
+	if f.isMovePaused() {
+		f.counters.addCount(f.name+duringMoveSuffix, 1)
+		time.AfterFunc(time.Microsecond, f.resumeMove)
+	}
+}
+
 // reachMoveStep is the policy.Config.OnMoveStep of a process.
 func (p *process) reachMoveStep(step policy.MoveStep) {
 	c := p.host.cluster
-	if armed := c.moveCrash.Load(); armed != nil && *armed == step && c.moveCrash.CompareAndSwap(armed, nil) {
-		c.recordEvent(fmt.Sprint("crash after move step ", step), "node", p.host)
-		p.host.stopProcess((&fault{random: c.noise, duration: c.FaultDuration}).drawCrash())
+	if p.ctx.Err() != nil {
+		return
+	}
+	if armed := c.moveCrash.Load(); armed != nil && armed.step == step && c.moveCrash.CompareAndSwap(armed, nil) {
+		c.recordEvent(armed.formatCounter(), "leader", p.host)
+		for _, h := range c.listHosts(membership.RoleLog) {
+			if h == p.host && armed.scope.includesLeader || h != p.host && armed.scope.includesOthers {
+				h.stopProcess((&fault{random: c.noise, duration: c.FaultDuration}).drawCrash())
+			}
+		}
+		return
+	}
+	select {
+	case paused := <-c.movePauses[step]:
+		select {
+		case <-paused.Done():
+		case <-p.ctx.Done():
+		}
+	default:
 	}
 }
 

@@ -26,16 +26,19 @@ func listCompactionCounters() []string {
 	return names
 }
 
+func listRequestCounters() []string {
+	return slices.Concat(keyedWriteCounters, expiryCounters, []string{
+		"checked operations", "outcome 503", "outcome 504",
+		"deletion of collection success", "deletion of database success", "deletion of tenant success",
+		"restored tenants", "restored databases", "restored collections", "purged source of a fork",
+		"patch success", "expire success", "if_versions success", "if_versions 409", "commit success", "commit 409",
+	})
+}
+
 // TestSimulation runs concurrent clients under overlapping faults, and then checks convergence and the history.
 func TestSimulation(t *testing.T) {
-	requiredCounters := append(listCompactionCounters(), "lost store reply", "late store request", "fatal error", "checked operations")
-	requiredCounters = append(requiredCounters, "crash during creation", "outcome 503", "outcome 504")
-	requiredCounters = append(requiredCounters, "deletion of collection success", "deletion of database success", "deletion of tenant success")
-	requiredCounters = append(requiredCounters,
-		"restored tenants", "restored databases", "restored collections", "purged source of a fork")
-	requiredCounters = slices.Concat(requiredCounters, countedMetrics, countedMessages, keyedWriteCounters, expiryCounters)
-	requiredCounters = append(requiredCounters,
-		"patch success", "expire success", "if_versions success", "if_versions 409", "commit success", "commit 409")
+	requiredCounters := slices.Concat(listCompactionCounters(), listRequestCounters(), countedMetrics, countedMessages)
+	requiredCounters = append(requiredCounters, "lost store reply", "late store request", "fatal error", "crash during creation")
 	for _, kind := range faultKinds {
 		requiredCounters = append(requiredCounters, kind.name)
 	}
