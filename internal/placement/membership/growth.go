@@ -55,7 +55,7 @@ type growthState struct {
 	Slots slottable.Table `cbor:",omitempty"`
 	// AddedShardCount is the number of shards beyond the founding ones.
 	AddedShardCount int `cbor:",omitempty"`
-	// Founders has each added shard until that has had a leader with all its voters.
+	// Founders has each added shard until that has a leader, and a replica on each voter.
 	Founders ShardFounders `cbor:",omitempty"`
 	// FoundingHistories has the shards that were created after an accepted loss.
 	FoundingHistories map[statemachine.ShardID]statemachine.HistoryNumber `cbor:",omitempty"`
@@ -240,15 +240,25 @@ func (m *machine) buildGrowthLocked(lastShard statemachine.ShardID, query *state
 	for shard, report := range reports {
 		// The version shows that the shard has committed an entry.
 		isReady := report.Version >= query.Version && len(report.Voters) >= m.state.ReplicationFactor
-		growth.IsShardReady, growth.Leaders = append(growth.IsShardReady, isReady), append(growth.Leaders, report.leader)
 		if _, isNew := m.state.Growth.Founders[statemachine.ShardID(shard)]; isNew && isReady {
-			change.Founded = append(change.Founded, statemachine.ShardID(shard))
+			if isReady = m.hasAllReplicasLocked(&report.ShardReport); isReady {
+				change.Founded = append(change.Founded, statemachine.ShardID(shard))
+			}
 		}
+		growth.IsShardReady, growth.Leaders = append(growth.IsShardReady, isReady), append(growth.Leaders, report.leader)
 	}
 	if len(change.Added)+len(change.Founded) > 0 {
 		growth.DueChange = &change
 	}
 	return growth
+}
+
+// hasAllReplicasLocked is for an added shard, whose founders are voters before they have created their replicas.
+func (m *machine) hasAllReplicasLocked(report *ShardReport) bool {
+	return !slices.ContainsFunc(report.Voters, func(name string) bool {
+		received, exists := m.observations.heartbeats[name]
+		return !exists || int(report.Shard) > m.state.getFoundingShardCount() && !slices.Contains(received.AddedShards, report.Shard)
+	})
 }
 
 // findHotShard returns nil while the rate of a shard is unknown.

@@ -21,6 +21,8 @@ type grownCluster struct {
 	*machine
 	t   testing.TB
 	now statemachine.Time
+	// laggingNode creates no replica of an added shard.
+	laggingNode string
 }
 
 func newGrownCluster(t testing.TB, serverCount int) *grownCluster {
@@ -55,13 +57,18 @@ func (c *grownCluster) readBody(kind statemachine.Kind, body []byte) []byte {
 }
 
 func (c *grownCluster) encodeHeartbeats() (bodies [][]byte) {
-	reports := map[string][]ShardReport{}
+	reports, addedShards := map[string][]ShardReport{}, map[string][]statemachine.ShardID{}
 	for shard, target := range c.state.Targets {
 		report := ShardReport{Shard: statemachine.ShardID(shard), Term: 1, Voters: target, RequestRate: new(500.0), Version: version.Binary}
 		reports[target[0]] = append(reports[target[0]], report)
+		for _, name := range target {
+			if shard > c.state.getFoundingShardCount() && name != c.laggingNode {
+				addedShards[name] = append(addedShards[name], report.Shard)
+			}
+		}
 	}
 	for name, registered := range c.state.Nodes {
-		report := LogReport{Shards: reports[name], Process: placement.Process{Incarnation: 1}}
+		report := LogReport{Shards: reports[name], AddedShards: addedShards[name], Process: placement.Process{Incarnation: 1}}
 		bodies = append(bodies, wire.Marshal(heartbeat{Node: registered.Node, Build: version.GetBuild(), LogReport: report}))
 	}
 	return bodies
@@ -136,6 +143,18 @@ func TestShardTargetFollowsJoinsAndDrainsUnlessItIsManual(t *testing.T) {
 	}
 	if counts := slices.Collect(maps.Values(leaderCounts)); len(counts) != 6 || slices.Max(counts) > 6 {
 		t.Errorf("leader_counts=%v of the shards with slots, expected about 5 on each of 6 nodes", leaderCounts)
+	}
+}
+
+func TestNewShardIsNotReadyUntilEachVoterHasAReplica(t *testing.T) {
+	c := newGrownCluster(t, 3)
+	c.applyCommand(commandSetShardTarget, targetCommand{Target: ShardTarget{ShardCount: 31, IsManual: true}})
+	for _, c.laggingNode = range []string{c.state.Targets[1][0], ""} {
+		c.runSeconds(10)
+		growth := c.buildGrowthLocked(0, &statemachine.Query{Time: c.now, Version: version.Binary})
+		if expected := c.laggingNode == ""; growth.IsShardReady[31] != expected || (c.state.Growth.Founders[31] == nil) != expected {
+			t.Errorf("lagging_node=%q: is_ready=%v with founders=%v", c.laggingNode, growth.IsShardReady[31], c.state.Growth.Founders)
+		}
 	}
 }
 
