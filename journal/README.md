@@ -93,6 +93,8 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [Which setting decides the distance function](decisions/collection-settings.md)
 - Decision: [Deletions that got 504](decisions/deletion-locks.md)
 - Decision: [Slot moves](decisions/slot-moves.md)
+- Decision: [Creating a collection without the system shard](decisions/quota-copy.md)
+- Bug: [A new shard got slots while it had two replicas](bugs/new-shard-with-two-replicas.md)
 - Decision: [Forks and the recycle bin](decisions/recycle-bin.md)
 - Decision: [HTTP server and JSON codec](decisions/http-and-json.md)
 - Decision: [Large writes and decoded requests](decisions/large-writes.md)

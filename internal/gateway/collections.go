@@ -34,15 +34,13 @@ func (g *Gateway) createCollection(ctx context.Context, e *exchange) error {
 			return err
 		}
 	}
-	// The cached max_collections may be stale, even if it is unlimited.
-	owner, err := g.config.Tenants.ReadLatestVersion(ctx, e.owner)
-	if err == nil && request.AddsStoredBytes() {
-		err = g.config.Tenants.AdmitWrite(owner)
+	if request.AddsStoredBytes() {
+		if err := g.config.Tenants.AdmitWrite(e.owner); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
-	}
-	entry, err := g.config.Catalog.CreateCollection(ctx, owner, e.reference.Database, request.CreateRequest)
+	request.SkipsLookup = true
+	entry, err := g.config.Catalog.CreateWithCachedQuota(ctx, g.config.Tenants, e.owner, e.reference.Database, request.CreateRequest)
 	if err == nil {
 		g.setCollectionResponse(e, &entry)
 	}

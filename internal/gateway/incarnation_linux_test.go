@@ -80,9 +80,7 @@ func TestKeyOfADeletedTenantReachesNothingOfItsSuccessor(t *testing.T) {
 	deleted := s.createTenant("other")
 	stale.requireUnchanged(deleted)
 	log.isSeparated.Store(true)
-	// Only a creation needs the system shard, and not the use of a new collection.
-	stale.requireResponse(deleted.key, "POST", deleted.databasePath+"/collections", `{"name":"created"}`, 503)
-	created := s.requireResponse(deleted.key, "POST", deleted.databasePath+"/collections", `{"name":"created"}`, 200).getField(t, "id")
+	created := stale.requireResponse(deleted.key, "POST", deleted.databasePath+"/collections", `{"name":"created"}`, 200).getField(t, "id")
 	stale.requireResponse(deleted.key, "GET", deleted.databasePath+"/collections/"+created+"/count", "", 200)
 	s.requireResponse(testAdminKey, "DELETE", deleted.path, "", 200)
 	successor := s.createTenant("other")

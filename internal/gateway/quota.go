@@ -7,7 +7,7 @@ import (
 )
 
 func (g *Gateway) getQuota(ctx context.Context, e *exchange) error {
-	owner, err := g.config.Tenants.ReadLatestVersion(ctx, e.owner)
+	owner, err := g.config.Catalog.ReadQuota(ctx, g.config.Tenants, e.owner)
 	if err != nil {
 		return err
 	}
@@ -21,6 +21,9 @@ func (g *Gateway) setQuota(ctx context.Context, e *exchange) error {
 		return err
 	}
 	if err := g.config.Tenants.SetQuota(ctx, e.owner, quota); err != nil {
+		return err
+	}
+	if err := g.config.Catalog.PublishQuota(ctx, g.config.Tenants, e.owner); err != nil {
 		return err
 	}
 	removedLimits := map[string]int64{}
@@ -46,6 +49,9 @@ func (g *Gateway) updateQuota(ctx context.Context, e *exchange) error {
 		return err
 	}
 	quota, err := g.config.Tenants.UpdateQuota(ctx, e.owner, changes)
+	if err == nil && changes.MaxCollections >= 0 {
+		err = g.config.Catalog.PublishQuota(ctx, g.config.Tenants, e.owner)
+	}
 	if err != nil {
 		return err
 	}

@@ -9,3 +9,7 @@ Beside a slow or paused leader, 30 to 110 requests passed a quota of 20 per seco
 
 **Tried.** In a prototype, query nodes restored confirmed debts to a new leader. The script then admitted 324 to 328 requests instead of 363, where 320 are allowed.
 With pauses of 1.5 s, the excess fell only from 110 to 67, in one run each. It was not merged, because it was neither reviewed nor tested in a rolling upgrade.
+
+**Fix.** Each report also has the debt that its node knew before. In its first second, a ledger takes the highest one. An earlier release ignores the field.
+`TestRateQuotaIsSharedByAllNodes` changes the leader 12 times in 60 s, with 8 nodes and a quota of 100. Taking only the first report admitted 104.8 per second,
+because the first node to report is the one with the oldest knowledge. While there is no leader, each node still enforces the whole quota by itself.

@@ -18,7 +18,6 @@ KNOWN_ISSUES = {
     "F46": "writes/stalled_cache_disk_blocks_shutdown.py",
     "B17": "writes/lagging_full_disk_stops_election.py",
     "B65": "writes/interrupted_deletion_stops_listings.py",
-    "E21": "search/new_leader_grants_another_burst.py",
     "E22": "search/large_scans_exceed_half_of_processors.py",
     "F47": "clients/javascript_large_floats_are_refused.py",
     "A1": "writes/late_request_resurrects_deleted_record.py",

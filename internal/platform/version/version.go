@@ -44,6 +44,8 @@ const (
 	Expiry
 	// TextSections makes compactors store inverted indexes of documents and sparse vectors, document signatures, and overflow postings.
 	TextSections
+	// QuotaCopies stores each tenant's max_collections in its catalog too.
+	QuotaCopies
 
 	endOfList
 )

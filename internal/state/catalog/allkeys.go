@@ -28,6 +28,9 @@ func (m *machine) MarkAllKeysChanged() {
 	for incarnation := range m.deletedTenants {
 		m.markDirty(keyDeletedTenant, encodeKeyNumber(incarnation))
 	}
+	for incarnation := range m.quotaCopies {
+		m.markDirty(keyQuotaCopy, encodeKeyNumber(incarnation))
+	}
 	for incarnation := range m.deletionEpochs {
 		m.markDirty(keyDeletionEpoch, encodeKeyNumber(incarnation))
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/nerola/logvec/internal/model/collection"
@@ -62,6 +63,7 @@ func (m *machine) registerCommands() {
 		})
 	}
 	for kind, execute := range map[statemachine.Kind]commandFunc{
+		commandCopyQuota:         m.copyQuota,
 		commandCreateDatabase:    m.createDatabase,
 		commandDeleteDatabase:    m.deleteDatabase,
 		commandDeleteTenant:      m.deleteTenant,
@@ -94,6 +96,7 @@ func (m *machine) applyCommand(command *statemachine.Command, execute commandFun
 	if command.Version < version.RecycleBin {
 		arguments.DeletedAt = 0
 	}
+	arguments.IsQuotaCached = arguments.IsQuotaCached && command.Version >= version.QuotaCopies
 	result := reply{Count: m.finishIntents(arguments.FinishedIntents)}
 	result.setError(execute(&arguments, &result, command))
 	for _, blocking := range m.selectRevealedIntents(&arguments, false) {
@@ -209,6 +212,10 @@ func (m *machine) deleteTenant(arguments *request, result *reply, command *state
 func (m *machine) refuseTenant(incarnation uint64) {
 	m.deletedTenants[incarnation] = struct{}{}
 	m.markDirty(keyDeletedTenant, encodeKeyNumber(incarnation))
+	if _, exists := m.quotaCopies[incarnation]; exists {
+		delete(m.quotaCopies, incarnation)
+		m.markDirty(keyQuotaCopy, encodeKeyNumber(incarnation))
+	}
 	delete(m.deletionEpochs, incarnation)
 	m.markDirty(keyDeletionEpoch, encodeKeyNumber(incarnation))
 }
@@ -227,7 +234,7 @@ func (m *machine) createCollection(arguments *request, result *reply, _ *statema
 		result.Collections = []Collection{described}
 		return err
 	}
-	if err := m.checkBinAllowance(arguments); err != nil && existing == nil {
+	if err := cmp.Or(m.checkCachedQuota(arguments), m.checkBinAllowance(arguments)); err != nil && existing == nil {
 		return err
 	}
 	added, err := m.addCollection(database, arguments)
@@ -252,27 +259,6 @@ func (m *machine) addCollection(database *databaseState, arguments *request) (*e
 			"catalog has unfinished_intents=%d, which is its limit", m.intents.Len())
 	}
 	return m.addEntry(database, added), nil
-}
-
-// checkCollectionQuota also counts the collections of unfinished restores.
-func (m *machine) checkCollectionQuota(arguments *request, addedCount int64) error {
-	if arguments.MaxCollections <= 0 || addedCount == 0 {
-		return nil
-	}
-	collectionCount := m.tenants[arguments.Incarnation].collectionCount
-	for _, running := range m.listRestores(arguments.Incarnation) {
-		collectionCount += running.Restore.CollectionCount
-	}
-	switch {
-	case collectionCount >= arguments.MaxCollections:
-		return errcode.Errorf(errcode.QuotaExceeded,
-			"Quota exceeded: tenant [%s] has reached max_collections=%d", arguments.Tenant, arguments.MaxCollections)
-	case collectionCount+addedCount > arguments.MaxCollections:
-		return errcode.Errorf(errcode.QuotaExceeded,
-			"Quota exceeded: tenant [%s] has collection_count=%d and max_collections=%d, and the database has %d",
-			arguments.Tenant, collectionCount, arguments.MaxCollections, addedCount)
-	}
-	return nil
 }
 
 func (m *machine) addEntry(database *databaseState, described *Collection) *entry {

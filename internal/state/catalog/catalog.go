@@ -64,6 +64,8 @@ type CreateRequest struct {
 	HasTTL bool
 	// GetOrCreate returns an existing collection of that name unchanged, instead of errcode.AlreadyExists.
 	GetOrCreate bool
+	// SkipsLookup omits the read that precedes the command of GetOrCreate, for a caller that has just found no such name.
+	SkipsLookup bool
 }
 
 // UpdateRequest changes a collection atomically. Zero fields change nothing.

@@ -32,8 +32,9 @@ import (
 //	9 bin entry      database ID         -> binEntry (CBOR)
 //	10 fork tree     collection ID       -> fork count (uvarint)
 //	11 lineage       collection ID       -> lineage (CBOR)
+//	12 quota copy    incarnation         -> max_collections (uvarint), sequence (uvarint)
 //
-// Kinds 9 to 11, the bin ID and the latest replacement need version.RecycleBin.
+// Kinds 9 to 11, the bin ID and the latest replacement need version.RecycleBin, and kind 12 version.QuotaCopies.
 const formatVersion = 1
 
 const (
@@ -48,6 +49,7 @@ const (
 	keyBinEntry
 	keyForkTree
 	keyLineage
+	keyQuotaCopy
 )
 
 const identifierLength = 16
@@ -88,6 +90,7 @@ func (m *machine) registerKeyTypes() {
 	for kind := keyBinEntry; kind <= keyLineage; kind++ {
 		m.AddKeyType(kind, version.RecycleBin, nil, m.loadKey)
 	}
+	m.AddKeyType(keyQuotaCopy, version.QuotaCopies, nil, m.loadKey)
 }
 
 func (m *machine) writeChangedKeys(writer statemachine.ChangeWriter) {
@@ -150,6 +153,10 @@ func (m *machine) appendValue(value []byte, kind byte, identifier [identifierLen
 	case keyDeletionEpoch:
 		if epoch, exists := m.deletionEpochs[decodeKeyNumber(identifier)]; exists {
 			value = wire.AppendUvarint(value, uint64(epoch))
+		}
+	case keyQuotaCopy:
+		if stored, exists := m.quotaCopies[decodeKeyNumber(identifier)]; exists {
+			value = wire.AppendUvarint(wire.AppendUvarint(value, uint64(stored.MaxCollections)), stored.Sequence)
 		}
 	case keyBinEntry:
 		if recycled := m.bin.byDatabaseID[identifier]; recycled != nil {
@@ -221,6 +228,8 @@ func (m *machine) loadValue(reader *wire.Reader, kind byte, identifier [identifi
 		m.deletedTenants[decodeKeyNumber(identifier)] = struct{}{}
 	case keyDeletionEpoch:
 		m.deletionEpochs[decodeKeyNumber(identifier)] = deletelock.Epoch(reader.ReadUvarint())
+	case keyQuotaCopy:
+		m.quotaCopies[decodeKeyNumber(identifier)] = quotaCopy{MaxCollections: int64(reader.ReadUvarint()), Sequence: reader.ReadUvarint()}
 	case keyLocks:
 		if m.locks.LoadLocks(reader.PeekRemaining()) != nil {
 			reader.Fail()

@@ -53,13 +53,19 @@ func (c *Client) GetDatabase(ctx context.Context, owner *tenant.Tenant, name str
 	return Database{ID: result.DatabaseID, Name: name}, err
 }
 
-// CreateCollection creates an empty collection, within the tenant's collection quota.
+// CreateCollection creates an empty collection, within the collection quota of owner, which must be current.
 func (c *Client) CreateCollection(ctx context.Context, owner *tenant.Tenant, database string, create CreateRequest) (Collection, error) {
+	return c.createCollection(ctx, owner, database, create, false)
+}
+
+func (c *Client) createCollection(
+	ctx context.Context, owner *tenant.Tenant, database string, create CreateRequest, isQuotaCached bool,
+) (Collection, error) {
 	created := Collection{Name: create.Name, Space: create.Space, Metadata: create.Metadata, Configuration: create.Configuration}
 	if err := validateAttributes(&created); err != nil {
 		return Collection{}, err
 	}
-	if create.GetOrCreate {
+	if create.GetOrCreate && !create.SkipsLookup {
 		if existing, err := c.GetCollection(ctx, owner, database, create.Name); errcode.GetCode(err) != errcode.NotFound {
 			return existing, err
 		}
@@ -69,7 +75,7 @@ func (c *Client) CreateCollection(ctx context.Context, owner *tenant.Tenant, dat
 	}
 	arguments := newRequest(owner, database)
 	arguments.Collection, arguments.GetOrCreate, arguments.MaxCollections = created, create.GetOrCreate, owner.Quota.MaxCollections
-	arguments.RereadsLargeAttributes = create.GetOrCreate
+	arguments.RereadsLargeAttributes, arguments.IsQuotaCached = create.GetOrCreate, isQuotaCached
 	if arguments.HasTTL, created.HasTTL = create.HasTTL, create.HasTTL; create.HasTTL {
 		if err := c.requireTTLSupport(ctx, owner.Name, created.ID); err != nil {
 			return Collection{}, err
@@ -77,7 +83,8 @@ func (c *Client) CreateCollection(ctx context.Context, owner *tenant.Tenant, dat
 	}
 	result, err := c.proposeCommand(ctx, commandCreateCollection, arguments)
 	if create.GetOrCreate && errcode.GetCode(err) == errcode.AlreadyExists {
-		return c.CreateCollection(ctx, owner, database, create) // Only a read returns large attributes.
+		create.SkipsLookup = false // Only a read returns large attributes.
+		return c.createCollection(ctx, owner, database, create, isQuotaCached)
 	}
 	if err != nil {
 		return Collection{}, err

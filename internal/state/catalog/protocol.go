@@ -30,6 +30,8 @@ const (
 	commandExpireBinEntries
 	commandForkCollection
 	commandSwapCollections
+	// commandCopyQuota needs version.QuotaCopies.
+	commandCopyQuota
 )
 
 // Reads. Each takes a CBOR request and returns a CBOR reply.
@@ -51,6 +53,9 @@ const (
 )
 
 func getCommandVersion(kind statemachine.Kind) version.Version {
+	if kind == commandCopyQuota {
+		return version.QuotaCopies
+	}
 	if kind >= commandRecycleTenant {
 		return version.RecycleBin
 	}
@@ -114,6 +119,10 @@ type request struct {
 	Pause ForkPause `cbor:"30,keyasint,omitzero"`
 	// HasTTL is that of CreateRequest. It needs version.Expiry.
 	HasTTL bool `cbor:"31,keyasint,omitempty"`
+	// IsQuotaCached says that MaxCollections may be stale. Below version.QuotaCopies it is ignored.
+	IsQuotaCached bool `cbor:"32,keyasint,omitempty"`
+	// QuotaCopy belongs to commandCopyQuota.
+	QuotaCopy quotaCopy `cbor:"33,keyasint,omitzero"`
 }
 
 // reply holds the results of every command and read. An error is part of it, because an answer such as
@@ -153,6 +162,8 @@ type reply struct {
 	// ForkTrees has an element for each of the Collections of readRecycledPage.
 	ForkTrees       []forkTreeState `cbor:"22,keyasint,omitempty"`
 	ReplacementMark replacementMark `cbor:"23,keyasint,omitzero"`
+	// QuotaCopy belongs to readTenantCollectionCount.
+	QuotaCopy quotaCopy `cbor:"24,keyasint,omitzero"`
 }
 
 func (r *reply) setError(err error) {

@@ -51,7 +51,7 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		}
 		result.Count, result.AttributeBytes = int(state.collectionCount), state.attributeBytes
 		result.Databases, result.IsIncomplete = state.listDatabases(&arguments)
-		result.ChangeVersion = state.changeVersion
+		result.ChangeVersion, result.QuotaCopy = state.changeVersion, m.quotaCopies[arguments.Incarnation]
 	case readForkCount:
 		_, err := m.findEntry(&arguments)
 		result.setError(err)

@@ -24,6 +24,8 @@ type machine struct {
 	deletedTenants map[uint64]struct{}
 	// deletionEpochs is keyed by incarnation. An entry is created by the tenant's first aborted deletion.
 	deletionEpochs map[uint64]deletelock.Epoch
+	// quotaCopies is keyed by incarnation.
+	quotaCopies map[uint64]quotaCopy
 	// locks holds the tenants whose deletion may be committed.
 	locks deletelock.Table
 	// databases and entries include those of deleted databases, until finishIntents purges them.
@@ -102,6 +104,7 @@ func newMachine() *machine {
 		tenants:          map[uint64]*tenantState{},
 		deletedTenants:   map[uint64]struct{}{},
 		deletionEpochs:   map[uint64]deletelock.Epoch{},
+		quotaCopies:      map[uint64]quotaCopy{},
 		databases:        map[collection.DatabaseID]*databaseState{},
 		entries:          map[collection.ID]slab.Handle{},
 		configurations:   map[configurationHash]*configuration{},

@@ -38,7 +38,7 @@ type cache struct {
 	creationTime time.Time
 	limiter      *rate.Limiter
 
-	writeMutex sync.Mutex // orders the changes of the next five fields
+	writeMutex sync.Mutex // orders the changes of the next six fields
 	// refreshTime is when the latest successful refresh was sent, in nanoseconds since creationTime.
 	refreshTime atomic.Int64
 
@@ -46,6 +46,8 @@ type cache struct {
 	checksum   uint64   // of the last applied changeSet; read under writeMutex
 	tenants    sync.Map // name -> *Tenant
 	principals sync.Map // KeyHash -> *Principal
+	// clusterVersion is that of the last applied changeSet, and is stored after its tenants.
+	clusterVersion atomic.Uint32
 
 	// nextRefresh has not been sent yet, so its answer reflects every change before a waiter joined it.
 	nextRefresh atomic.Pointer[refresh]
@@ -215,6 +217,7 @@ func (c *cache) applyChangesLocked(changes *changeSet) {
 	}
 	c.version.Store(changes.Version)
 	c.checksum = changes.Checksum
+	c.clusterVersion.Store(uint32(changes.ClusterVersion))
 }
 
 // findAbsentNames returns the cached names that are not in tenants.

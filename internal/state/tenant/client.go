@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -113,6 +114,18 @@ func (c *Client) GetTenant(ctx context.Context, name string) (*Tenant, error) {
 		return tenant, nil
 	}
 	return c.ReadTenant(ctx, name)
+}
+
+// FindCachedSince returns the cached version of one incarnation. It returns nil if the cache lacks it, or has not been
+// refreshed since the cluster reached clusterVersion.
+func (c *Client) FindCachedSince(clusterVersion version.Version, earlier *Tenant) *Tenant {
+	if c.cache.clusterVersion.Load() < uint32(clusterVersion) {
+		return nil
+	}
+	if cached := c.cache.lookUpTenant(earlier.Name); !cached.isSuccessorOf(earlier.Incarnation) {
+		return cached
+	}
+	return nil
 }
 
 // ReadTenant returns a tenant as of a linearizable read. It reports a deleted tenant as absent only once its

@@ -243,12 +243,13 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 			return createReply(&changeSet{Version: m.version}, 0), nil
 		}
 		changes := m.collectChanges(&arguments)
+		changes.ClusterVersion = query.Version
 		return createReply(changes, len(changes.Tenants)), nil
 	case readPage:
 		page := m.collectPage(arguments.Offset, arguments.Limit)
 		return createReply(page, len(page)), nil
 	case readDebts:
-		return statemachine.Reply{Body: wire.Marshal(m.ledger.addCharges(arguments.Charges, query.Time))}, nil
+		return statemachine.Reply{Body: wire.Marshal(m.ledger.addCharges(arguments.Charges, arguments.EarlierDebts, query.Time))}, nil
 	case readBinPage:
 		page := m.collectBinPage(arguments.Offset, arguments.Limit)
 		return createReply(page, len(page)), nil

@@ -3,6 +3,7 @@ package tenant
 import (
 	"time"
 
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -67,6 +68,8 @@ type request struct {
 	RecycleAge         time.Duration `cbor:"16,keyasint,omitempty"`
 	// Checksum is that of the changeSet with Version. Release 52382ff neither sends nor compares it.
 	Checksum *uint64 `cbor:"17,keyasint,omitempty"`
+	// EarlierDebts has, for each of Charges, the debt that the node knows without that charge.
+	EarlierDebts []time.Duration `cbor:"18,keyasint,omitempty"`
 }
 
 // changeSet brings a cache from the requested version to Version.
@@ -77,7 +80,8 @@ type changeSet struct {
 	Tenants      []*Tenant `cbor:"3,keyasint,omitempty"`
 	DeletedNames []string  `cbor:"4,keyasint,omitempty"`
 	// Checksum is machine.checksum. A cache only returns it, so releases need not compute it alike.
-	Checksum uint64 `cbor:"5,keyasint,omitempty"`
+	Checksum       uint64          `cbor:"5,keyasint,omitempty"`
+	ClusterVersion version.Version `cbor:"6,keyasint,omitempty"`
 }
 
 func getAddress(kind statemachine.Kind) statemachine.Address {

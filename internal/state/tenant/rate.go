@@ -105,14 +105,15 @@ func (c *Client) deferCharges(tenants []*Tenant) {
 
 // exchangeDebts reports this node's charges, and adopts the cluster's debts. After a failure the local debts stay in effect.
 func (c *Client) exchangeDebts(ctx context.Context, tenants []*Tenant) {
-	charges := make([]charge, len(tenants))
+	charges, earlierDebts := make([]charge, len(tenants)), make([]time.Duration, len(tenants))
 	for index, tenant := range tenants {
 		charges[index] = charge{Incarnation: tenant.Incarnation, Debt: time.Duration(tenant.usage.unreportedDebt.Swap(0))}
+		earlierDebts[index] = time.Duration(tenant.usage.arrivalTime.Load()) - time.Since(tenant.usage.creationTime) - charges[index].Debt
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestBurst)
 	defer cancel()
 	startTime := time.Now()
-	body, err := c.config.Client.ReadHint(ctx, getAddress(readDebts), wire.Marshal(request{Charges: charges}))
+	body, err := c.config.Client.ReadHint(ctx, getAddress(readDebts), wire.Marshal(request{Charges: charges, EarlierDebts: earlierDebts}))
 	var debts []time.Duration
 	if err != nil || wire.Unmarshal(body, &debts) != nil || len(debts) != len(tenants) {
 		return
@@ -127,12 +128,12 @@ func (c *Client) exchangeDebts(ctx context.Context, tenants []*Tenant) {
 	}
 }
 
-// debtLedger is soft state of the system shard's leader. A new leader starts without debts.
+// debtLedger is soft state of the system shard's leader. A new leader recovers the debts from the reports until recoveryEndTime.
 type debtLedger struct {
 	mutex sync.Mutex // guards the fields below; reads run concurrently
 	// arrivalTimes holds, by incarnation, the time at which a tenant's debt reaches zero.
-	arrivalTimes  map[uint64]statemachine.Time
-	nextPruneTime statemachine.Time
+	arrivalTimes                   map[uint64]statemachine.Time
+	nextPruneTime, recoveryEndTime statemachine.Time
 }
 
 // ResetLeaderTimes implements statemachine.LeaderTimeKeeper.
@@ -143,11 +144,11 @@ func (m *machine) ResetLeaderTimes() {
 }
 
 // addCharges returns the resulting debt of each charge's tenant.
-func (l *debtLedger) addCharges(charges []charge, now statemachine.Time) []time.Duration {
+func (l *debtLedger) addCharges(charges []charge, earlierDebts []time.Duration, now statemachine.Time) []time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.arrivalTimes == nil {
-		l.arrivalTimes = map[uint64]statemachine.Time{}
+		l.arrivalTimes, l.recoveryEndTime = map[uint64]statemachine.Time{}, now+statemachine.Time(requestBurst)
 	}
 	if now >= l.nextPruneTime {
 		l.nextPruneTime = now + statemachine.Time(ledgerPruneInterval)
@@ -157,6 +158,10 @@ func (l *debtLedger) addCharges(charges []charge, now statemachine.Time) []time.
 	for index, added := range charges {
 		// A delayed report includes debt that has since been repaid. One interval cannot add more than this.
 		debt := min(max(added.Debt, 0), requestBurst+rateExchangeInterval)
+		// Later reports repeat this ledger's own debts, which their network delay would increase.
+		if now < l.recoveryEndTime && index < len(earlierDebts) {
+			l.arrivalTimes[added.Incarnation] = max(l.arrivalTimes[added.Incarnation], now+statemachine.Time(earlierDebts[index]))
+		}
 		// Repayment began when the requests arrived, up to one interval ago.
 		arrivalTime := max(l.arrivalTimes[added.Incarnation], now-statemachine.Time(rateExchangeInterval)) + statemachine.Time(debt)
 		l.arrivalTimes[added.Incarnation], debts[index] = arrivalTime, time.Duration(arrivalTime-now)

@@ -14,15 +14,17 @@ import (
 func TestRateQuotaIsSharedByAllNodes(t *testing.T) {
 	const quota, durationSeconds = 100, 60
 	for _, testCase := range []struct {
-		nodeCount, offeredRate int
-		isLeaderless           bool
-		minimum, maximum       float64
+		nodeCount, offeredRate      int
+		isLeaderless, changesLeader bool
+		minimum, maximum            float64
 	}{
 		{nodeCount: 1, offeredRate: 90, minimum: 90, maximum: 90},
 		{nodeCount: 8, offeredRate: 90, minimum: 90, maximum: 90},
 		{nodeCount: 1, offeredRate: 1000, minimum: 100, maximum: 103},
 		{nodeCount: 8, offeredRate: 1000, minimum: 100, maximum: 104},
 		{nodeCount: 50, offeredRate: 1000, minimum: 100, maximum: 104},
+		{nodeCount: 8, offeredRate: 1000, changesLeader: true, minimum: 100, maximum: 104},
+		{nodeCount: 8, offeredRate: 90, changesLeader: true, minimum: 90, maximum: 90},
 		{nodeCount: 2, offeredRate: 1000, isLeaderless: true, minimum: 200, maximum: 204},
 	} {
 		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
@@ -40,6 +42,9 @@ func TestRateQuotaIsSharedByAllNodes(t *testing.T) {
 				}
 				admittedCount := 0
 				for index := range durationSeconds * testCase.offeredRate {
+					if testCase.changesLeader && index%(5*testCase.offeredRate+7) == 0 {
+						f.cluster.Restart()
+					}
 					client := clients[index%len(clients)]
 					if client.AdmitRequest(client.cache.lookUpTenant(DefaultName)) == nil {
 						admittedCount++
