@@ -18,3 +18,18 @@ a stall. A small tail that shares a pack with a large one fails with it.
 
 Uploads within a factor of 4 in size now share a window, and the response timeout follows the last upload's time per byte. The reserved permit is deleted.
 In one run of the script, all 25 small collections were flushed in 6 s. Merges have their own estimate, so the first large merge still timed out.
+
+## Fixed: a pack per size class
+
+A pack commits after its slowest part, so a small tail still waited for, and failed with, a large one of its shard. Since `e52e0a3e`, a task of 4 MiB or more shares
+its pack only with such tasks (`TestSmallTasksDoNotShareAPackWithLargeTasks`).
+
+**Cost.** A shard with both classes due runs two jobs instead of one: one more PUT, acquisition and commit. For flushes by age that is at most four times per `--flush-age`, or
+5,760 PUTs per shard and day at the default. This is computed, not measured.
+
+That commit left two faults:
+
+| Fault | Fix | Test |
+|---|---|---|
+| When a large merge was deferred, its collection's small concatenation joined the pack instead. That claimed the inputs and lowered the segment count, so the merge was no longer due | A deferred merge excludes its partition's alternatives | `TestConcatenationDoesNotReplaceADeferredMerge` |
+| Rewrites of packs still mixed the classes | They are separated too, except the tasks of one failing collection, which share a backoff | `TestRewritesOfOnePackAreSeparatedBySizeClass` |

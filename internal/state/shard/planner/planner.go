@@ -433,16 +433,20 @@ func (p *planBuilder) addDueMerges(c *registry.Collection, queue queueID, cutoff
 		return p.hasRoom()
 	}
 	entries := c.GetEntries()
-	firstIndex, taskLimit, merges := len(p.tasks), p.getTaskLimit(entries), p.queues.policy.listMerges(c, entries)
+	taskLimit, merges := p.getTaskLimit(entries), p.queues.policy.listMerges(c, entries)
 	if queue == queueDrain {
 		// The job may not have room for all partitions, and the last ones must not starve.
 		slices.SortStableFunc(merges, compareDueTimes)
 	}
+	var visitedPartitions []collection.HashRange
 	for _, merge := range merges {
-		isSamePartition := func(task shardproto.Task) bool { return task.Hashes == merge.task.Hashes }
-		if merge.queue == queue && merge.dueTime <= cutoffTime && len(p.tasks) < min(p.maxTasks, taskLimit) &&
-			!slices.ContainsFunc(p.tasks[firstIndex:], isSamePartition) &&
-			(queue != queuePackMerge || p.admitToPack(merge.byteCount)) {
+		if merge.queue != queue || merge.dueTime > cutoffTime || len(p.tasks) >= min(p.maxTasks, taskLimit) ||
+			slices.Contains(visitedPartitions, merge.task.Hashes) {
+			continue
+		}
+		// A deferred merge also excludes its partition's alternatives, which would claim its inputs.
+		visitedPartitions = append(visitedPartitions, merge.task.Hashes)
+		if queue != queuePackMerge || p.admitToPack(merge.byteCount) {
 			p.addMerge(c, &merge)
 		}
 	}
@@ -529,15 +533,26 @@ func (p *planBuilder) addRewrites(c *registry.Collection, pack collection.Object
 		// an older segment is damaged, so a due purge moves each partition's part of a delta.
 		if entry.SharedBits > 0 {
 			if p.isSharedDeltaBlockingPurge(*entry) {
-				p.addMerge(c, new(newMerge(c, shardproto.TaskConcatenate, entries[index:index+1], queuePackMerge, 0)))
+				p.addRewrite(c, shardproto.TaskConcatenate, entries[index:index+1])
 			}
 			continue
 		}
 		if len(entries) > 1 && 2*entry.Length >= c.Derived.SegmentBytes && p.queues.policy.isSmall(c) && p.canIndex(c) {
-			p.addMerge(c, new(newMerge(c, shardproto.TaskMerge, entries, queuePackMerge, 0)))
+			p.addRewrite(c, shardproto.TaskMerge, entries)
 			return
 		}
-		p.addMerge(c, new(newMerge(c, shardproto.TaskCopy, entries[index:index+1], queuePackMerge, 0)))
+		p.addRewrite(c, shardproto.TaskCopy, entries[index:index+1])
+	}
+}
+
+// addRewrite defers a task of the other size class. It does not separate those of a failing collection, which share
+// one backoff.
+func (p *planBuilder) addRewrite(c *registry.Collection, kind shardproto.TaskKind, run []manifest.Entry) {
+	merge := newMerge(c, kind, run, queuePackMerge, 0)
+	sharesAttempt := c.Schedule.FailureCount > 0 &&
+		slices.ContainsFunc(p.tasks, func(task shardproto.Task) bool { return task.ID == c.ID })
+	if sharesAttempt || p.admitToPack(merge.byteCount) {
+		p.addMerge(c, &merge)
 	}
 }
 
