@@ -184,7 +184,7 @@ func Start(config Config) *Compactor {
 		scopes := newFullScopes(config.Log.GetShardCount())
 		config.GetScopes = func() Scopes { return scopes }
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(statemachine.AllowReordering(context.Background()))
 	c := &Compactor{config: config, shards: shardclient.NewClient(config.Log), metrics: newMetrics(config.Registerer), cancel: cancel}
 	c.reservedSlot.waiters = map[chan struct{}]uint64{}
 	for class := range shardproto.ClassCount {

@@ -28,7 +28,7 @@ func (l *leaderRoute) getMinimumTime(localTime time.Time) statemachine.Time {
 
 // Propose implements statemachine.Client. Canceling ctx stops a command only while no attempt is
 // ambiguous. After that, Propose continues until it has the result or the deadline passes, because an
-// earlier return could let a later command overtake this one.
+// earlier return could let a later command overtake this one. statemachine.AllowReordering omits that.
 func (c *Client) Propose(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
 	if err := c.checkShard(address.Shard); err != nil {
 		return nil, err
@@ -52,7 +52,7 @@ func (c *Client) Propose(ctx context.Context, address statemachine.Address, body
 	}
 	detached, cancelDetached := context.WithDeadline(c.ctx, deadline)
 	defer cancelDetached()
-	if c.sendAttempts(detached, &command) {
+	if !statemachine.IsReorderingAllowed(ctx) && c.sendAttempts(detached, &command) {
 		return command.result, command.err
 	}
 	c.unknownOutcomeCount.Inc()
