@@ -44,6 +44,8 @@ func (f *temporaryClusterFlags) addFlags(flags *pflag.FlagSet) {
 	addServerFlags(flags, options)
 	flags.StringVar(&options.ObjectLatency, "object-latency", "s3",
 		"latency of the temporary cluster's object store: s3, express or none")
+	addSizeFlag(flags, &options.ObjectBandwidth, "object-bandwidth",
+		"bytes per second of that object store (default unlimited)")
 	flags.StringVar(&options.Binary, "server-binary", "", "executable of the temporary cluster (default: this one)")
 	flags.IntVar(&options.Port, "first-port", 0, "first of the temporary cluster's 102 ports (default: a free range)")
 	flags.StringVar(&f.serverCores, "server-cores", "", "cores of each of its servers, such as 0-1/2-3/4-5")
@@ -125,7 +127,7 @@ func prepareScenarioServers(options *bench.Options, cluster *localcluster.Cluste
 			return nil, err
 		}
 		options.Servers[index] = server
-		if index >= founderCount {
+		if index >= len(cluster.GetDescription().Endpoints) {
 			const role = localcluster.CommandServer
 			options.Endpoints = append(options.Endpoints, cluster.GetEndpoint(index))
 			options.MetricsURLs[role] = append(options.MetricsURLs[role], server.GetNode().MetricsURL)

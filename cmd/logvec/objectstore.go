@@ -25,6 +25,7 @@ func newObjectStoreCommand() *cobra.Command {
 	const heapGrowthPercent = 100
 	var config server.Config
 	var address, latency string
+	var bandwidth int64
 	command := newRoleCommand(localcluster.RoleObjectStore, "Run a local stand-in for S3", heapGrowthPercent,
 		func(_ context.Context, p *roleProcess) (_ runningRole, err error) {
 			if config.Latency, err = server.ParseLatencyProfile(latency); err != nil {
@@ -34,7 +35,7 @@ func newObjectStoreCommand() *cobra.Command {
 				return nil, err
 			}
 			config.DataDirectory = p.dataDirectory
-			return startObjectStore(config, address)
+			return startObjectStore(config, address, bandwidth)
 		})
 	flags := command.Flags()
 	flags.StringVar(&address, "listen", "127.0.0.1:9000", "HOST:PORT of the S3 API")
@@ -42,10 +43,11 @@ func newObjectStoreCommand() *cobra.Command {
 	flags.StringVar(&latency, "latency", localcluster.DefaultObjectLatency, "injected latency: s3, express or none")
 	flags.IntVar(&config.RateLimit.GetRate, "get-rate", server.S3GetRate, "GETs per second of one key prefix above which it answers SlowDown; divide it among striped stores; 0 is unlimited")
 	flags.IntVar(&config.RateLimit.PrefixDepth, "prefix-depth", server.ShardPrefixDepth, "path components of that prefix: 2 is one shard, and 0 is all keys, as in a new S3 bucket")
+	addSizeFlag(flags, &bandwidth, "bandwidth", "bytes per second of all transfers together (default unlimited)")
 	return command
 }
 
-func startObjectStore(config server.Config, address string) (*objectStoreRole, error) {
+func startObjectStore(config server.Config, address string, bandwidth int64) (*objectStoreRole, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
@@ -55,7 +57,7 @@ func startObjectStore(config server.Config, address string) (*objectStoreRole, e
 		return nil, errors.Join(err, listener.Close())
 	}
 	role := &objectStoreRole{store: store, httpServer: &http.Server{Handler: store, ReadHeaderTimeout: time.Minute}, serveErr: make(chan error, 1)}
-	go func() { role.serveErr <- role.httpServer.Serve(listener) }()
+	go func() { role.serveErr <- role.httpServer.Serve(server.LimitBandwidth(listener, bandwidth)) }()
 	return role, nil
 }
 

@@ -64,6 +64,8 @@ type Options struct {
 	NoCompactors bool
 	// ObjectLatency is s3, express or none.
 	ObjectLatency string
+	// ObjectBandwidth, if not 0, limits the bytes per second of each object store.
+	ObjectBandwidth int64
 	// LogArguments and QueryArguments are further flags of `logvec log` and `logvec query`, such as --flush-age=50ms.
 	LogArguments, QueryArguments []string
 	// NoRestart leaves a node that exits stopped, for fault tests.

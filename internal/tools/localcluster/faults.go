@@ -6,12 +6,15 @@ import (
 	"os"
 	"slices"
 	"syscall"
+
+	"github.com/nerola/logvec/internal/node"
 )
 
 // Server controls the process of one server, to inject faults. Server i is in zone i modulo the number of zones.
 type Server struct{ child *child }
 
-// PrepareServer returns the server with the given index. If the cluster was started with fewer, it plans one that
+// PrepareServer returns the server with the given index. The pool servers follow the others.
+// If the cluster has no pool and was started with fewer servers, it plans one that
 // joins at its first StartProcess; a reopened data directory does not have that server. PrepareServer must not run
 // concurrently with other methods of c.
 func (c *Cluster) PrepareServer(index int) (Server, error) {
@@ -19,6 +22,9 @@ func (c *Cluster) PrepareServer(index int) (Server, error) {
 		return Server{}, fmt.Errorf("server index=%d needs --servers, and must be 0 to %d", index, maxQueryNodeCount-1)
 	}
 	name := formatNodeName(RoleLog, index)
+	if poolIndex := index - c.options.ServerCount; poolIndex >= 0 && poolIndex < c.options.PoolCount {
+		name = formatNodeName("pool", poolIndex) + node.QuerySuffix
+	}
 	for _, existing := range c.children {
 		if existing.node.Name == name {
 			return Server{existing}, nil

@@ -43,8 +43,11 @@ func createPlan(options *Options, resolved layout, retiredNames map[string]bool)
 	for index := range resolved.ObjectStoreCount {
 		address := p.reserveAddress(objectStoreOffset + index)
 		description.ObjectStoreEndpoints = append(description.ObjectStoreEndpoints, "http://"+address)
-		p.addNode(RoleObjectStore, index, objectStoreMetricsOffset,
-			"--listen="+address, "--latency="+cmp.Or(options.ObjectLatency, DefaultObjectLatency))
+		arguments := []string{"--listen=" + address, "--latency=" + cmp.Or(options.ObjectLatency, DefaultObjectLatency)}
+		if options.ObjectBandwidth > 0 {
+			arguments = append(arguments, fmt.Sprint("--bandwidth=", options.ObjectBandwidth))
+		}
+		p.addNode(RoleObjectStore, index, objectStoreMetricsOffset, arguments...)
 	}
 	storeArgument := "--s3-endpoints=" + strings.Join(description.ObjectStoreEndpoints, ",")
 	p.addLogNodes(storeArgument)
