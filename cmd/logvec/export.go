@@ -138,7 +138,6 @@ func runWithSnapshot(ctx context.Context, cluster backup.Cluster, target *transf
 		return err
 	}
 	defer snapshot.Close()
-	found.HasTTL = snapshot.HasTTL
 	snapshot.SettingsText, err = transfer.EncodeSettings(&found)
 	if err != nil {
 		return err

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -63,6 +65,22 @@ func TestPatchesAndDeletesCompleteWhileRecordsExpire(t *testing.T) {
 		}
 		s.log.SetInterceptor(nil)
 		time.Sleep(time.Second) // A canceled read of the last delete's change feed may still sleep in the interceptor.
+	})
+}
+
+func TestFailedUpdateDoesNotActivateTheTTLKeyOfAnEarlierRelease(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		const collectionsPath = "/api/v2/tenants/default_tenant/databases/default_database/collections"
+		owner := &tenant.Tenant{Name: tenant.DefaultName, Incarnation: tenant.DefaultIncarnation}
+		created, err := s.gateway.config.Catalog.CreateCollection(t.Context(), owner, catalog.DefaultDatabaseName,
+			catalog.CreateRequest{Name: "earlier", Metadata: []byte(`{"logvec:ttl_seconds":1}`)})
+		requireNoError(t, err)
+		path := collectionsPath + "/" + created.ID.String()
+		s.requireResponse(testAdminKey, "POST", collectionsPath, `{"name":"taken"}`, 200)
+		s.requireResponse(testAdminKey, "PUT", path, `{"new_name":"taken","new_metadata":{"logvec:ttl_seconds":3600}}`, 409)
+		s.requireResponse(testAdminKey, "POST", path+"/add", `{"ids":["a"],"embeddings":[[1]]}`, 201)
+		time.Sleep(time.Minute)
+		s.requireResponse(testAdminKey, "POST", path+"/get", `{}`, 200, `"ids":["a"]`)
 	})
 }
 

@@ -61,7 +61,7 @@ func (p *Parser) ParseCreateCollection(body []byte) (CreateRequest, error) {
 		request.ConfigurationWithoutSchema, request.RestrictsFilters = settings.encodeConfiguration(), settings.schema.restrictsFilters()
 	}
 	if metadata != nil {
-		request.Metadata, request.HasTTL = p.encodeCollectionMetadata(metadata)
+		request.Metadata = p.encodeCollectionMetadata(metadata)
 	}
 	return request, nil
 }
@@ -79,7 +79,7 @@ func (p *Parser) ParseUpdateCollection(body []byte) (catalog.UpdateRequest, erro
 			request.Name = p.readName()
 		case "new_metadata":
 			metadata := p.readCollectionMetadata(metadataRules{allowsNull: true})
-			request.Metadata, request.HasTTL = p.encodeCollectionMetadata(metadata)
+			request.Metadata = p.encodeCollectionMetadata(metadata)
 			if space := metadata.FindValue([]byte("hnsw:space")); space.GetType() != record.TypeNull {
 				metadataSpace = string(appendScalar(nil, space))
 			}
@@ -180,5 +180,5 @@ func appendStoredJSON(destination, stored []byte, fallback string) []byte {
 	if len(stored) == 0 {
 		return append(destination, fallback...)
 	}
-	return append(destination, stored...)
+	return append(destination, bytes.TrimPrefix(stored, []byte{catalog.TTLMarker})...)
 }

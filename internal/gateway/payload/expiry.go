@@ -49,17 +49,17 @@ func (p *Parser) checkReservedField(key []byte, value record.Value, validKey str
 	return key
 }
 
-// encodeCollectionMetadata returns the JSON that the catalog stores for metadata, and whether it sets a TTL.
-func (p *Parser) encodeCollectionMetadata(metadata record.Metadata) (encoded []byte, hasTTL bool) {
-	if encoded = appendMetadata(nil, metadata); p.hasReservedKey {
-		return encoded, true
+// encodeCollectionMetadata returns the JSON that the catalog stores for metadata.
+func (p *Parser) encodeCollectionMetadata(metadata record.Metadata) []byte {
+	if p.hasReservedKey {
+		return appendMetadata([]byte{catalog.TTLMarker}, metadata)
 	}
-	return catalog.DeactivateTTL(encoded), false
+	return appendMetadata(nil, metadata)
 }
 
 // FindTTL returns the value of catalog.TTLKey in a collection's stored metadata, or 0 if it has no valid, active one.
 func FindTTL(metadata []byte) (seconds float64) {
-	if !catalog.MayHaveTTL(metadata) {
+	if !catalog.HasTTL(metadata) {
 		return 0
 	}
 	var decoder jsoncodec.Decoder

@@ -240,7 +240,7 @@ func (m *machine) createCollection(arguments *request, result *reply, _ *statema
 	added, err := m.addCollection(database, arguments)
 	if err == nil {
 		recorded := m.recordIntent(intentCreateCollection, database, added)
-		result.Sequence, recorded.HasTTL = recorded.Sequence, arguments.HasTTL
+		result.Sequence, recorded.HasTTL = recorded.Sequence, HasTTL(arguments.Collection.Metadata)
 	}
 	return err
 }

@@ -43,9 +43,7 @@ type Collection struct {
 	Space collection.Space `cbor:"3,keyasint,omitempty"`
 	// Dimension is read from the data shard. It is 0 until the first write.
 	Dimension int `cbor:"-"`
-	// HasTTL is stored by the data shard, and no lookup sets it. Without it, a TTLKey in Metadata has no effect.
-	HasTTL bool `cbor:"-"`
-	// Metadata and Configuration are opaque. Equal configurations are stored once per shard.
+	// Metadata and Configuration are opaque, except for TTLMarker. Equal configurations are stored once per shard.
 	Metadata      []byte `cbor:"4,keyasint,omitempty"`
 	Configuration []byte `cbor:"5,keyasint,omitempty"`
 }
@@ -60,8 +58,6 @@ type CreateRequest struct {
 	Metadata, Configuration []byte
 	// RestrictsFilters says that the schema in Configuration disables an index. See MayRestrictFilters.
 	RestrictsFilters bool
-	// HasTTL gives the TTLKey in Metadata its effect.
-	HasTTL bool
 	// GetOrCreate returns an existing collection of that name unchanged, instead of errcode.AlreadyExists.
 	GetOrCreate bool
 	// SkipsLookup omits the read that precedes the command of GetOrCreate, for a caller that has just found no such name.
@@ -73,8 +69,6 @@ type UpdateRequest struct {
 	Name string
 	// Metadata replaces the collection's metadata.
 	Metadata []byte
-	// HasTTL gives the TTLKey in Metadata its effect.
-	HasTTL bool
 	// UpdateConfiguration computes the new configuration. It is called again after a concurrent change.
 	UpdateConfiguration func(current []byte) ([]byte, error)
 }

@@ -76,7 +76,7 @@ func (c *Client) createCollection(
 	arguments := newRequest(owner, database)
 	arguments.Collection, arguments.GetOrCreate, arguments.MaxCollections = created, create.GetOrCreate, owner.Quota.MaxCollections
 	arguments.RereadsLargeAttributes, arguments.IsQuotaCached = create.GetOrCreate, isQuotaCached
-	if arguments.HasTTL, created.HasTTL = create.HasTTL, create.HasTTL; create.HasTTL {
+	if HasTTL(create.Metadata) {
 		if err := c.requireTTLSupport(ctx, owner.Name, created.ID); err != nil {
 			return Collection{}, err
 		}
@@ -144,7 +144,7 @@ func (c *Client) UpdateCollection(ctx context.Context, owner *tenant.Tenant, dat
 	if id == (collection.ID{}) {
 		return newCollectionNotFoundError(id.String()) // The command would select a collection by update.Name.
 	}
-	if update.HasTTL {
+	if HasTTL(update.Metadata) {
 		if err := c.data.EnableTTL(ctx, collection.Reference{Tenant: owner.Name, Database: database, ID: id}); err != nil {
 			return err
 		}
@@ -253,9 +253,6 @@ func (c *Client) describeCollections(ctx context.Context, arguments *request, re
 func (c *Client) finishCreations(ctx context.Context, arguments *request, result *reply, missing []*Collection) (isAnyDeleted bool, err error) {
 	database := Database{ID: result.DatabaseID, Name: arguments.Database}
 	for _, created := range missing {
-		if err := c.inferTTL(ctx, arguments.Tenant, created); err != nil {
-			return false, err
-		}
 		exists, err := c.createInDataShard(ctx, arguments.Tenant, database, created, result.NextIntent)
 		if err != nil {
 			return false, newIncompleteError(false, err)

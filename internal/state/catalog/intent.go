@@ -174,7 +174,10 @@ func (c *Client) executeIntent(ctx context.Context, executed *intent) error {
 	}
 	switch executed.Kind {
 	case intentCreateCollection:
-		created := &Collection{ID: executed.CollectionID, Space: executed.Space, HasTTL: executed.HasTTL}
+		created := &Collection{ID: executed.CollectionID, Space: executed.Space}
+		if executed.HasTTL {
+			created.Metadata = []byte{TTLMarker}
+		}
 		_, err := c.createInDataShard(ctx, executed.Tenant, executed.Database, created, executed.Sequence+1)
 		return err
 	case intentDeleteCollection, intentHideCollection:
@@ -214,7 +217,7 @@ func (c *Client) createInDataShard(
 	ctx context.Context, tenantName string, database Database, created *Collection, nextIntent intentSequence,
 ) (bool, error) {
 	spec := c.createSpec(tenantName, database, created.ID, created.Space, nextIntent)
-	spec.HasTTL = created.HasTTL
+	spec.HasTTL = HasTTL(created.Metadata)
 	err := c.data.CreateCollection(ctx, spec)
 	if errcode.GetCode(err) == errcode.NotFound {
 		return false, nil

@@ -117,8 +117,6 @@ type request struct {
 	OtherName string `cbor:"29,keyasint,omitempty"`
 	// Pause belongs to readReplacementMark.
 	Pause ForkPause `cbor:"30,keyasint,omitzero"`
-	// HasTTL is that of CreateRequest. It needs version.Expiry.
-	HasTTL bool `cbor:"31,keyasint,omitempty"`
 	// IsQuotaCached says that MaxCollections may be stale. Below version.QuotaCopies it is ignored.
 	IsQuotaCached bool `cbor:"32,keyasint,omitempty"`
 	// QuotaCopy belongs to commandCopyQuota.

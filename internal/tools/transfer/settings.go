@@ -62,7 +62,7 @@ func EncodeSettings(entry *catalog.Collection) (string, error) {
 	settings := described.Configuration
 	settings.Metadata, settings.Schema = jsonObject{}, schema.EncodeJSON()
 	for key, value := range described.Metadata {
-		if key != catalog.TTLKey || !entry.HasTTL || !catalog.MayHaveTTL(entry.Metadata) {
+		if key != catalog.TTLKey || !catalog.HasTTL(entry.Metadata) {
 			key = payload.EscapeKey(key)
 		}
 		settings.Metadata[key] = value

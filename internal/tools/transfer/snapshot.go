@@ -37,8 +37,6 @@ type Snapshot struct {
 	Space    collection.Space
 	Offset   collection.Offset
 	RowCount int64
-	// HasTTL is shardproto.WriteChecks.HasTTL.
-	HasTTL bool
 	// SettingsText is the result of EncodeSettings. The caller sets it, because only the catalog has the settings.
 	SettingsText string
 
@@ -89,11 +87,7 @@ func (s *Snapshot) downloadCollection(
 	if err != nil {
 		return hold, err
 	}
-	descriptions, err := shards.DescribeCollections(ctx, []collection.Reference{reference})
-	if err != nil {
-		return hold, err
-	}
-	s.Space, s.Offset, s.HasTTL = tails[0].Space, tails[0].HeadOffset, descriptions[0].HasTTL
+	s.Space, s.Offset = tails[0].Space, tails[0].HeadOffset
 	return hold, s.loadPartitions(ctx, fetcher, &tails[0], tails)
 }
 

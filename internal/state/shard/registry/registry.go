@@ -281,7 +281,6 @@ func (r *Registry) describeCollections(
 				Exists: true, Space: c.Stored.Space, Dimension: int(c.Stored.Dimension), Version: c.Stored.Version,
 				HeadOffset: c.Stored.HeadOffset, CompactedOffset: c.Stored.CompactedOffset, BacklogRecords: c.GetBacklog().Records,
 				StoredBytes:        c.Derived.SegmentBytes + c.GetTailSize(c.Stored.CompactedOffset).Bytes,
-				HasTTL:             c.Stored.HasTTL,
 				CanRequestIndexing: c.Derived.DeltaSize.Records > 0 && !c.Schedule.IsIndexingRequested,
 			}
 		}

@@ -33,8 +33,6 @@ type Description struct {
 	StoredBytes uint64
 	// CanRequestIndexing is true if RequestIndexing would have an effect.
 	CanRequestIndexing bool `cbor:",omitempty"`
-	// HasTTL is WriteChecks.HasTTL.
-	HasTTL bool `cbor:",omitempty"`
 }
 
 // Usage is what a tenant stores, and the number of operations that it has ever logged.
