@@ -14,6 +14,7 @@ import (
 
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/log/lognode"
+	"github.com/nerola/logvec/internal/log/wallclock"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/process"
@@ -115,7 +116,7 @@ func newLogPolicyFlags(config *node.LogConfig) *pflag.FlagSet {
 		"time from the upgrade of the last node until 'logvec cluster finalize' runs by itself; 0 turns that off")
 	flags.BoolVar(&config.SyncsCommitRecords, "commit-record-sync", false,
 		"acknowledge a write only after the object store has recorded its position; writes then fail in its outage")
-	config.GetCPUTime = process.GetCPUTimePerProcessor
+	config.GetCPUTime, config.Clocks = process.GetCPUTimePerProcessor, wallclock.DetectMachine()
 	flags.DurationVar(&config.BatchInterval, "batch-interval", lognode.DefaultBatchInterval,
 		"longest delay by which a busy node batches writes and read barriers; less lowers latency and costs CPU")
 	return flags

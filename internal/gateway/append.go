@@ -12,6 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/query/mutation"
+	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
@@ -83,6 +84,10 @@ func (g *Gateway) checkBatch(ctx context.Context, e *exchange, batch []byte) ([]
 	ttlSeconds := payload.FindTTL(entry.Metadata)
 	if err != nil || ttlSeconds == 0 {
 		return batch, err
+	}
+	if checks.UnixSeconds == 0 {
+		return nil, errcode.Errorf(errcode.Unavailable,
+			"cannot apply %s: the log nodes' machines have restarted, and the object store has not confirmed their clocks", catalog.TTLKey)
 	}
 	startSeconds := math.Ceil((checks.UnixSeconds+time.Since(checkTime).Seconds())*1000) / 1000
 	return activateExpiry(ctx, batch, record.AppendFloatValue(nil, startSeconds+ttlSeconds))

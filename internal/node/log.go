@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/multiraft"
+	"github.com/nerola/logvec/internal/log/wallclock"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rawsocket"
@@ -41,8 +42,8 @@ type LogConfig struct {
 	Policy                               shard.Config
 	Backup                               backup.Policy
 	// pollSchedule is shared with the gateway of a server.
-	pollSchedule  *rawsocket.PollSchedule
-	ReadWallClock func() time.Time
+	pollSchedule *rawsocket.PollSchedule
+	Clocks       wallclock.Machine
 }
 
 // StartLog recovers a log node and starts serving. It does not wait for a quorum. With a directory that has no
@@ -104,7 +105,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		RetentionPeriod: config.RetentionPeriod, PurgeInterval: purgeInterval, BatchInterval: config.BatchInterval, PollSchedule: config.pollSchedule,
 		GetCPUTime: config.GetCPUTime,
 		Controller: config.controller, Logger: config.Logger, Registerer: config.Registerer,
-		ReadWallClock: config.ReadWallClock,
+		Clocks: config.Clocks,
 		Services: []statemachine.Service{
 			shard.NewService(config.Policy), catalog.NewService(recycleAge), catalog.NewTenantService(recycleAge), backups,
 		},

@@ -29,8 +29,40 @@ The replicated state is the offset between Unix time and shard time, which never
 from below, and the lowest that a majority has not passed from above. Expiry uses the lower bound. **A TTL must use the upper one**: after a day's outage, a TTL of an hour from the lagging clock would end when that catches up.
 For the same reason a node ignores a brief backward step too.
 
-After a restart of all nodes, an outage and a step look alike. Trusting the clocks loses data in a step, and distrusting them shows expired records after every restart.
-The compromise accepts 5 minutes at once, and more only from clocks that have kept their setting for 10 minutes.
+### After a restart
+
+Shard time stops without a leader, so to a restarted process an outage and a step look alike.
+
+| Option | Result |
+|---|---|
+| Accept 5 minutes at once, more after 10 minutes, and anything for an unset clock | The first design. It lost records in each of those cases, and was 10 minutes late after a long outage. The simulation hid that: it began its steps after the first reading, and none was under an hour |
+| Accept only settings that have lasted for 10 minutes | Safe, but late after every restart, and a new cluster expires nothing for 10 minutes |
+| Store the setting with the boot ID and `CLOCK_BOOTTIME` | Exact for a restarted process, even if every wall clock has stepped. Useless after a reboot or a restore |
+| Bound the time by the `Date` header of the object store | Covers those, unless the store is down or shares the error |
+| **The last two, and no new clock may pass a voter that has kept its setting** | Chosen |
+
+`Date` has whole seconds, which would use half of the 2 s. A node polls every 25 ms until the second changes, at most 1.2 s, and only once a shard asks for its clock. A store on the same machine
+has no clock of its own, so it confirms nothing after a reboot. On an empty disk it must, or the first example with `logvec up` would expire nothing.
+
+A slow clock also loses data, through a TTL that starts early. Without evidence there is no upper bound on the time, so such a write is refused.
+
+### What no design can distinguish
+
+Claim: no algorithm both (1) removes a record within a finite delay D of its time whenever all clocks are right, and (2) never removes one early if all wall clocks, the store's included, are fast when all machines boot.
+
+Take a record that expires at e, and stop all machines at s < e. In run A they boot at e with right clocks, and a read starts at e + D. By (1) it lacks the record, say at e + D + r.
+In run B they boot at a time b with s < b < e − D − r, which exists for a distant enough e, and every wall clock is fast by e − b. The disks are equal in both runs. The boot clocks start at 0 in both.
+Every wall clock shows e + u at uptime u in both. Give both the same random numbers, message delays and requests. By induction on the steps, every process has the same state at each uptime, so in B the read lacks the record
+at b + D + r < e. That violates (2), with a step that lasted only D + r. A new or restored cluster is the same case, with the record in a request or a backup.
+
+So for these boots a design can only choose D, and is then safe against shorter steps. The contract's D is 2 s, which applies if an independent store agrees; otherwise D is 10 minutes.
+A voter that kept running but is cut off changes nothing, because the others cannot tell it from a stopped one. A lasting step of a running majority is the same argument: in run A the clocks were slow from the start and the step corrects them.
+
+## The TTL key of an earlier release
+
+The data shard's flag `HasTTL` is set before the catalog stores the new metadata. Between the two, or for good if the update failed, a plain `logvec:ttl_seconds` of an earlier release was active,
+because it had the same encoding as a real one. Now active metadata starts with a space, which no release stored. One command stores and activates it, and the flag only says that a lookup is needed.
+That removed the second encoding of the key and six fields. Deactivating the old key first would have needed a third command and a compare-and-set.
 
 ## Cost
 

@@ -282,3 +282,8 @@ func (s processStore) ListObjects(ctx context.Context, prefix, startAfter string
 	})
 	return objects, err
 }
+
+// ReadTime never fails, so that expiringClient can check the bound on late expiry under every other fault.
+func (s processStore) ReadTime(ctx context.Context) (objectstore.ServerTime, error) {
+	return s.memory.ReadTime(ctx)
+}

@@ -43,8 +43,10 @@ func (c *cluster) createExpiringClient(random *rand.Rand) *expiringClient {
 func (e *expiringClient) sendRequests(ctx context.Context) {
 	var steps sync.WaitGroup
 	defer steps.Wait()
-	// A shard trusts its first reading of the clocks, so the steps start after that.
-	startSteps := sync.OnceFunc(func() { steps.Go(func() { e.stepClocks(ctx, deriveRandom(e.random)) }) })
+	if e.hasWrongClocks {
+		random := deriveRandom(e.random)
+		steps.Go(func() { e.stepClocks(ctx, random) })
+	}
 	for isEnabled := false; clock.SleepFor(ctx, drawDuration(e.random, 2*e.cluster.ThinkTime)); {
 		if !isEnabled {
 			body := jsonObject{"new_metadata": jsonObject{"logvec:ttl_seconds": e.ttl.Seconds()}}
@@ -53,20 +55,19 @@ func (e *expiringClient) sendRequests(ctx context.Context) {
 			continue
 		}
 		_ = pickValue(e.random, e.addRecord, e.extendRecord, e.compareRecords)() // Requests may fail during faults.
-		if e.hasWrongClocks && slices.ContainsFunc(e.lifetimes, func(l lifetime) bool { return !l.earliest.IsZero() }) {
-			startSteps()
-		}
 	}
 }
 
 // stepClocks makes the clocks of a minority wrong, and steps all clocks briefly.
 func (e *expiringClient) stepClocks(ctx context.Context, random *rand.Rand) {
 	c := e.cluster
-	drawStep := func() int64 { return int64(pickValue(random, time.Hour, -time.Hour, 1000*time.Hour)) }
+	drawStep := func() int64 {
+		return int64(pickValue(random, time.Minute, -time.Minute, time.Hour, -time.Hour, 1000*time.Hour))
+	}
 	if hosts := c.listHosts(membership.RoleLog); random.IntN(2) == 0 {
 		c.recordEvent("wrong clock of a minority")
 		for _, index := range random.Perm(len(hosts))[:c.ReplicationFactor/2] {
-			hosts[index].clockError.Store(pickValue(random, drawStep(), int64(time.Minute), int64(-time.Minute)))
+			hosts[index].clockError.Store(drawStep())
 		}
 		return
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/nerola/logvec/internal/compactor"
 	"github.com/nerola/logvec/internal/gateway"
 	"github.com/nerola/logvec/internal/log/wal/waltest"
+	"github.com/nerola/logvec/internal/log/wallclock"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/placement/membership"
@@ -50,6 +51,8 @@ type host struct {
 	stopped   chan struct{}
 	// wasDamaged is set once the disk has lost synced data. It belongs to the supervisor.
 	wasDamaged bool
+	// bootTime is the end of the last power loss. It belongs to the supervisor.
+	bootTime time.Time
 
 	process atomic.Pointer[process]
 	// clockError is added to the host's wall clock.
@@ -86,6 +89,7 @@ type process struct {
 	host     *host
 	disk     *waltest.Disk
 	registry *prometheus.Registry
+	bootTime time.Time
 	node     atomic.Pointer[node.Node]
 	// cacheDirectory is on the real file system. It is empty without a disk cache.
 	cacheDirectory string
@@ -105,6 +109,7 @@ func newHost(c *cluster, role membership.Role, index int) *host {
 	h := &host{cluster: c, name: fmt.Sprintf("%s-%d", role, index), role: role, isFounder: index < c.LogNodeCount, stopped: make(chan struct{})}
 	h.lifetime, h.remove = context.WithCancel(context.Background())
 	h.hasOldBinary.Store(c.HasUpgrade && c.membership == nil) // The client connects after the first hosts are ready.
+	h.bootTime = time.Now()
 	h.createProcess(waltest.NewDisk())
 	return h
 }
@@ -118,7 +123,7 @@ func (h *host) runsRole(role membership.Role) bool {
 func (h *host) createProcess(disk *waltest.Disk) {
 	disk.SyncDelay.Store(int64(drawDuration(h.cluster.noise, h.cluster.SyncLatency)))
 	disk.ReservesStartupFiles.Store(true)
-	p := &process{host: h, disk: disk, nextDisk: disk, registry: prometheus.NewRegistry()}
+	p := &process{host: h, disk: disk, nextDisk: disk, registry: prometheus.NewRegistry(), bootTime: h.bootTime}
 	if h.cluster.DiskCacheBytes > 0 {
 		p.cacheDirectory = filepath.Join(h.cluster.cacheDirectory, fmt.Sprint(h.name, "-", h.cacheGeneration.Load()))
 	}
@@ -136,6 +141,9 @@ func (h *host) superviseProcesses() {
 		}
 		if !clock.SleepFor(h.lifetime, ended.duration) {
 			return
+		}
+		if !ended.isGraceful && !ended.isKill {
+			h.bootTime = time.Now()
 		}
 		h.createProcess(p.nextDisk)
 	}
@@ -282,7 +290,10 @@ func (p *process) createLogConfig(common node.Config) node.LogConfig {
 		Config: common, FS: newProcessFS(p), WALBytes: c.WALBytes, CacheBytes: c.EntryCacheBytes, CheckpointInterval: c.CheckpointInterval,
 		RetentionPeriod: c.RetentionPeriod, ReplacementDelay: c.ReplacementDelay, BatchInterval: c.BatchInterval, Policy: c.Policy,
 		FinalizationDelay: c.FinalizationDelay,
-		ReadWallClock:     func() time.Time { return time.Now().Add(time.Duration(p.host.clockError.Load() + c.clockStep.Load())) },
+		Clocks: wallclock.Machine{
+			BootID: p.bootTime.String(), ReadUptime: func() time.Duration { return time.Since(p.bootTime) },
+			ReadWallClock: func() time.Time { return time.Now().Add(time.Duration(p.host.clockError.Load() + c.clockStep.Load())) },
+		},
 	}
 	config.Policy.OnMoveStep = p.reachMoveStep
 	if p.host.isFounder {

@@ -64,7 +64,7 @@ func (n *Node) registerHandlers() {
 	n.server.Handle(logproto.MethodRead, func(call *rpc.ServerCall) { n.handleRead(call, true) })
 	n.server.Handle(logproto.MethodReadHint, func(call *rpc.ServerCall) { n.handleRead(call, false) })
 	n.server.Handle(logproto.MethodReadFollower, n.handleFollowerRead)
-	n.server.Handle(logproto.MethodReadClock, n.handleReadClock)
+	n.server.HandleBlocking(logproto.MethodReadClock, n.handleReadClock)
 	n.server.Handle(logproto.MethodRelay, n.handleRelay)
 	n.server.Handle(logproto.MethodGetRoute, n.handleGetRoute)
 }

@@ -28,10 +28,10 @@ import (
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/log/staging"
+	"github.com/nerola/logvec/internal/log/wallclock"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/placement/uplink"
-	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rawsocket"
@@ -93,8 +93,8 @@ type Config struct {
 	GetCPUTime func() time.Duration
 	// Build defaults to version.GetBuild. Tests set it to simulate an older binary.
 	Build version.Build
-	// ReadWallClock defaults to time.Now. Tests set it to simulate a wrong clock.
-	ReadWallClock func() time.Time
+	// Clocks defaults to those of the process, which lose the wall clock's setting at a restart.
+	Clocks wallclock.Machine
 	// SyncsCommitRecords delays each acknowledgement until a commit record in the object store covers it. No rollback
 	// of log disks can then lose an acknowledged write without an error. It is off by default, because each write
 	// waits for one to two PUTs, and none succeeds during an outage of the store. Turn it on if the platform may restore
@@ -114,7 +114,7 @@ type Node struct {
 	server    *rpc.Server
 	host      *multiraft.Host
 	metrics   *metrics
-	wallClock *clock.StepFilter
+	wallClock *wallclock.Clock
 	// memberAddresses caches the result of listMemberAddresses.
 	memberAddresses atomic.Pointer[memberAddresses]
 	// replicas holds the started replicas. The map is immutable; only the Raft goroutine replaces it.

@@ -321,5 +321,6 @@ func (s *shardState) AppendPayload(destination []byte, location statemachine.Pay
 
 // ReadClocks implements statemachine.ClockReader for one voter with a correct clock.
 func (c *Cluster) ReadClocks(context.Context, statemachine.ShardID) ([]statemachine.ClockReading, int) {
-	return []statemachine.ClockReading{{Time: time.Now(), IsSettled: true}}, 1
+	unixTime := time.Duration(time.Now().UnixNano())
+	return []statemachine.ClockReading{{Earliest: unixTime, Latest: unixTime, Trust: statemachine.ClockSettled}}, 1
 }

@@ -156,3 +156,8 @@ func (g *GuardedStore) ListObjects(ctx context.Context, prefix, startAfter strin
 	}
 	return g.config.Store.ListObjects(ctx, prefix, startAfter, limit)
 }
+
+// ReadTime implements objectstore.Store. It reads no object, so it needs no verified prefix.
+func (g *GuardedStore) ReadTime(ctx context.Context) (objectstore.ServerTime, error) {
+	return g.config.Store.ReadTime(ctx)
+}

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -166,4 +167,9 @@ func createPreconditionError(key string, expected ETag) error {
 
 func createShortObjectError(key string, position int64, length int) error {
 	return errcode.Errorf(errcode.Corruption, "object key=%s ends before position=%d + length=%d", key, position, length)
+}
+
+// ReadTime implements Store.
+func (*Memory) ReadTime(context.Context) (ServerTime, error) {
+	return ServerTime{UnixSeconds: time.Now().Unix()}, nil
 }

@@ -74,3 +74,8 @@ func (m *measuredStore) ListObjects(ctx context.Context, prefix, startAfter stri
 	objects, err := m.store.ListObjects(ctx, prefix, startAfter, limit)
 	return objects, m.recordRequest(MethodList, 0, err)
 }
+
+func (m *measuredStore) ReadTime(ctx context.Context) (ServerTime, error) {
+	serverTime, err := m.store.ReadTime(ctx)
+	return serverTime, m.recordRequest(MethodGet, 0, err)
+}

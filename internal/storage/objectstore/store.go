@@ -31,4 +31,6 @@ type Store interface {
 	// ListObjects returns at most limit objects whose keys start with prefix and sort after startAfter,
 	// in ascending order. Fewer than limit means that the listing is complete.
 	ListObjects(ctx context.Context, prefix, startAfter string, limit int) ([]Object, error)
+	// ReadTime returns the time of the store's clock. It makes one attempt.
+	ReadTime(ctx context.Context) (ServerTime, error)
 }

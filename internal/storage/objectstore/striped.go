@@ -80,3 +80,5 @@ func (s stripedStore) ListObjects(ctx context.Context, prefix, startAfter string
 	}
 	return selectFirstObjects(slices.Concat(listings...), limit), nil
 }
+
+func (s stripedStore) ReadTime(ctx context.Context) (ServerTime, error) { return s[0].ReadTime(ctx) }

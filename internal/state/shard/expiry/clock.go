@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// maxUnsettledCorrection bounds a correction by clocks that are not settled. After a restart, the time without a
-	// leader and a step of the clocks look alike.
-	maxUnsettledCorrection = 5 * time.Minute
 	// driftMargin keeps the clock behind the voters' although the leader's monotonic clock runs fast between two checks.
 	driftMargin = 100 * time.Millisecond
 	// minCorrection is the least difference that is worth a log entry.
@@ -25,47 +22,53 @@ type measurement struct {
 	startTime, endTime statemachine.Time
 }
 
-// offsetRange contains the difference between Unix time and shard time, unless a majority of the clocks is wrong.
-type offsetRange struct{ lowest, highest time.Duration }
-
-func (r offsetRange) clampOffset(offset time.Duration) time.Duration {
-	return max(r.lowest, min(offset, r.highest))
-}
-
-// computeRange returns the offset that a majority has reached, and the one that a majority has not passed. It returns
-// false without a majority.
-func (m *measurement) computeRange(needsSettled bool) (offsetRange, bool) {
-	var unixTimes []time.Duration
+// computeBounds returns the offset between Unix time and shard time that a majority has reached, and the one that a
+// majority has not passed. It uses the readings with at least minTrust.
+func (m *measurement) computeBounds(minTrust statemachine.ClockTrust) (lowest, highest time.Duration, hasMajority bool) {
+	var earliestTimes, latestTimes []time.Duration
 	for _, reading := range m.readings {
-		if reading.IsSettled || !needsSettled {
-			unixTimes = append(unixTimes, time.Duration(reading.Time.UnixNano()))
+		if reading.Trust >= minTrust {
+			reading = m.includeSettledClock(reading)
+			earliestTimes, latestTimes = append(earliestTimes, reading.Earliest), append(latestTimes, reading.Latest)
 		}
 	}
 	majority := m.voterCount/2 + 1
-	if len(unixTimes) < majority {
-		return offsetRange{}, false
+	if len(earliestTimes) < majority {
+		return 0, 0, false
 	}
-	slices.Sort(unixTimes)
-	return offsetRange{
-		lowest:  unixTimes[len(unixTimes)-majority] - time.Duration(m.endTime),
-		highest: unixTimes[majority-1] - time.Duration(m.startTime),
-	}, true
+	slices.Sort(earliestTimes)
+	slices.Sort(latestTimes)
+	return earliestTimes[len(earliestTimes)-majority] - time.Duration(m.endTime), latestTimes[majority-1] - time.Duration(m.startTime), true
 }
 
-// correctClock returns the clock nearest to current that m allows, and false if m lacks a majority.
+// includeSettledClock extends reading to the range of the settled clocks, which ignore a step that all others follow.
+func (m *measurement) includeSettledClock(reading statemachine.ClockReading) statemachine.ClockReading {
+	var earliestTimes, latestTimes []time.Duration
+	for _, other := range m.readings {
+		if other.Trust == statemachine.ClockSettled {
+			earliestTimes, latestTimes = append(earliestTimes, other.Earliest), append(latestTimes, other.Latest)
+		}
+	}
+	if len(earliestTimes) > 0 {
+		reading.Earliest, reading.Latest = min(reading.Earliest, slices.Max(earliestTimes)), max(reading.Latest, slices.Min(latestTimes))
+	}
+	return reading
+}
+
+// correctClock returns the clock nearest to current that m allows, and false if m lacks a majority. Without a majority
+// of confirmed readings, expiry continues by shard time, which never runs ahead. An unset clock then expires nothing.
 func (m *measurement) correctClock(current shardproto.WallClock) (shardproto.WallClock, bool) {
-	reported, hasMajority := m.computeRange(false)
-	if !hasMajority {
+	if len(m.readings) <= m.voterCount/2 {
 		return current, false
 	}
-	offset := current.ExpiryOffset + driftMargin
-	if current == (shardproto.WallClock{}) {
-		offset = reported.lowest
-	} else if corrected := reported.clampOffset(offset); (corrected - offset).Abs() <= maxUnsettledCorrection {
-		offset = corrected
-	} else if settled, isSettled := m.computeRange(true); isSettled {
-		offset = settled.clampOffset(offset)
+	lowest, highest, isConfirmed := m.computeBounds(statemachine.ClockConfirmed)
+	if current.IsUnconfirmed = !isConfirmed; !isConfirmed {
+		return current, true
+	}
+	offset := max(current.ExpiryOffset+driftMargin, lowest)
+	if _, settledHighest, isSettled := m.computeBounds(statemachine.ClockSettled); isSettled {
+		offset = min(offset, settledHighest)
 	}
 	// A TTL that starts too early ends too early, so it starts at the latest possible time.
-	return shardproto.WallClock{ExpiryOffset: offset - driftMargin, WriteOffset: max(offset, reported.highest)}, true
+	return shardproto.WallClock{ExpiryOffset: offset - driftMargin, WriteOffset: max(offset, highest)}, true
 }

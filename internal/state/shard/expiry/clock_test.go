@@ -15,7 +15,10 @@ const trueOffset = 500_000 * time.Hour
 func createMeasurement(voterCount int, isSettled bool, clockErrors ...time.Duration) *measurement {
 	measured := &measurement{voterCount: voterCount}
 	for _, clockError := range clockErrors {
-		reading := statemachine.ClockReading{Time: time.Unix(0, int64(trueOffset+clockError)), IsSettled: isSettled}
+		reading := statemachine.ClockReading{Earliest: trueOffset + clockError, Latest: trueOffset + clockError, Trust: statemachine.ClockConfirmed}
+		if isSettled {
+			reading.Trust = statemachine.ClockSettled
+		}
 		measured.readings = append(measured.readings, reading)
 	}
 	return measured
@@ -47,12 +50,32 @@ func TestMinorityOfWrongClocksExpiresNothingEarly(t *testing.T) {
 	}
 }
 
-func TestRestartedClocksMakeOnlyASmallCorrection(t *testing.T) {
-	for _, test := range []struct{ lag, clockError, expectedLag time.Duration }{
-		{lag: time.Minute}, {lag: time.Hour, expectedLag: time.Hour}, {clockError: time.Hour}, {clockError: -time.Hour},
-	} {
+func TestUnconfirmedClocksDoNotAdvanceExpiry(t *testing.T) {
+	for _, current := range []shardproto.WallClock{{}, createClock(0), createClock(time.Hour)} {
+		for _, clockError := range []time.Duration{time.Minute, time.Hour, -time.Hour} {
+			measured := createMeasurement(3, false, clockError, clockError, clockError)
+			measured.readings[0].Trust, measured.readings[1].Trust = statemachine.ClockUnconfirmed, statemachine.ClockUnconfirmed
+			if corrected, _ := measured.correctClock(current); corrected.ExpiryOffset != current.ExpiryOffset || !corrected.IsUnconfirmed {
+				t.Errorf("current=%+v clock_error=%v: corrected=%+v", current, clockError, corrected)
+			}
+		}
+	}
+}
+
+func TestSettledClockOutweighsARebootedMajority(t *testing.T) {
+	for _, clockError := range []time.Duration{time.Minute, -time.Minute} {
+		measured := createMeasurement(3, false, 0, clockError, clockError)
+		measured.readings[0].Trust = statemachine.ClockSettled
+		if corrected, _ := measured.correctClock(createClock(time.Hour)); corrected.ExpiryOffset > trueOffset || corrected.WriteOffset < trueOffset {
+			t.Errorf("clock_error=%v: corrected=%+v", clockError, corrected)
+		}
+	}
+}
+
+func TestConfirmedClocksOnlyAdvanceTheClock(t *testing.T) {
+	for _, test := range []struct{ lag, clockError time.Duration }{{lag: time.Minute}, {lag: time.Hour}, {clockError: -time.Hour}} {
 		corrected, _ := createMeasurement(3, false, test.clockError, test.clockError, test.clockError).correctClock(createClock(test.lag))
-		if corrected.ExpiryOffset != createClock(test.expectedLag).ExpiryOffset || corrected.WriteOffset < trueOffset {
+		if corrected != createClock(0) {
 			t.Errorf("%+v: corrected=%+v", test, corrected)
 		}
 	}

@@ -4,7 +4,7 @@
 // Invariants:
 //
 //  1. An expiry is a batch of its collection's log, so no clock, election or move returns a record (I16).
-//  2. Its time is one that the clocks of a majority of the voters have reached.
+//  2. Its time is one that the confirmed clocks of a majority of the voters have reached.
 //  3. The NextExpiry of a collection is at most 1 s + minInterval after the expiry time of any of its records.
 package expiry
 
@@ -37,7 +37,7 @@ const (
 	// Without a request, the delete follows after 1/idleDivisor of the purge age.
 	idleDivisor     = 32
 	maxOverdueCount = 256
-	// maxUnloggedDuration bounds the shard time that an election loses, far below maxUnsettledCorrection.
+	// maxUnloggedDuration bounds the shard time that an election loses, which only confirmed clocks can restore.
 	maxUnloggedDuration = time.Minute
 )
 
@@ -135,8 +135,11 @@ func (t *Table) getExpiredSeconds(now statemachine.Time) float64 {
 	return (time.Duration(now) + t.clock.ExpiryOffset).Seconds()
 }
 
-// GetWriteSeconds returns the Unix time at which the TTL of a write at the shard time now starts.
+// GetWriteSeconds returns the Unix time at which the TTL of a write at the shard time now starts, or 0 if it is unknown.
 func (t *Table) GetWriteSeconds(now statemachine.Time) float64 {
+	if t.clock.IsUnconfirmed {
+		return 0
+	}
 	return (time.Duration(now) + t.clock.WriteOffset).Seconds()
 }
 

@@ -26,6 +26,8 @@ type leader struct {
 // client is the argument of statemachine.Service.RunLeader.
 func RunLeader(ctx context.Context, shardID statemachine.ShardID, client statemachine.Client) {
 	l := leader{shardID, client}
+	// The interval doubles up to checkInterval, because the first readings of a new process are up to 1 s wide.
+	interval := checkInterval / 8
 	for delay := time.Duration(0); clock.SleepFor(ctx, delay); {
 		status, err := l.checkClock(ctx)
 		if err != nil {
@@ -40,7 +42,7 @@ func RunLeader(ctx context.Context, shardID statemachine.ShardID, client statema
 			})
 		}
 		proposals.Wait()
-		delay = clock.GetPollDelay(checkInterval)
+		delay, interval = clock.GetPollDelay(interval), min(2*interval, checkInterval)
 	}
 }
 
@@ -66,7 +68,8 @@ func (l leader) checkClock(ctx context.Context) (shardproto.ExpiryStatus, error)
 		return status, errcode.Errorf(errcode.Unavailable,
 			"one leader has read the clocks of %d of %d voters", len(measured.readings), measured.voterCount)
 	}
-	if status.IsEntryDue || (corrected.ExpiryOffset-status.Clock.ExpiryOffset).Abs() >= minCorrection ||
+	if status.IsEntryDue || corrected.IsUnconfirmed != status.Clock.IsUnconfirmed ||
+		(corrected.ExpiryOffset-status.Clock.ExpiryOffset).Abs() >= minCorrection ||
 		(corrected.WriteOffset-status.Clock.WriteOffset).Abs() >= minCorrection {
 		update := shardproto.ClockUpdate{Clock: corrected, Leadership: leadership}
 		_, err = shardproto.CallControl[shardproto.Empty](ctx, l.client.Propose, l.shardID, shardproto.CommandSetWallClock, update)

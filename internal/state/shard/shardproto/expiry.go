@@ -27,6 +27,8 @@ const (
 type WallClock struct {
 	// ExpiryOffset gives a time that has certainly passed. WriteOffset gives the start of a TTL, which is never earlier.
 	ExpiryOffset, WriteOffset time.Duration
+	// IsUnconfirmed says that WriteOffset is unknown.
+	IsUnconfirmed bool `cbor:",omitempty"`
 }
 
 // ClockUpdate is admitted only by the Leadership of the ExpiryStatus from which Clock was computed.
@@ -42,7 +44,7 @@ type WriteChecks struct {
 	HasTTL bool
 	// IsExpiryDue requires CommandExpireRecords. That also waits until IsClockVerified.
 	IsExpiryDue, IsClockVerified bool
-	// UnixSeconds is the start of a TTL, if IsClockVerified.
+	// UnixSeconds is the start of a TTL, if IsClockVerified. It is 0 if WallClock.IsUnconfirmed.
 	UnixSeconds float64
 }
 

@@ -1,0 +1,23 @@
+package wallclock
+
+import (
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// DetectMachine returns the kernel's clocks, or the zero Machine if its boot ID or its boot clock is unreadable.
+func DetectMachine() Machine {
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil || unix.ClockGettime(unix.CLOCK_BOOTTIME, new(unix.Timespec)) != nil {
+		return Machine{}
+	}
+	// A time namespace shifts the boot clock. A kernel without them lacks the file.
+	offsets, _ := os.ReadFile("/proc/self/timens_offsets")
+	return Machine{BootID: string(bootID) + string(offsets), ReadWallClock: time.Now, ReadUptime: func() time.Duration {
+		var uptime unix.Timespec
+		_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // It has succeeded above.
+		return time.Duration(uptime.Nano())
+	}}
+}

@@ -1,0 +1,44 @@
+package wallclock
+
+import "time"
+
+const (
+	// settlingDuration is how long a setting of the wall clock must last before it needs no other evidence.
+	settlingDuration = 10 * time.Minute
+	// sampleInterval is the longest time between two calls of stepFilter.addReading.
+	sampleInterval = 10 * time.Second
+	// stepTolerance exceeds the time between the readings of the two clocks. Slewing changes both alike.
+	stepTolerance = 50 * time.Millisecond
+)
+
+// clockSetting is an origin that the readings from firstUptime to lastUptime had.
+type clockSetting struct{ origin, firstUptime, lastUptime time.Duration }
+
+func (s *clockSetting) isSettled() bool { return s.lastUptime-s.firstUptime >= settlingDuration }
+
+// addReading returns false if the reading belongs to another setting.
+func (s *clockSetting) addReading(origin, uptime time.Duration) bool {
+	isEqual := (origin - s.origin).Abs() <= stepTolerance
+	if isEqual {
+		s.lastUptime = uptime
+	}
+	return isEqual
+}
+
+// stepFilter ignores a step of the wall clock in either direction until it has lasted for settlingDuration.
+type stepFilter struct{ accepted, pending clockSetting }
+
+// addReading reports whether the reading belongs to the accepted setting.
+func (f *stepFilter) addReading(origin, uptime time.Duration) bool {
+	switch {
+	case f.accepted.addReading(origin, uptime):
+		f.pending = clockSetting{}
+		return true
+	case !f.pending.addReading(origin, uptime):
+		f.pending = clockSetting{origin, uptime, uptime}
+	case f.pending.isSettled():
+		f.accepted = f.pending
+		return true
+	}
+	return false
+}
