@@ -97,7 +97,7 @@ test-known-issues: build $(PYTHON_READY)
 	$(PYTEST) test/reproductions -k test_known_issue -rxX
 
 test-clients: build $(PYTHON_READY)
-	$(PYTEST) test/conformance test/backpressure
+	$(PYTEST) --numprocesses $(JOBS) --dist worksteal test/conformance test/backpressure
 
 test-examples: build $(PYTHON_READY) $(if $(shell command -v npm),$(NODE_READY))
 	$(PYTEST) test/examples

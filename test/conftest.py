@@ -27,7 +27,10 @@ FLAG_SETS = {"default": [], "flush-age-50ms": ["--flush-age", "50ms"]}
 # `logvec up` uses this many consecutive ports.
 PORT_COUNT = 100
 # Below the ephemeral ports, and below those of the Go tests, which run at the same time.
-BASE_PORTS = range(10000, 18000, PORT_COUNT)
+# Each worker of pytest-xdist has its own clusters, on a disjoint subset.
+WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+WORKER_COUNT = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+BASE_PORTS = range(10000, 18000, PORT_COUNT)[WORKER_INDEX::WORKER_COUNT]
 START_TIMEOUT_SECONDS = 120
 STOP_TIMEOUT_SECONDS = 60
 IS_EXTERNAL_SERVER = bool(os.environ.get("LOGVEC_URL"))
