@@ -62,8 +62,13 @@ func TestRegroupedCellKeepsAMajorityFullyLoaded(t *testing.T) {
 	for index := 3; index < 6; index++ {
 		c.observed.Nodes[index].IsActive = false
 	}
-	if c.runPlans(2 * time.Minute); c.countLeaders(2) > 30 {
-		t.Errorf("the healthy node has leader_count=%d, expected at most half of the 60 shards", c.countLeaders(2))
+	for planIndex := range 2 * time.Minute / planInterval {
+		if c.runPlans(planInterval); c.countLeaders(2) > 30 {
+			t.Fatalf("the healthy node has leader_count=%d in plan=%d, expected at most half of the 60 shards", c.countLeaders(2), planIndex)
+		}
+		if c.countLeaders(0)+c.countLeaders(1) == 0 {
+			t.Fatalf("two nodes of a cell of three are relieved in plan=%d, expected at most one", planIndex)
+		}
 	}
 }
 

@@ -23,6 +23,8 @@ const (
 	minBusyUtilization = 1500
 	// minRelativeSpeed bounds the effect of CPU usage that no request causes, such as that of a merge.
 	minRelativeSpeed = 0.5
+	// saturatedCellSpeed is assumed for a cell whose nodes are all saturated. Weak links or disks cause that at any CPU usage.
+	saturatedCellSpeed = 0.75
 	// restartPeriod is how long a silent node still counts as capacity, unless its cell is saturated.
 	restartPeriod = time.Minute
 )
@@ -100,10 +102,14 @@ func (c *draftCell) computeCapacity(meanCost float64) float64 {
 	capacity := float64(max(1, countMatches(c.nodes, func(node *draftNode) bool {
 		return !node.IsSlow && (node.IsLive || node.isRestarting() && !isSaturated)
 	})))
-	if cost := computeRequestCost(c.nodes); isSaturated && cost > meanCost {
-		capacity *= max(meanCost/cost, minRelativeSpeed)
+	relativeSpeed := 1.0
+	if countMatches(c.nodes, (*draftNode).isSaturated) == len(c.nodes) {
+		relativeSpeed = saturatedCellSpeed
 	}
-	return capacity
+	if cost := computeRequestCost(c.nodes); isSaturated && cost > meanCost {
+		relativeSpeed = min(relativeSpeed, max(meanCost/cost, minRelativeSpeed))
+	}
+	return capacity * relativeSpeed
 }
 
 // canCarry reports whether the cell's nodes have the CPU for its shards and for addedRate.

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -101,19 +102,24 @@ func TestRestartUnderLoadMovesNoReplica(t *testing.T) {
 	}
 }
 
+// A node with a weak link or disk shows only its delay. One with weak processors also uses more of them.
 func TestCellOfWeakNodesPassesOnShards(t *testing.T) {
 	const maxCellRate = 27 * shardRate
 	sumCellRates := func(c *modelCluster) float64 { return c.sumRates(0) + c.sumRates(1) + c.sumRates(2) }
-	c := newLoadedCluster(t, 12, 3, func(c *modelCluster) {
-		c.setCPUUsages(0.5)
-		for index := range 3 {
-			c.observed.Nodes[index].CPUUsage *= 1.6
-			if sumCellRates(c) > maxCellRate {
-				c.observed.Nodes[index].Delay = stalledDelay
+	for _, test := range []struct{ evenCPUUsage, cpuFactor float64 }{{0, 1}, {0.5, 1}, {0.5, 1.6}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := newLoadedCluster(t, 12, 3, func(c *modelCluster) {
+				c.setCPUUsages(test.evenCPUUsage)
+				for index := range 3 {
+					c.observed.Nodes[index].CPUUsage *= test.cpuFactor
+					if sumCellRates(c) > maxCellRate {
+						c.observed.Nodes[index].Delay = stalledDelay
+					}
+				}
+			})
+			if c.checkRebalancing(13 * shardRate); sumCellRates(c) > maxCellRate {
+				t.Errorf("the cell has rate=%.0f, expected at most %d", sumCellRates(c), maxCellRate)
 			}
-		}
-	})
-	if c.checkRebalancing(13 * shardRate); sumCellRates(c) > maxCellRate {
-		t.Errorf("the cell has rate=%.0f, expected at most %d", sumCellRates(c), maxCellRate)
+		})
 	}
 }

@@ -67,16 +67,15 @@ func TestSlowLeaderYieldsWithoutItsQueuedEntries(t *testing.T) {
 			time.Sleep(3 * time.Second)
 			node, leader := c.waitForLeader(0)
 			followers := c.getOtherNodes(node)
-			c.network.SetBandwidth(node.Address, 50_000)
-			leader.submitCommand(c.lastCommandID.Add(1), 600_000)
-			time.Sleep(time.Second)
-			c.setPlacement(0, followers[0], followers[1], node)
-			time.Sleep(4500 * time.Millisecond) // After an earlier separation, the followers would report delays too.
 			if areFollowersSeparated {
 				c.network.Block(followers[0].Address, followers[1].Address)
 				c.network.Block(followers[1].Address, followers[0].Address)
 			}
-			c.waitUntil("the slow node has stepped down", 1500*time.Millisecond, func() bool { return !leader.replica.GetStatus().IsLeader })
+			c.network.SetBandwidth(node.Address, 50_000)
+			leader.submitCommand(c.lastCommandID.Add(1), 600_000)
+			time.Sleep(time.Second)
+			c.setPlacement(0, followers[0], followers[1], node)
+			c.waitUntil("the slow node has stepped down", 6*time.Second, func() bool { return !leader.replica.GetStatus().IsLeader })
 			if areFollowersSeparated {
 				c.network.SetBandwidth(node.Address, 0)
 				c.writeToAllGroups(1, 64)

@@ -80,6 +80,8 @@ type peerLatency struct {
 	// delay and isSlow are the peer's Health. hasDelay is false until it has sent one.
 	delay            time.Duration
 	hasDelay, isSlow bool
+	// commonDelay is the part of delay that is the round trip to this node, if that is the peer's only live link.
+	commonDelay time.Duration
 }
 
 // getRoundTrip takes the higher of both nodes' medians, because a node that runs in short slices sends
@@ -105,6 +107,8 @@ type latencyMonitor struct {
 	syncDurations latencyWindow
 	stalls        leadership.StallMeter
 	health        leadership.Health
+	// onlyLinkDelay is the last Sample.LinkDelay while only one peer is live, and otherwise 0.
+	onlyLinkDelay time.Duration
 }
 
 func (l *latencyMonitor) recordSyncSeconds(seconds float64) {
@@ -134,12 +138,13 @@ func (l *latencyMonitor) measureLatencies() {
 	l.syncDurations.addSample(max(time.Duration(l.longestSync.Swap(0)), runningSync), now)
 	sample := leadership.Sample{Time: now, DiskDelay: getKnownLatency(l.syncDurations.getMedian(now)) / syncDivisor}
 	roundTrip, usesLargeFrame := unknownLatency, l.areMostAppendsLarge()
+	var livePeers []*peerLatency
 	for _, r := range s.replicas {
 		for _, remote := range r.remotes {
 			if p := remote.peer; !p.latency.lastProbeTime.Equal(now) {
 				l.sendProbe(p, now, usesLargeFrame)
 				if p.latency.hasDelay && s.isRecent(p.lastHeardTick) {
-					sample.PeerDelays = append(sample.PeerDelays, p.latency.delay)
+					livePeers = append(livePeers, &p.latency)
 				}
 			}
 		}
@@ -148,7 +153,23 @@ func (l *latencyMonitor) measureLatencies() {
 	}
 	sample.LinkDelay = getKnownLatency(roundTrip)
 	s.batcher.roundTrip = sample.LinkDelay
+	sample.PeerDelays, l.onlyLinkDelay = listPeerDelays(livePeers), 0
+	if len(livePeers) == 1 {
+		l.onlyLinkDelay = sample.LinkDelay
+	}
 	l.updateHealth(sample)
+}
+
+// listPeerDelays omits what this node causes as the common end of several slow links. Either end of a single one may be at fault.
+func listPeerDelays(livePeers []*peerLatency) (delays []time.Duration) {
+	for _, latency := range livePeers {
+		delay := latency.delay
+		if len(livePeers) > 1 {
+			delay -= latency.commonDelay
+		}
+		delays = append(delays, delay)
+	}
+	return delays
 }
 
 // getKnownLatency returns 0 for unknownLatency.
@@ -181,7 +202,7 @@ func (l *latencyMonitor) sendProbe(p *peer, now time.Time, usesLargeFrame bool) 
 	}
 	p.latency.lastProbeTime = now
 	probe := &raftpb.Message{Type: messageProbe.Enum(), Term: &l.session.bootID, Index: new(uint64(now.Sub(l.probeEpoch)))}
-	probe.LogTerm = new(uint64(l.session.host.GetHealth().Delay) + 1)
+	probe.LogTerm, probe.From = new(uint64(l.session.host.GetHealth().Delay)+1), new(uint64(l.onlyLinkDelay))
 	if median := p.latency.roundTrips.getMedian(now); median != unknownLatency {
 		probe.Commit = new(uint64(median))
 	}
@@ -196,6 +217,7 @@ func (l *latencyMonitor) sendProbe(p *peer, now time.Time, usesLargeFrame bool) 
 func (l *latencyMonitor) answerProbe(p *peer, m *receivedMessage) {
 	p.latency.remoteRoundTrip = time.Duration(m.commitIndex)
 	p.latency.delay, p.latency.hasDelay = time.Duration(m.logTerm-1), m.logTerm != 0
+	p.latency.commonDelay = time.Duration(m.from)
 	l.session.transport.queueMessage(p, 0, &raftpb.Message{Type: messageProbeReply.Enum(), Term: &m.term, Index: &m.index}, replicaReport{})
 }
 

@@ -30,8 +30,8 @@ const (
 	diskUsageScale = 255
 
 	// messageProbe belongs to no group. term is the sender's boot ID, index its clock, and commitIndex its
-	// median round trip to the receiver, or zero. logTerm is its Health.Delay plus 1, which release 52382ff
-	// neither sets nor reads. Times are in nanoseconds.
+	// median round trip to the receiver, or zero. logTerm is its Health.Delay plus 1, and from its onlyLinkDelay.
+	// Release 52382ff neither sets nor reads those two. Times are in nanoseconds.
 	messageProbe raftpb.MessageType = 102
 	// messageProbeReply returns the term and index of a probe.
 	messageProbeReply raftpb.MessageType = 103
