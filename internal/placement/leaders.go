@@ -35,6 +35,8 @@ const (
 	// The margin is not widened for refillPeriod after a node of the cell had no leadership, as after a replacement.
 	refillPeriod      = time.Minute
 	loadRoundingError = 1e-6
+	// substituteMarginFactor narrows the margin for a handover to a substitute, which ends an imbalance that is no noise.
+	substituteMarginFactor = 0.25
 )
 
 // shardHistory is what a Planner remembers of one shard.
@@ -103,18 +105,29 @@ func newLeaderBalancer(cell *draftCell, now statemachine.Time) *leaderBalancer {
 	return b
 }
 
-// chargeExcessReplicas makes a node lead less if it replicates more than others, as the only node of a zone does.
+// chargeExcessReplicas makes a node lead less if it replicates more than others, as a substitute or the only node of a zone does.
 func (c *draftCell) chargeExcessReplicas() {
 	rates := make([]float64, len(c.nodes))
 	for _, shard := range c.shards {
 		for index, node := range c.nodes {
 			if slices.Contains(shard.target, node) {
-				rates[index] += float64(shard.getWeight()) * shard.smoothedRate
+				rates[index] += shard.getWeightedRate()
+			}
+		}
+		for _, node := range shard.target {
+			if shard.isSubstitute(node) {
+				node.leaderLoad += replicaCostShare * shard.getWeightedRate()
 			}
 		}
 	}
+	minRate := math.Inf(1)
 	for index, node := range c.nodes {
-		node.leaderLoad += replicaCostShare * (rates[index] - slices.Min(rates))
+		if node.IsActive {
+			minRate = min(minRate, rates[index])
+		}
+	}
+	for index, node := range c.nodes {
+		node.leaderLoad += replicaCostShare * max(0, rates[index]-minRate)
 	}
 }
 
@@ -170,10 +183,15 @@ func (s *draftShard) getLeaderRank(node *draftNode) int {
 		return 3
 	case node.IsSlow && s.hasHealthyMajority():
 		return 2
-	case node.cellID != s.cellID:
+	case node.cellID != s.cellID && !s.isSubstitute(node):
 		return 1
 	}
 	return 0
+}
+
+// isSubstitute reports whether node, which has a replica of the shard, holds it for a dead node of the shard's cell.
+func (s *draftShard) isSubstitute(node *draftNode) bool {
+	return s.hasLostNode && node.cellID != s.cellID
 }
 
 // canHandOver reports whether the shard at index has no handover yet. An active node that is merely down keeps its
@@ -212,7 +230,8 @@ func (b *leaderBalancer) continueHandovers() {
 			}
 			leader, successor := shard.target[0], shard.target[1]
 			rankGain := shard.getLeaderRank(leader) - shard.getLeaderRank(successor)
-			if rankGain > 0 || (rankGain == 0 && successor.getUtilization(shard.leaderLoad)+b.margin/2 < leader.getUtilization(b.sumIncomingLoad(leader))) {
+			margin := min(b.margin, b.getMargin(leader, successor)) / 2
+			if rankGain > 0 || (rankGain == 0 && successor.getUtilization(shard.leaderLoad)+margin < leader.getUtilization(b.sumIncomingLoad(leader))) {
 				b.chargeSuccessor(index, successor)
 				hasChanged = true
 			}
@@ -246,7 +265,7 @@ func (b *leaderBalancer) startRequiredHandovers() {
 // a shard that no other can carry.
 func (b *leaderBalancer) selectSuccessor(shard *draftShard) *draftNode {
 	leader, best := shard.target[0], shard.target[0]
-	isOptional := leader.IsActive && leader.cellID == shard.cellID
+	isOptional := leader.IsActive && (leader.cellID == shard.cellID || shard.isSubstitute(leader))
 	for _, node := range shard.target[1:] {
 		if isOptional && node.Name == shard.Leader && shard.getLeaderRank(node) == 0 {
 			return node // The slow node has handed over by itself.
@@ -278,7 +297,7 @@ func (b *leaderBalancer) listBalancingHandovers() (handovers []handover) {
 	awaitsRestart := slices.ContainsFunc(b.cell.nodes, (*draftNode).isRestarting) && !b.isRefilling
 	for index, shard := range b.cell.shards {
 		if !b.canHandOver(index) || shard.leaderLoad == 0 || shard.HasBulkLoad || shard.getLeaderRank(shard.target[0]) > 0 ||
-			b.now < shard.nextHandoverTime || awaitsRestart {
+			b.now < shard.nextHandoverTime || awaitsRestart && !slices.ContainsFunc(shard.target, shard.isSubstitute) {
 			continue
 		}
 		for followerIndex, node := range shard.target[1:] {
@@ -304,7 +323,7 @@ func (b *leaderBalancer) startBalancingHandover() bool {
 	// relays holds, by node, the handover that leaves its successor with the least load.
 	relays := map[*draftNode]handover{}
 	for _, h := range handovers {
-		if h.successor.getUtilization(h.load)+b.getMargin(h.leader) < h.leader.getUtilization(0) {
+		if h.successor.getUtilization(h.load)+b.getMargin(h.leader, h.successor) < h.leader.getUtilization(0) {
 			b.chargeSuccessor(h.shardIndex, h.successor)
 			return true
 		}
@@ -315,7 +334,7 @@ func (b *leaderBalancer) startBalancingHandover() bool {
 	// Two nodes of one zone share no shard, so load passes between them through a third.
 	for _, h := range handovers {
 		relay, exists := relays[h.successor]
-		if exists && max(h.successor.getUtilization(h.load-relay.load), relay.successor.getUtilization(relay.load))+b.getMargin(h.leader) < h.leader.getUtilization(0) {
+		if exists && max(h.successor.getUtilization(h.load-relay.load), relay.successor.getUtilization(relay.load))+b.getMargin(h.leader, relay.successor) < h.leader.getUtilization(0) {
 			b.startRelay(h, relay, handovers)
 			return true
 		}
@@ -326,7 +345,7 @@ func (b *leaderBalancer) startBalancingHandover() bool {
 // startRelay starts first and second. If one of handovers skips the node between them and gains half of the margin, it starts only that.
 func (b *leaderBalancer) startRelay(first, second handover, handovers []handover) {
 	hasDirectHandover := slices.ContainsFunc(handovers, func(h handover) bool { return h.shardIndex == first.shardIndex && h.successor == second.successor })
-	if hasDirectHandover && second.successor.getUtilization(first.load)+b.getMargin(first.leader)/2 < first.leader.getUtilization(0) {
+	if hasDirectHandover && second.successor.getUtilization(first.load)+b.getMargin(first.leader, second.successor)/2 < first.leader.getUtilization(0) {
 		b.chargeSuccessor(first.shardIndex, second.successor)
 		return
 	}
@@ -334,7 +353,10 @@ func (b *leaderBalancer) startRelay(first, second handover, handovers []handover
 	b.chargeSuccessor(first.shardIndex, first.successor)
 }
 
-func (b *leaderBalancer) getMargin(leader *draftNode) float64 {
+func (b *leaderBalancer) getMargin(leader, successor *draftNode) float64 {
+	if leader.cellID == b.cell.id && successor.cellID != b.cell.id {
+		return max(substituteMarginFactor*b.margin, minRateMargin)
+	}
 	if leader.isCongested || b.isRefilling {
 		return b.margin
 	}

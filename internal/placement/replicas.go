@@ -67,12 +67,20 @@ func (s *draftShard) selectEligibleDestination(nodes []*draftNode, source *draft
 		if !isEligible(node) || slices.Contains(s.target, node) {
 			continue
 		}
-		if best == nil || cmp.Or(getRank(node)-getRank(best), node.replicaCount-best.replicaCount,
+		if best == nil || cmp.Or(getRank(node)-getRank(best), s.getReplicaLoad(node)-s.getReplicaLoad(best),
 			cmp.Compare(computeScore(node.seed, int(s.id)), computeScore(best.seed, int(s.id)))) < 0 {
 			best = node
 		}
 	}
 	return best
+}
+
+// getReplicaLoad makes a slow node a substitute only after the others have maxInheritedShare times its replicas.
+func (s *draftShard) getReplicaLoad(node *draftNode) int {
+	if node.IsSlow && node.cellID != s.cellID {
+		return int(maxInheritedShare * float64(node.replicaCount))
+	}
+	return node.replicaCount
 }
 
 func (d *draft) moveReplicas() {
