@@ -48,6 +48,16 @@ func TestSlowSurvivorPassesItsShardsToTheSubstitutes(t *testing.T) {
 	}
 }
 
+func TestSubstitutesInheritTheShardsOfASecondFailedNode(t *testing.T) {
+	c := newStallingCluster(t, 27, 3, new([]int))
+	c.setDead(0, true)
+	c.runPlans(30 * time.Second)
+	c.stopNode(1)
+	if c.runPlans(planInterval); c.sumRates(2) > 15*shardRate {
+		t.Errorf("the last node of the cell has rate=%.0f, expected at most %d", c.sumRates(2), 15*shardRate)
+	}
+}
+
 func TestSlowNodeIsASubstituteOnlyIfTheOthersAreTooFew(t *testing.T) {
 	for nodeCount, expectedCount := range map[int]int{27: 30, 9: 36} {
 		t.Run(fmt.Sprint("node_count=", nodeCount), func(t *testing.T) {
