@@ -9,3 +9,42 @@ These questions need the full data set of 600 GB, and therefore the 36 servers o
 2. What does a step cost when most collections are not in memory, and what does the profile show then?
 3. Does the loss of a cell server, of a pool server, or a stalling server still overload the cluster [for minutes](full-size-runs.md)?
 4. Does `wake` meet its target on 3 million collections?
+
+## Method
+
+[The manual](../../docs/performance.md#separate-machines) has the layout. Each generator host ran two processes: one for the small and medium collections, and one for the two large ones.
+One shard's links limit the load of the largest collection, so the other collections could be measured meanwhile, with that load in the role of the bulk loader. Each figure is from one run.
+
+Without logvec, a round trip to two peers had a p99 of 6 to 46 ms at 10 MB/s (median 13), and of 7 to 79 ms at 40 MB/s (median 15). In the ten-minute run the hypervisor withheld 38 of the servers' 288 cores, up to 2.6 from one.
+
+## First run, at `e52e0a3`
+
+| Phase | Result |
+|---|---|
+| Creation | 20,000 collections/s with 1,024 requests in flight |
+| Small and medium collections | 208 million records in 315 s, with 1,024 writers. That concurrency had [overloaded a cell](full-size-runs.md#runs-in-order) before |
+| Large collections | 60 million records in 1,507 s. The load stood still twice, for about 150 s and 100 s |
+| Small and medium traffic beside that load, 70 s | Query p99 103 ms, on 31 cores |
+| `wake` beside both, 15 s | Cold p99 73 ms, warm 53 ms, no refusal. Half of the woken collections were in memory from their load, 46% on disk (p99 54 ms) and 4% in the object store (127 ms) |
+| A killed and later a stalling cell server beside that load, 200 s | Query p99 118 ms, p99.9 877 ms, 0.05% refused |
+| All traffic, no injected fault, 600 s | 49,561 queries/s and 191,387 records/s on 58 cores. Query p50 18 ms, p99 119 ms, p99.9 836 ms; write p99 97 ms. 0.007% of the queries and 0.03% of the writes failed |
+| A killed pool server, 70 s | 17% of the large queries were refused, and their latency had not recovered after 50 s |
+| Audit | 3.4 million keys, no wrong answer. Recall 0.998 or more in every class |
+
+### Answers
+
+1. **The large collections set the p99.** Their median was 79 ms and their p99 827 ms, at 35% of the pool's CPU. Small collections had 94 ms, which a few slow servers set.
+2. A step on a small collection cost 0.67 ms, against 0.91 ms before the redesign. System calls were 24% of the profile and the scheduler 9%. The mean barrier took 8 ms on healthy servers
+   that were 85% idle, which is the batch interval. A collection of garbage ran every 30 to 60 s, and did not explain the p99.
+3. **A loss no longer does.** The kill cost 5 s with a p99 of 129 ms. The worst intervals came from moving load away from slow servers:
+   - 55 s after the kill, one survivor reported stalls, and the other then led 26 shards. It refused 12,000 requests within 15 s.
+   - Three servers changed between slow and healthy 34 times in ten minutes, because a server without load looks healthy. Each move began with cold views, whose reads from the object store had a p99 of 1.2 s.
+   - Two slow servers in one cell gave 20 s with a p99 of seconds, while the other cells were two thirds idle.
+4. The cold p99 does, but the caches were not empty, and the warm p99 missed by 3 ms.
+
+### Faults in the pool
+
+- A fifth to a third of the scatters were hedged. Two servers opened 230 segments with 67 GB as standbys, on disks of 22 GiB, and then could not download their own new segments.
+- Two of the nine compactors took nearly all jobs. A transfer of the shard's leadership fenced merges that had run for minutes.
+- `--disk-cache-bytes` was first set above the disks' size, by mistake. The caches then filled the disks completely, although they should leave space. The pool was restarted with 22 GiB.
+- The limit on concurrent searches of partitioned collections refused queries at under half of the CPU.
