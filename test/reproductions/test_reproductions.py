@@ -28,6 +28,7 @@ FIXED_COMMANDS = [
     "network/slow_link_keeps_indexed_flush.py",
     "search/saturated_link_stops_large_flushes.py",
     "network/gradually_distant_leader_is_never_relieved.py",
+    "operations/draining_node_is_ready_with_unconfirmed_replicas.py",
     "operations/narrow_link_delays_handover.py",
     "clients/python_client_dot_segment_deletes_parent.py",
     "operations/inaccessible_manifest_keeps_other_backups.py",

@@ -2,7 +2,7 @@
 # Runs a benchmark cluster in network namespaces whose links are limited per pair of hosts, and injects faults. Needs root.
 #
 # Usage: run_faults.sh OUTPUT_DIRECTORY SECOND:ACTION[=SERVER_INDEX]... SECOND:end
-# Actions: kill; pause, for 5 s; stall, for 40 ms of every 80 during 15 s.
+# Actions: kill; stall, for 40 ms of every 80 during 15 s.
 # Required: LOGVEC_BINARY. Optional: SERVER_COUNT, STORE_COUNT, LINK_MBIT, SERVER_FLAGS and BENCH_FLAGS.
 set -eu
 if [[ $$ != 1 ]]; then # All processes, links and data end with these namespaces.
@@ -34,9 +34,8 @@ inject_fault() {
   pid=$(<"$output_directory/10.0.0.$((10 + $2))/logvec.pid")
   case $1 in
   kill) kill -KILL "$pid" ;;
-  pause) kill -STOP "$pid" && sleep 5 && kill -CONT "$pid" ;;
   stall) for _ in {1..180}; do kill -STOP "$pid" && sleep 0.04 && kill -CONT "$pid" && sleep 0.04; done ;;
-  *) echo "action=$1: expected kill, pause, stall or end" >&2 ;;
+  *) echo "action=$1: expected kill, stall or end" >&2 ;;
   esac
 }
 

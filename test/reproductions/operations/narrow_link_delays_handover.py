@@ -11,7 +11,6 @@ import socket
 import struct
 import threading
 import time
-import urllib.request
 from pathlib import Path
 
 from operations_support import (
@@ -127,13 +126,7 @@ def start_thread(function, *arguments):
 
 
 def count_leaderships(cluster, node):
-    request = urllib.request.Request(
-        f"http://127.0.0.1:{node.metrics_port}/metrics",
-        headers={"Authorization": "Bearer " + cluster.admin_key},
-    )
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(request, timeout=60) as response:
-        metrics = response.read().decode()
+    metrics = cluster.read_metrics(node)
     return int(re.search(r"^logvec_raft_leaders\S* (\d+)", metrics, re.MULTILINE)[1])
 
 

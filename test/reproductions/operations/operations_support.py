@@ -14,6 +14,7 @@ import tempfile
 import threading
 import time
 import traceback
+import urllib.request
 from pathlib import Path
 from typing import ClassVar
 
@@ -277,6 +278,15 @@ class Cluster:
     def get_status(self):
         exit_status, output = self.run_command("cluster", "status", "--json")
         return json.loads(output) if exit_status == 0 else None
+
+    def read_metrics(self, node: Node) -> str:
+        request = urllib.request.Request(
+            f"http://127.0.0.1:{node.metrics_port}/metrics",
+            headers={"Authorization": "Bearer " + self.admin_key},
+        )
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(request, timeout=60) as response:
+            return response.read().decode()
 
     def start_server(self, *flags):
         """Starts one server with one shard and no backup schedule, and returns its Api."""
