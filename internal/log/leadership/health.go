@@ -50,6 +50,8 @@ const (
 	maxHoldDown      = 16 * time.Minute
 	holdDownFactor   = 4
 	relapsePeriod    = 3 * time.Minute
+	// After recurring stalls, the hold-down is the time without any, and at most maxStallHoldDown.
+	maxStallHoldDown = 2 * time.Minute
 )
 
 func (c SlowCause) getMargin() time.Duration {
@@ -190,6 +192,9 @@ func (h *Health) isHeldDown(s *Sample) bool {
 	holdDown := h.holdDown
 	if len(s.PeerDelays) > 0 && slices.Max(s.PeerDelays) > severeDelay { // That peer needs a healthy successor.
 		holdDown = min(holdDown, minHoldDown)
+	}
+	if h.cause == CauseStalls && holdDown > minStallHoldDown { // Recurring stalls have episodes, with or without load.
+		return s.Time.Sub(h.lastSlowTime) < min(holdDown, maxStallHoldDown)
 	}
 	hasLostLoad := s.LeaderCount-s.PausedLeaderCount < h.peakLeaderCount
 	return !h.isIndependentOfLoad && hasLostLoad && s.Time.Sub(h.startTime) < holdDown

@@ -136,3 +136,18 @@ func TestRecoveryThatLoadDoesNotExplainHasNoHoldDown(t *testing.T) {
 		}
 	}
 }
+
+func TestRecurringStallsNeedALongerTimeWithoutAny(t *testing.T) {
+	node := testNode{stallInterval: 80 * millisecond}
+	for _, expected := range []time.Duration{recoveryPeriod, 16 * time.Second, 64 * time.Second, maxStallHoldDown, maxStallHoldDown} {
+		node.stallDuration = 40 * millisecond
+		for endTime := node.elapsed + 15*time.Second; node.elapsed < endTime; {
+			node.runTick()
+		}
+		node.stallDuration = 0
+		const windowDuration = recentSampleCount * SampleInterval
+		if duration := node.runUntilChange(); duration < expected || duration > expected+windowDuration+SampleInterval {
+			t.Errorf("the node recovered after %s, expected %s after its last slow sample", duration, expected)
+		}
+	}
+}
