@@ -480,6 +480,22 @@ paths:
           headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/GetResult"}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/changes:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+      - $ref: "#/components/parameters/collection_id"
+    post:
+      operationId: getChanges
+      summary: Get the records that were written or deleted after a cursor
+      x-access: read
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}}
+      responses:
+        "200":
+          description: Success
+          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/ChangesResult"}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/query:
     parameters:
       - $ref: "#/components/parameters/tenant"
@@ -1009,6 +1025,19 @@ components:
         versions: {$ref: "#/components/schemas/Versions"}
         next_cursor: {type: [string, "null"], description: Present if the request has a cursor}
         include: {$ref: "#/components/schemas/Include"}
+    Changes:
+      type: object
+      properties:
+        cursor: {type: string, description: "A next_cursor of this route. Without one, the feed starts with all records. An expired one gets 410"}
+        limit: {type: integer, minimum: 1, maximum: 100000, default: 1000}
+        include: {$ref: "#/components/schemas/Include"}
+    ChangesResult:
+      allOf: [{$ref: "#/components/schemas/GetResult"}]
+      required: [deleted_ids, next_cursor, has_more]
+      properties:
+        deleted_ids: {$ref: "#/components/schemas/IDs"}
+        next_cursor: {type: string}
+        has_more: {type: boolean}
     QueryResult:
       type: object
       description: Each column has one list per query vector, in ascending distance

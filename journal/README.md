@@ -69,6 +69,7 @@ Each file records one design decision, bug or measurement, with the options that
 
 - Decision: [Conditional writes](decisions/conditional-writes.md)
 - Decision: [Expiry as a logged delete](decisions/expiry.md)
+- Decision: [The change feed](decisions/change-feed.md)
 - Decision: [Delete by filter](decisions/delete-by-filter.md)
 - Decision: [The order of filter terms](decisions/filter-planning.md)
 - Decision: [Filter semantics](decisions/filter-semantics.md)

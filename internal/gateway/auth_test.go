@@ -27,6 +27,7 @@ var validBodies = map[string][]string{
 
 	"fork":              {`{"new_name":"forked"}`},
 	"count_matches":     {`{}`, `{"ids":[]}`, `{"where":{"k":1},"group_by":"k"}`},
+	"changes":           {`{}`, `{"limit":1,"include":[]}`},
 	"update_collection": {`{"new_name":"renamed"}`, `{}`},
 	"create_collection": {`{"name":"created"}`, `{"name":"created","get_or_create":true}`, `{"name":"notes"}`},
 }
@@ -92,7 +93,7 @@ func TestReadOnlyKeyChangesNothing(t *testing.T) {
 	forEachRequest(s, owner, owner, func(r *route, method, path, body string) {
 		switch {
 		case r.method == anyMethod:
-		case r.name == "query" || r.name == "get" || r.name == "search" || r.name == "count_matches" || r.name == snapshotGetRoute ||
+		case r.name == "query" || r.name == "get" || r.name == "search" || r.name == "count_matches" || r.name == "changes" || r.name == snapshotGetRoute ||
 			(method == "GET" && !strings.HasSuffix(r.name, "_tenants") && r.name != "list_keys" && r.name != "routes"):
 			s.requireResponse(owner.readOnlyKey, method, path, body, 200)
 		default:

@@ -52,7 +52,7 @@ func TestNilUUIDNamesNoCollection(t *testing.T) {
 		bodiesByRoute := map[string]string{
 			"add": writeBody, "upsert": writeBody, "update": writeBody, "get": `{"ids":["a"]}`, "delete": `{"ids":["a"]}`,
 			"query": `{"query_embeddings":[[1]]}`, "update_collection": `{"new_name":"notes","new_metadata":{"a":1}}`,
-			"fork": `{"new_name":"forked"}`, "count_matches": `{"group_by":"a"}`, "search": `{"searches":[{}]}`,
+			"fork": `{"new_name":"forked"}`, "count_matches": `{"group_by":"a"}`, "search": `{"searches":[{}]}`, "changes": `{}`,
 			"patch": `{"ids":["a"]}`, snapshotGetRoute: `{}`, commitRoute: `{"operations":[]}`,
 		}
 		parameters := strings.NewReplacer("{tenant}", owner.name, "{database}", "main", "{collection_id}", uuid.Nil.String())

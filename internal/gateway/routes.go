@@ -71,6 +71,7 @@ func (g *Gateway) createRoutes() []route {
 	addRoute("POST", collectionPath+"/search", "search", accessRead, g.searchRecords)
 	addRoute("GET", collectionPath+"/count", "count", accessRead, g.countRecords)
 	addRoute("POST", collectionPath+"/count", "count_matches", accessRead, g.countMatches)
+	addRoute("POST", collectionPath+"/changes", "changes", accessRead, g.readChanges)
 	addRoute("POST", collectionPath+"/patch", "patch", accessWrite, g.patchRecords)
 	addRoute("POST", collectionPath+"/conditional/get", snapshotGetRoute, accessRead, g.getSnapshotRecords)
 	addRoute("POST", collectionPath+"/conditional/commit", commitRoute, accessWrite, g.commitTransaction)

@@ -1,9 +1,12 @@
 package query
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -36,13 +39,19 @@ func newEarlierTableLimiter(scheduler *overload.Scheduler) *overload.Limiter {
 	})
 }
 
-// readAtToken is readTables that also serves a token below the history of tables. It then loads the rows again, from
-// the segments and the log up to the token.
+// readAtToken is readTables that also serves a token below the history of tables, and changes whose deletions a small
+// table has dropped. It then loads the rows again, from the segments and the log.
 func (e *executor) readAtToken(
 	ctx context.Context, views []*view.View, tables table.Group, op *operation,
 ) (answer, error) {
 	answered, err := e.readTables(ctx, views, tables, op)
-	if op.token == 0 || errcode.GetCode(err) != errcode.Truncated {
+	var offset collection.Offset
+	switch {
+	case op.token != 0 && errcode.GetCode(err) == errcode.Truncated:
+		offset = op.token.GetOffset()
+	case errors.Is(err, table.ErrDeletionsNotRetained):
+		offset = cmp.Or(op.snapshot.HeadOffset, tables[0].GetOffset())
+	default:
 		return answered, err
 	}
 	release, err := e.earlierTableLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, 1)
@@ -52,7 +61,10 @@ func (e *executor) readAtToken(
 	defer release()
 	earlierTables := make(table.Group, len(views))
 	for index, cached := range views {
-		if earlierTables[index], err = cached.LoadEarlierTable(ctx, op.token.GetOffset()); err != nil {
+		earlierTables[index], err = cached.LoadEarlierTable(ctx, offset)
+		if op.token == 0 && errcode.GetCode(err) == errcode.StaleRead {
+			return answer{}, errcode.Errorf(errcode.Truncated, "read changes: a flush has passed offset=%d", offset)
+		} else if err != nil {
 			return answer{}, err
 		}
 		defer earlierTables[index].Close()

@@ -34,7 +34,7 @@ func (s *scatter) runRounds(ctx context.Context, op *operation) (plan.Output, er
 		return plan.Output{Lists: lists}, err
 	case op.IsAggregate() || op.Terms != nil || !op.needsLocation():
 		return s.runRound(ctx, *op)
-	case op.Order != nil:
+	case op.Order != nil || op.ChangesAfter != nil:
 		return s.getPageByIDs(ctx, op)
 	default:
 		return s.getPage(ctx, op)

@@ -42,6 +42,11 @@ EXPECTED_LINES = {
         "example-ann: [['Ann drinks tea']]",
         "example-bob: [['Bob drinks coffee']]",
     ],
+    "change_embedding_model.py": [
+        "equal at the swap: True",
+        "documents are current: True",
+        "embeddings are new: True",
+    ],
     "two_agents.py": ["recalls: 40", "words: 20 20", "notes: 40 40"],
     "langchain_store.py": [
         "found: Ann drinks green tea (0.75)",

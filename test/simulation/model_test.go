@@ -50,6 +50,9 @@ type modelClient struct {
 	keyedWrites    []*keyedWrite
 	uncertainWrite *keyedWrite
 	issueTime      string
+
+	// feed is nil if the client does not read the change feed.
+	feed *feedCopy
 }
 
 func (c *cluster) createModelClient(random *rand.Rand, name string, idCount int) *modelClient {
@@ -160,20 +163,28 @@ func applyOperand(rows []modelRow, route string, operand modelRow) []modelRow {
 	return rows
 }
 
-func (m *modelClient) getRows(body jsonObject) (rows []modelRow, err error) {
-	var answer struct {
-		IDs, Documents []string
-		Embeddings     [][]float32
-		Metadatas      []struct{ Group int }
+var modelColumns = []string{"embeddings", "documents", "metadatas"}
+
+type rowsAnswer struct {
+	IDs, Documents []string
+	Embeddings     [][]float32
+	Metadatas      []struct{ Group int }
+}
+
+func (a *rowsAnswer) convertToRows() (rows []modelRow) {
+	for index, id := range a.IDs {
+		rows = append(rows, modelRow{id, a.Documents[index], a.Embeddings[index][0], a.Metadatas[index].Group})
 	}
-	body["include"] = []string{"embeddings", "documents", "metadatas"}
+	return rows
+}
+
+func (m *modelClient) getRows(body jsonObject) ([]modelRow, error) {
+	var answer rowsAnswer
+	body["include"] = modelColumns
 	if err := m.sendRequest(http.MethodPost, "get", body, &answer); err != nil {
 		return nil, err
 	}
-	for index, id := range answer.IDs {
-		rows = append(rows, modelRow{id, answer.Documents[index], answer.Embeddings[index][0], answer.Metadatas[index].Group})
-	}
-	return rows, nil
+	return answer.convertToRows(), nil
 }
 
 // compareAllRows also decides the outcome of an uncertain write.
@@ -270,6 +281,9 @@ func (m *modelClient) sendRandomRequest() error {
 	}
 	if len(m.keyedWrites) > 0 && m.random.IntN(4) == 0 {
 		m.replayKeyedWrite()
+	}
+	if m.feed != nil && m.random.IntN(8) == 0 {
+		return m.compareFeed()
 	}
 	if m.random.IntN(2) == 0 {
 		return m.writeRandomBatch()

@@ -39,7 +39,9 @@ var mutations = []mutation{
 	{"fsync", "log/wal/writer.go", []string{"err = f.handle.SyncData()", "err = nil"}},
 	{"read_barrier", "log/lognode/reads.go", []string{"if !needsBarrier {", "if true {"}},
 	{"retry_deduplication", "log/lognode/deduplication.go", []string{"position, isFound := bucket.positions.findPosition(bucket.records, id); isFound", "position := 0; false"}},
-	{"tombstone_rule", "engine/table/compact.go", []string{"if startOffset == 0 {", "if true {"}},
+	{"tombstone_rule", "engine/table/compact.go", []string{"if startOffset == 0 {", "if compaction.RetainedOffset = nil; true {"}},
+	{"feed_tombstones", "engine/table/compact.go", []string{"if compaction.RetainedOffset == nil {", "if true {"}},
+	{"clock_confirmation", "log/wallclock/wallclock.go", []string{"bounds.includeRange(c.storeOrigin)", "bounds"}},
 	{"truncation_bound", "log/multiraft/snapshot_flush.go", []string{"if !isRetained {", "if !isRetained || true {"}},
 
 	{"sync_before_acknowledgment", "log/multiraft/replica_raft.go", []string{"r.sendAfterSync(response)", "if response.GetTo() == r.id { r.sendAfterSync(response) } else { r.sendMessage(response) }"}},

@@ -37,7 +37,7 @@ func listRequestCounters() []string {
 
 // TestSimulation runs concurrent clients under overlapping faults, and then checks convergence and the history.
 func TestSimulation(t *testing.T) {
-	requiredCounters := slices.Concat(listCompactionCounters(), listRequestCounters(), countedMetrics, countedMessages)
+	requiredCounters := slices.Concat(listCompactionCounters(), listRequestCounters(), feedCounters, countedMetrics, countedMessages)
 	requiredCounters = append(requiredCounters, "lost store reply", "late store request", "fatal error", "crash during creation")
 	for _, kind := range faultKinds {
 		requiredCounters = append(requiredCounters, kind.name)
@@ -79,6 +79,9 @@ func checkSimulation(t *testing.T, seed uint64, random *rand.Rand, totals *count
 	for outcome, count := range result.ConditionalWrites {
 		totals.addCount(outcome, count)
 	}
+	for outcome, count := range result.FeedPages {
+		totals.addCount("feed page "+outcome, count)
+	}
 	for outcome, count := range result.Deletions {
 		totals.addCount("deletion of "+outcome, count)
 	}
@@ -86,6 +89,9 @@ func checkSimulation(t *testing.T, seed uint64, random *rand.Rand, totals *count
 
 func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 	model := c.createModelClient(deriveRandom(random), "model", pickValue(random, 30, 120))
+	if c.noise.IntN(2) == 0 {
+		model.feed = &feedCopy{}
+	}
 	expiring := c.createExpiringClient(deriveRandom(c.noise))
 	ctx, stopClients := context.WithCancel(c.t.Context())
 	var clients sync.WaitGroup

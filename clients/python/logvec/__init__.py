@@ -1,11 +1,18 @@
 """logvec's extensions and safe retries for a collection of chromadb.HttpClient."""
 
-from logvec.collection import Collection, Record, Transaction
-from logvec.transport import ConflictError, RequestError, UnknownOutcomeError
+from logvec.collection import ChangePage, Collection, Record, Transaction
+from logvec.transport import (
+    ConflictError,
+    CursorExpiredError,
+    RequestError,
+    UnknownOutcomeError,
+)
 
 __all__ = [
+    "ChangePage",
     "Collection",
     "ConflictError",
+    "CursorExpiredError",
     "Record",
     "RequestError",
     "Transaction",

@@ -1,4 +1,4 @@
-"""Versions, conditional writes, patches and transactions."""
+"""Versions, conditional writes, patches, transactions and the change feed."""
 
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -36,16 +36,32 @@ class Record:
     version: int
     document: str | None
     metadata: Json
+    # Only get_changes sets these.
+    uri: str | None = None
+    embedding: list[float] | None = None
+
+
+@dataclass(frozen=True)
+class ChangePage:
+    records: list[Record]
+    deleted_ids: list[str]
+    next_cursor: str
+    has_more: bool
 
 
 RECORD_COLUMNS = ["versions", "documents", "metadatas"]
 
 
 def parse_records(result: Json) -> list[Record]:
-    rows = zip(result["ids"], *(result[name] for name in RECORD_COLUMNS), strict=True)
+    absent = [None] * len(result["ids"])
+    columns = (
+        result.get(name) or absent for name in [*RECORD_COLUMNS, "uris", "embeddings"]
+    )
     return [
-        Record(record_id, version, document, metadata or {})
-        for record_id, version, document, metadata in rows
+        Record(record_id, version, document, metadata or {}, uri, embedding)
+        for record_id, version, document, metadata, uri, embedding in zip(
+            result["ids"], *columns, strict=True
+        )
     ]
 
 
@@ -67,7 +83,8 @@ class Collection:
             quote(collection.tenant, safe=""),
             quote(collection.database, safe=""),
         )
-        url = f"{server._api_url}/tenants/{tenant}/databases/{database}/collections/{collection.id}"
+        self._database_url = f"{server._api_url}/tenants/{tenant}/databases/{database}"
+        url = f"{self._database_url}/collections/{collection.id}"
         self._collection = collection
         self._transport = Transport(server._session, url, timeout_seconds)
 
@@ -82,6 +99,42 @@ class Collection:
 
     def count_records(self, **selector: Unpack[Selector]) -> int:
         return int(self._transport.send_read("count", {**selector})["count"])
+
+    def get_changes(
+        self,
+        cursor: str | None = None,
+        limit: int | None = None,
+        include_embeddings: bool = False,
+    ) -> ChangePage:
+        """Return the page after cursor, or raise CursorExpiredError. Without a cursor, the feed starts with all records."""
+        include = [
+            *RECORD_COLUMNS,
+            "uris",
+            *(["embeddings"] if include_embeddings else []),
+        ]
+        page = self._transport.send_read(
+            "changes", {"cursor": cursor, "limit": limit, "include": include}
+        )
+        return ChangePage(
+            parse_records(page),
+            page["deleted_ids"],
+            page["next_cursor"],
+            page["has_more"],
+        )
+
+    def swap_names(self, other: "Collection") -> None:
+        """Exchange the names that the two collections had at their lookup. Each object keeps its records.
+
+        A repetition would undo the swap, so there is one attempt. After UnknownOutcomeError, look a name up.
+        """
+        if other._database_url != self._database_url:
+            raise ValueError(
+                f"expected a collection of {self._database_url}, got one of {other._database_url}"
+            )
+        names = [self._collection.name, other._collection.name]
+        self._transport.send_once(
+            f"{self._database_url}/swap_collections", {"names": names}
+        )
 
     def add_records(self, **columns: Unpack[Columns]) -> None:
         self._transport.send_write("add", self._embed_documents(columns))

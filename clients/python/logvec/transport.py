@@ -11,6 +11,7 @@ import httpx
 Json = dict[str, Any]
 
 RETRIED_STATUSES = {429, 502, 503, 504}
+AMBIGUOUS_STATUSES = {502, 504}
 # This exceeds the server's request timeout.
 ATTEMPT_TIMEOUT_SECONDS = 30.0
 MAX_BACKOFF_SECONDS = 1.0
@@ -26,6 +27,10 @@ class RequestError(Exception):
 
 class ConflictError(RequestError):
     """A record has changed since it was read, or a transaction's token has expired."""
+
+
+class CursorExpiredError(RequestError):
+    """The change feed must be read again without a cursor, into an empty copy."""
 
 
 class UnknownOutcomeError(Exception):
@@ -49,6 +54,8 @@ def parse_response(response: httpx.Response) -> Any:
         return response.json()
     if get_error_name(response) in ("ConditionalWriteConflictError", "StaleReadError"):
         raise ConflictError(response)
+    if response.status_code == 410:
+        raise CursorExpiredError(response)
     raise RequestError(response)
 
 
@@ -70,6 +77,18 @@ class Transport:
 
     def send_read(self, route: str, body: Json) -> Any:
         return parse_response(self.repeat_request(route, body, {})[0])
+
+    def send_once(self, url: str, body: Json) -> Any:
+        """Send a write that takes no idempotency key."""
+        try:
+            response = self.session.post(
+                url, json=body, timeout=ATTEMPT_TIMEOUT_SECONDS
+            )
+        except httpx.TransportError as error:
+            raise UnknownOutcomeError(f"url={url} gave no response") from error
+        if response.status_code in AMBIGUOUS_STATUSES:
+            raise UnknownOutcomeError(f"url={url} gave status={response.status_code}")
+        return parse_response(response)
 
     def send_write(self, route: str, body: Json) -> Any:
         """Send a write with an idempotency key and an issue time."""
@@ -125,7 +144,9 @@ class Transport:
             except httpx.TransportError as error:
                 failure = error
             is_ambiguous = (
-                is_ambiguous or response is None or response.status_code in (502, 504)
+                is_ambiguous
+                or response is None
+                or response.status_code in AMBIGUOUS_STATUSES
             )
             if time.monotonic() + retry_after_seconds >= deadline:
                 if response is not None and not is_ambiguous:

@@ -37,8 +37,9 @@ type Compaction struct {
 	// IndexedBatches, if not nil, is the index of Batches. It saves parsing the records of other partitions.
 	IndexedBatches []record.IndexedBatch
 	// StartOffset is where the output begins: a batch boundary that is not inside an indexed segment.
-	// Tombstones are dropped only if it is 0.
 	StartOffset collection.Offset
+	// If StartOffset is 0, only the tombstones from RetainedOffset on are kept, or none if that is nil.
+	RetainedOffset *collection.Offset
 	// Cache holds the segments that only resolve operations. InputCache holds inputs that were preloaded with all
 	// columns, for the partitions that share them after a split. Either may be nil.
 	Cache, InputCache *SegmentCache
@@ -97,7 +98,7 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (_ c
 	rows := &compactedRows{
 		ctx: ctx, abort: abort, parts: v.parts[firstInput:], locations: v.collectRows(firstInput, startOffset),
 	}
-	tombstoneIDs, tombstoneOffsets := v.collectTombstones(firstInput, startOffset, config.Hashes)
+	tombstoneIDs, tombstoneOffsets := v.collectTombstones(firstInput, compaction)
 	rows.tombstoneOffsets = tombstoneOffsets
 	entry, err := segment.WriteIndexed(ctx, output, &segment.Contents{
 		Space: config.Space, Dimension: v.dimension, Offsets: collection.OffsetRange{Start: startOffset, End: v.offset},
@@ -187,13 +188,15 @@ func (v *version) collectRows(firstInput int, startOffset collection.Offset) []r
 	return appendMergedRows(make([]rowLocation, 0, rowCount), cursors, math.MaxInt)
 }
 
-// collectTombstones returns the IDs in hashes that were deleted at or after startOffset and have no live row, and the
-// offset of each one's last deletion.
-func (v *version) collectTombstones(
-	firstInput int, startOffset collection.Offset, hashes collection.HashRange,
-) (ids [][]byte, offsets []collection.Offset) {
+// collectTombstones returns the deleted IDs that the output of compaction keeps, in ascending order, and the offset of
+// each one's last deletion.
+func (v *version) collectTombstones(firstInput int, compaction *Compaction) (ids [][]byte, offsets []collection.Offset) {
+	startOffset, hashes := compaction.StartOffset, compaction.Config.Hashes
 	if startOffset == 0 {
-		return nil, nil
+		if compaction.RetainedOffset == nil {
+			return nil, nil
+		}
+		startOffset = *compaction.RetainedOffset
 	}
 	type deletion struct {
 		id     []byte
@@ -202,7 +205,7 @@ func (v *version) collectTombstones(
 	var deletions []deletion
 	addDeletion := func(offset collection.Offset, id []byte) {
 		hash := collection.HashRecordID(id)
-		if _, isLive := v.findLiveRow(hash, id, firstInput, len(v.parts)); !isLive && hashes.ContainsHash(hash) {
+		if _, isLive := v.findLiveRow(hash, id, firstInput, len(v.parts)); !isLive && offset >= startOffset && hashes.ContainsHash(hash) {
 			deletions = append(deletions, deletion{id, offset})
 		}
 	}

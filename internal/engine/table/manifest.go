@@ -43,7 +43,7 @@ func selectChain(segments []collection.Segment, config *Config) (segmentChain, e
 		}
 		chain.endOffset = entry.Offsets.End
 	}
-	chain.fitsMemtable = chain.isReadWhole && rowCount < index.MinIndexedRowCount
+	chain.fitsMemtable = chain.isReadWhole && rowCount < index.MinIndexedRowCount && !config.KeepsDeletions
 	return chain, nil
 }
 

@@ -43,6 +43,8 @@ type Config struct {
 	Fetcher         Fetcher
 	// IsLookupOnly loads no vector index, so the table must not be searched.
 	IsLookupOnly bool
+	// KeepsDeletions lets GetChanges of a small table start at any offset. Its memory then grows with its deletions.
+	KeepsDeletions bool
 	// Searcher may be nil, which runs every scan on the calling goroutine.
 	Searcher *index.Searcher
 	// Scheduler, if not nil, charges the CPU time of folds to Tenant.
@@ -185,7 +187,9 @@ func (t *Table) publishVersion(previous, next *version) error {
 	next.expireHistory(t.config.HistoryDuration)
 	next.reclaimLargeRows(t.config.Space)
 	next.reclaimRows(t.config.Space)
-	next.limitDeletionLog()
+	if !t.config.KeepsDeletions {
+		next.limitDeletionLog()
+	}
 	if !t.current.CompareAndSwap(previous, next) {
 		return ErrClosed
 	}

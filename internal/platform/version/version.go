@@ -46,6 +46,8 @@ const (
 	TextSections
 	// QuotaCopies stores each tenant's max_collections in its catalog too.
 	QuotaCopies
+	// ChangeFeed adds the holds of feed cursors, tombstones in segments that start at offset 0, and reads of changes between query nodes.
+	ChangeFeed
 
 	endOfList
 )

@@ -26,6 +26,8 @@ type extension struct {
 	Terms        *text.Query `cbor:"3,keyasint,omitzero"`
 	CountedTerms *text.Query `cbor:"4,keyasint,omitzero"`
 	Searches     []Search    `cbor:"5,keyasint,omitempty"`
+	// ChangesAfter needs version.ChangeFeed.
+	ChangesAfter table.ChangeKey `cbor:"6,keyasint,omitempty"`
 }
 
 // SelectEncoding returns the oldest Encoding that can state the plan.
@@ -50,7 +52,7 @@ func (p *Plan) AppendExtension(destination []byte) []byte {
 	if p.SelectEncoding() != encodingExtended {
 		return destination
 	}
-	return wire.AppendBytes(destination, wire.Marshal(extension{p.GroupKey, p.Order, p.Terms, p.CountedTerms, p.Searches}))
+	return wire.AppendBytes(destination, wire.Marshal(extension{p.GroupKey, p.Order, p.Terms, p.CountedTerms, p.Searches, p.ChangesAfter}))
 }
 
 // ReadExtension completes a plan whose fixed fields are set. It fails reader if they contradict encoding.
@@ -65,6 +67,9 @@ func (p *Plan) ReadExtension(reader *wire.Reader, encoding Encoding) {
 		}
 		p.GroupKey, p.Order = decoded.GroupKey, decoded.Order
 		p.Terms, p.CountedTerms, p.Searches = decoded.Terms, decoded.CountedTerms, decoded.Searches
+		if p.ChangesAfter = decoded.ChangesAfter; p.ChangesAfter != nil && (len(p.ChangesAfter) < table.MinChangeKeyBytes || p.Limit < 1) {
+			reader.Fail()
+		}
 	}
 	if p.SelectEncoding() != encoding {
 		reader.Fail()

@@ -34,6 +34,8 @@ type Rank struct {
 	Order      *table.Order
 	// Terms gives the rows that have one of its terms, in ascending score.
 	Terms *text.Query
+	// ChangesAfter gives the writes and the deletions after a key, of all rows. It needs a positive Limit.
+	ChangesAfter table.ChangeKey
 }
 
 // Aggregate replaces the selected rows with a summary. At most one field is set.
@@ -115,6 +117,8 @@ func (p *Plan) selectStage() *stage {
 		return &termStage
 	case p.CountedTerms != nil:
 		return &termStatisticsStage
+	case p.ChangesAfter != nil:
+		return &changeStage
 	default:
 		return &insertionStage
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
-// LoadEarlierTable returns a new table with the view's rows before offset, for lookups and filters. The caller closes it.
+// LoadEarlierTable returns a new table with the view's rows before offset, for lookups, filters and changes. The caller closes it.
 // It returns errcode.StaleRead once an indexed or delta segment has a later write.
 func (v *View) LoadEarlierTable(ctx context.Context, offset collection.Offset) (_ *table.Table, err error) {
 	request := shardproto.TailRequest{
@@ -36,7 +36,7 @@ func (v *View) LoadEarlierTable(ctx context.Context, offset collection.Offset) (
 		}
 		if rows == nil {
 			rows = table.New(table.Config{
-				Space: tail.Space, Dimension: tail.Dimension, Hashes: v.key.Hashes, IsLookupOnly: true,
+				Space: tail.Space, Dimension: tail.Dimension, Hashes: v.key.Hashes, IsLookupOnly: true, KeepsDeletions: true,
 				Fetcher:   table.CacheFetcher{Cache: v.cache.config.Blobs, IsSecondary: v.isSecondary},
 				Scheduler: v.cache.config.Scheduler, Tenant: v.key.Collection.Tenant,
 			})

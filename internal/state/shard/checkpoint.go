@@ -18,6 +18,7 @@ func (m *Machine) WriteChanges(writer statemachine.ChangeWriter) {
 	m.writeKeys.WriteChanges(writer)
 	m.trackedWrites.WriteChanges(writer)
 	m.expiries.WriteChanges(writer)
+	m.changeFeeds.WriteChanges(writer)
 	var header checkpoint.Header
 	hasJobChanges := m.jobs.WriteChanges(writer, &header)
 	hasBlobChanges := m.blobs.WriteChanges(writer, &header)
@@ -52,6 +53,7 @@ func (m *Machine) MarkAllKeysChanged() {
 	m.writeKeys.MarkAllKeysChanged()
 	m.trackedWrites.MarkAllKeysChanged()
 	m.expiries.MarkAllKeysChanged()
+	m.changeFeeds.MarkAllKeysChanged()
 	m.blobs.MarkAllKeysChanged()
 	m.uploads.MarkAllKeysChanged()
 }

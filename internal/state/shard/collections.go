@@ -66,6 +66,7 @@ func (m *Machine) removeCollection(c *registry.Collection, now statemachine.Time
 	m.uploads.RemoveCollection(c.ID)
 	m.trackedWrites.RemoveCollection(c.ID)
 	m.expiries.RemoveCollection(c)
+	m.changeFeeds.RemoveFeed(c.ID)
 	m.replaceEntries(c, c.GetEntries(), nil, now)
 	m.queues.RemoveCollection(c)
 	m.registry.RemoveCollection(c)

@@ -47,6 +47,7 @@ func (m *Machine) startHistory(history statemachine.HistoryNumber, now statemach
 		m.revokeAllJobs(now)
 		m.jobs.SkipToEpoch(m.jobs.GetNextEpoch() + collection.FencingEpoch(history-current)*epochsPerHistory)
 		m.blobs.StartHistory(history, now)
+		m.changeFeeds.RemoveAllFeeds()
 	}
 	return shardproto.Empty{}, nil
 }

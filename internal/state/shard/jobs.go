@@ -55,6 +55,7 @@ func (m *Machine) AcquireJob(plan shardproto.JobPlan, now statemachine.Time) (co
 	if plan.IsEmpty() {
 		return 0, nil
 	}
+	plan.Retentions = m.changeFeeds.PlanRetentions(plan.Tasks, now)
 	return m.jobs.StartJob(plan, now), nil
 }
 
@@ -164,7 +165,7 @@ func (m *Machine) CommitJob(request shardproto.CommitRequest, now statemachine.T
 	}
 	var result shardproto.CommitResult
 	for index := range tasks {
-		installed := m.installOutput(&tasks[index], outputs[index], job.Plan.PartitionRows, now)
+		installed := m.installOutput(&tasks[index], outputs[index], &job.Plan, now)
 		if installed != nil {
 			result.AcceptedCount++
 		} else {
@@ -186,7 +187,7 @@ func (m *Machine) CommitJob(request shardproto.CommitRequest, now statemachine.T
 func (m *Machine) installOutput(
 	task *shardproto.Task,
 	outputs []collection.Segment,
-	partitionRows int,
+	plan *shardproto.JobPlan,
 	now statemachine.Time,
 ) []manifest.Entry {
 	c := m.registry.FindVisible(task.ID)
@@ -214,7 +215,13 @@ func (m *Machine) installOutput(
 		for index := range oldEntries {
 			if input := &oldEntries[index]; input.Hashes.OverlapsRange(output.Hashes) && task.ClaimsSegment(&input.Segment) {
 				entry.WriteTime = min(entry.WriteTime, input.WriteTime)
+				if input.HasFeedTombstones() && entry.HasFeedTombstones() {
+					entry.TombstoneTime = input.TombstoneTime
+				}
 			}
+		}
+		if retention := plan.Retentions.FindRetention(task.ID); retention != nil && entry.HasFeedTombstones() && task.Kind != shardproto.TaskCopy {
+			entry.TombstoneTime = retention.Time
 		}
 		entries = manifest.AppendPerPartition(entries, entry, c.Stored.PartitionBits)
 	}
@@ -224,7 +231,7 @@ func (m *Machine) installOutput(
 	}
 
 	oldBacklog := c.Derived.DeltaSize.Records
-	entries, c.Stored.PartitionBits = manifest.SplitPartitions(entries, c.Stored.PartitionBits, partitionRows)
+	entries, c.Stored.PartitionBits = manifest.SplitPartitions(entries, c.Stored.PartitionBits, plan.PartitionRows)
 	m.replaceEntries(c, oldEntries, entries, now)
 	if task.IsFlush() {
 		m.registry.AdvanceCompactedOffset(c, compactedOffset, now)
@@ -246,7 +253,7 @@ func (m *Machine) getJob(epoch collection.FencingEpoch, query *statemachine.Quer
 		return shardproto.JobReply{}, err
 	}
 	reply := shardproto.JobReply{Tasks: job.Plan.Tasks, Deletions: m.blobs.ListDeletions(job.Plan.DeleteBefore)}
-	reply.ClusterVersion = query.Version
+	reply.ClusterVersion, reply.Retentions = query.Version, job.Plan.Retentions
 	for index, task := range reply.Tasks {
 		c := m.registry.FindVisible(task.ID)
 		canRun := c != nil && (!task.IsFlush() || task.Offsets.Start >= c.Stored.CompactedOffset)

@@ -27,6 +27,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/admission"
 	"github.com/nerola/logvec/internal/state/shard/blobs"
+	"github.com/nerola/logvec/internal/state/shard/changefeed"
 	"github.com/nerola/logvec/internal/state/shard/checkpoint"
 	"github.com/nerola/logvec/internal/state/shard/dispatch"
 	"github.com/nerola/logvec/internal/state/shard/expiry"
@@ -82,6 +83,7 @@ type Machine struct {
 	// trackedWrites validates conditional appends.
 	trackedWrites *tracking.Table
 	expiries      *expiry.Table
+	changeFeeds   *changefeed.Table
 
 	// These parts are local to the replica.
 	queues       *planner.Queues
@@ -111,6 +113,7 @@ func newMachine(shardID statemachine.ShardID, config *policy.Config, metrics *me
 	m.writeKeys = idempotency.NewTable(config, m.registry)
 	m.trackedWrites = tracking.NewTable()
 	m.expiries = expiry.NewTable(config, m.registry)
+	m.changeFeeds = changefeed.NewTable(config, m.registry)
 	m.admitter = admission.New(m.registry, m.writeKeys, m.trackedWrites, m.expiries, config, metrics.admission)
 	m.planner = planner.New(shardID, m.queues, m.jobs, m.blobs, m.admitter.ListBacklogBlocked)
 	m.Registry = &m.handlers.Registry
@@ -125,6 +128,7 @@ func newMachine(shardID statemachine.ShardID, config *policy.Config, metrics *me
 	m.writeKeys.Register(&m.handlers)
 	m.trackedWrites.Register(&m.handlers)
 	m.expiries.Register(&m.handlers)
+	m.changeFeeds.Register(&m.handlers)
 	m.planner.Register(&m.handlers)
 	return m
 }

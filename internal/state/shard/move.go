@@ -106,6 +106,7 @@ func (m *Machine) exportSlots(
 			continue
 		}
 		moved, tail := c.ExportState()
+		moved.ChangeFeed = m.changeFeeds.ExportFeed(c.ID)
 		transfer.Collections, batches = append(transfer.Collections, moved), append(batches, tail...)
 		for _, entry := range c.GetEntries() {
 			if !isListed[entry.Object] {
@@ -186,11 +187,15 @@ func (m *Machine) importSlots(installed *slots.Copy, now statemachine.Time) {
 			entries, _ := manifest.DecodeEntries(moved.Entries) // They were validated.
 			for position := range entries {
 				entries[position].WriteTime = shift.ConvertTime(entries[position].WriteTime)
+				if entries[position].HasFeedTombstones() {
+					entries[position].TombstoneTime = shift.ConvertTime(entries[position].TombstoneTime)
+				}
 			}
 			c := m.registry.ImportCollection(moved, &tails, shift)
 			m.replaceEntries(c, nil, entries, now)
 			m.queues.UpdateQueues(c, entries)
 			m.expiries.AddCollection(c)
+			m.changeFeeds.ImportFeed(c.ID, moved.ChangeFeed, shift)
 		}
 	})
 	m.registry.ImportDeletions(transfer, shift)

@@ -39,5 +39,6 @@ func (m *Machine) DetachFromCluster(minEpoch collection.FencingEpoch, now statem
 	m.registry.Locks.RemoveAllLocks()
 	m.blobs.ReleaseAllHolds(now)
 	m.blobs.ResetHistory()
+	m.changeFeeds.RemoveAllFeeds()
 	m.jobs.SkipToEpoch(minEpoch)
 }

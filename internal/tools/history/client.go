@@ -75,9 +75,9 @@ func (r *Recorder) sendRequest(endpoint, method, path string, body, answer any) 
 		return outcomeNotFound, failure
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusConflict:
 		return outcomeRejected, failure
-	case http.StatusPreconditionFailed, http.StatusNotImplemented:
-		// A token can expire, and a cluster has no transactions or expiry before its upgrade is finalized.
-		if strings.Contains(path, "/conditional/") || strings.HasSuffix(path, "/patch") {
+	case http.StatusPreconditionFailed, http.StatusNotImplemented, http.StatusGone:
+		// A token or a cursor can expire, and a cluster has no transactions, expiry or feed before its upgrade is finalized.
+		if strings.Contains(path, "/conditional/") || strings.HasSuffix(path, "/patch") || strings.HasSuffix(path, "/changes") {
 			return outcomeRejected, failure
 		}
 	case http.StatusGatewayTimeout:

@@ -36,12 +36,14 @@ const (
 	kindGet
 	kindQuery
 	kindCount
+	// kindChanges is the copy of a feed's consumer, which has no order.
+	kindChanges
 )
 
 func (k operationKind) String() string {
 	return [...]string{
 		"add", "upsert", "update", "delete", "delete_where", "patch", "expire", "if_versions", "commit",
-		"drop", "create", "lookup", "get", "query", "count",
+		"drop", "create", "lookup", "get", "query", "count", "changes",
 	}[k]
 }
 
@@ -157,7 +159,7 @@ func applyOperation(state modelState, op *operation) (bool, modelState) {
 		return state.isDropped && op.outcome != outcomeSuccess, state
 	case op.kind == kindGet:
 		return op.returned == state.rowList, state
-	case op.kind == kindQuery:
+	case op.kind == kindQuery || op.kind == kindChanges:
 		expected, returned := state.rowList, op.returned
 		expected.sortByMember()
 		returned.sortByMember()

@@ -68,6 +68,8 @@ type Result struct {
 	Outcomes map[string]int `json:"outcomes"`
 	// ConditionalWrites counts patches, expiries, writes with if_versions and commits by kind and outcome.
 	ConditionalWrites map[string]int `json:"conditional_writes"`
+	// FeedPages counts the requests for changes by outcome.
+	FeedPages map[string]int `json:"feed_pages"`
 	// Deletions counts the deletions of collections, databases and tenants by target and outcome.
 	Deletions map[string]int `json:"deletions"`
 	// SlowestAnswer is the highest latency of a request that got an HTTP response.
@@ -115,7 +117,7 @@ func NewRecorder(config Config) *Recorder {
 		config.Transport = &http.Transport{MaxIdleConnsPerHost: config.ClientCount + 2*config.CollectionCount, IdleConnTimeout: 30 * time.Second}
 	}
 	recorder := &Recorder{config: config, startTime: time.Now(), result: Result{
-		Outcomes: map[string]int{}, Deletions: map[string]int{}, ConditionalWrites: map[string]int{},
+		Outcomes: map[string]int{}, Deletions: map[string]int{}, ConditionalWrites: map[string]int{}, FeedPages: map[string]int{},
 	}}
 	for index := range config.CollectionCount {
 		recorder.addLifecycle("", &collectionName{

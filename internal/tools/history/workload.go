@@ -128,6 +128,10 @@ func (r *Recorder) Run(ctx context.Context) {
 		}
 	}
 	startClient(func(random *rand.Rand) { r.runBursts(ctx, random) })
+	// A feed changes what merges keep, so only every second name has one.
+	for index := int(r.config.Seed % 2); index < len(r.names); index += 2 {
+		startClient(func(random *rand.Rand) { r.followFeed(ctx, random, r.names[index]) })
+	}
 	clients.Wait()
 }
 

@@ -85,6 +85,9 @@ const KeyTrackedWrites = 31
 // KeyWallClock is the whole key of a shardproto.WallClock.
 const KeyWallClock = 32
 
+// KeyChangeFeed and a collection ID are the key of a shardproto.FeedState.
+const KeyChangeFeed = 33
+
 // IsBackupKey reports whether a checkpoint key is part of a backup. Holds, tracked writes and the clock belong to the
 // running cluster, and idempotency keys would outlive their retention.
 func IsBackupKey(key []byte) bool {

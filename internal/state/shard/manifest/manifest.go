@@ -24,7 +24,12 @@ type Entry struct {
 	SharedBits uint8
 	// WriteTime is when the segment's oldest operation was appended, in whole milliseconds.
 	WriteTime statemachine.Time
+	// TombstoneTime, if HasFeedTombstones, is at most the time of the oldest one.
+	TombstoneTime statemachine.Time
 }
+
+// HasFeedTombstones reports whether the segment has tombstones that shadow nothing, and so serve only a change feed.
+func (e *Entry) HasFeedTombstones() bool { return e.Offsets.Start == 0 && e.TombstoneCount > 0 }
 
 // GetShare returns this partition's part of a quantity of the whole segment. It rounds up, so that the
 // parts of a segment's length never add up to less than the length.
@@ -39,18 +44,26 @@ func (e *Entry) GetLogSize() collection.LogSize {
 }
 
 // An entry is stored as collection.AppendSegment writes it, then uint8 SharedBits, then uvarint WriteTime in
-// milliseconds.
+// milliseconds. With HasFeedTombstones, which needs version.ChangeFeed, the uint64 TombstoneTime follows.
 func AppendEntry(destination []byte, entry *Entry) []byte {
 	destination = append(collection.AppendSegment(destination, &entry.Segment), entry.SharedBits)
-	return wire.AppendUvarint(destination, uint64(time.Duration(entry.WriteTime).Milliseconds()))
+	destination = wire.AppendUvarint(destination, uint64(time.Duration(entry.WriteTime).Milliseconds()))
+	if entry.HasFeedTombstones() {
+		destination = wire.AppendUint64(destination, uint64(entry.TombstoneTime))
+	}
+	return destination
 }
 
 func readEntry(reader *wire.Reader) Entry {
-	return Entry{
+	entry := Entry{
 		Segment:    collection.ReadSegment(reader),
 		SharedBits: reader.ReadUint8(),
 		WriteTime:  statemachine.Time(reader.ReadUvarint()) * statemachine.Time(time.Millisecond),
 	}
+	if entry.HasFeedTombstones() {
+		entry.TombstoneTime = statemachine.Time(reader.ReadUint64())
+	}
+	return entry
 }
 
 const minEntryBytes = 20
@@ -192,11 +205,10 @@ func ValidateEntries(entries []Entry, partitionBits uint8, compactedOffset colle
 func EstimateRowCount(entries []Entry) (rowCount int64) {
 	for index := range entries {
 		if entry := &entries[index]; entry.Kind == collection.SegmentIndexed {
-			rowCount += int64(
-				entry.GetShare(uint64(entry.RowCount-entry.OverwriteCount)),
-			) - int64(
-				entry.GetShare(uint64(entry.TombstoneCount)),
-			)
+			rowCount += int64(entry.GetShare(uint64(entry.RowCount - entry.OverwriteCount)))
+			if !entry.HasFeedTombstones() {
+				rowCount -= int64(entry.GetShare(uint64(entry.TombstoneCount)))
+			}
 		}
 	}
 	return rowCount
@@ -223,13 +235,16 @@ func SplitPartitions(entries []Entry, partitionBits uint8, partitionRows int) ([
 // FindDeadRowTime returns the earliest time at which a row of one partition may have been deleted or
 // overwritten, and false if its segments hold only live rows.
 func FindDeadRowTime(partition []Entry) (statemachine.Time, bool) {
-	if partition[0].Kind == collection.SegmentDelta {
-		return partition[0].WriteTime, true
-	}
-	if len(partition) > 1 {
+	switch first := &partition[0]; {
+	case first.Kind == collection.SegmentDelta:
+		return first.WriteTime, true
+	case len(partition) == 1:
+		return first.TombstoneTime, first.HasFeedTombstones()
+	case first.HasFeedTombstones():
+		return min(first.TombstoneTime, partition[1].WriteTime), true
+	default:
 		return partition[1].WriteTime, true
 	}
-	return 0, false
 }
 
 // TrimEqualPartitions removes the leading and trailing partitions of oldEntries with which entries also begins and

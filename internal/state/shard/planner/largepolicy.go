@@ -98,7 +98,7 @@ func (p mergePolicy) appendIndexedMerges(
 	indexed []manifest.Entry,
 	isLoading bool,
 ) []plannedMerge {
-	if !c.HasClaimedEntry(indexed) && len(indexed) > 1 {
+	if !c.HasClaimedEntry(indexed) && (len(indexed) > 1 || len(indexed) == 1 && indexed[0].HasFeedTombstones()) {
 		merges = append(
 			merges,
 			newMerge(c, shardproto.TaskMerge, indexed, queueLargeMerge, p.getFullMergeTime(c, indexed, isLoading)),
@@ -165,6 +165,11 @@ func (p mergePolicy) getFullMergeTime(
 	indexed []manifest.Entry,
 	isLoading bool,
 ) statemachine.Time {
+	deadRowTime, _ := manifest.FindDeadRowTime(indexed)
+	purgeTime := p.getPurgeTime(deadRowTime)
+	if len(indexed) == 1 {
+		return purgeTime
+	}
 	var newerRows, deadRows uint64
 	finalCount := 0
 	for _, entry := range indexed[1:] {
@@ -175,7 +180,6 @@ func (p mergePolicy) getFullMergeTime(
 		}
 	}
 	oldestRows, changeTime := indexed[0].GetShare(uint64(indexed[0].RowCount)), indexed[1].WriteTime
-	purgeTime := p.getPurgeTime(changeTime)
 	switch {
 	// A requested purge ignores deadRows, which shows neither their size nor IDs that were deleted and inserted again.
 	case finalCount >= MaxFinalSegments, c.Schedule.IsPurgeRequested && newerRows > 0:

@@ -122,7 +122,10 @@ func (p mergePolicy) listSmallMerges(c *registry.Collection, entries []manifest.
 	indexed, deltas := manifest.SplitByKind(entries)
 	baseBytes := manifest.SumByteShares(indexed[:min(1, len(indexed))])
 	changedBytes := max(1, c.Derived.SegmentBytes-baseBytes)
-	dueTime := min(getIdleTime(c, p.config.GetSmallIdleDelay()), p.getPurgeTime(deadRowTime))
+	dueTime := p.getPurgeTime(deadRowTime)
+	if len(entries) > 1 || !entries[0].HasFeedTombstones() {
+		dueTime = min(dueTime, getIdleTime(c, p.config.GetSmallIdleDelay()))
+	}
 	hasManySegments := len(entries) > MaxSmallSegments
 	if hasManySegments && (2*changedBytes >= baseBytes || len(indexed) > 1) {
 		dueTime = c.Stored.LastFlushTime

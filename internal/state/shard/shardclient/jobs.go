@@ -20,6 +20,8 @@ type Input struct {
 	Dimension int
 	// Manifest has no segments for TaskFlushDelta.
 	Manifest collection.Manifest
+	// RetainedOffset, if not nil, is the offset from which a change feed needs the tombstones.
+	RetainedOffset *collection.Offset
 	// Batches is the log range of a flush, after ReadJobLog.
 	Batches []byte
 	// Err is set if the task cannot run, for example because its collection was deleted.
@@ -113,6 +115,9 @@ func (c *Client) ReadJob(ctx context.Context, job *Job) error {
 				Space:     collection.Space(reader.ReadUint8()),
 				Dimension: int(reader.ReadUvarint()),
 				Manifest:  manifest.ReadManifest(&reader),
+			}
+			if retention := reply.Retentions.FindRetention(task.ID); retention != nil {
+				job.Inputs[index].RetainedOffset = &retention.Offset
 			}
 		} else {
 			job.Inputs[index] = Input{

@@ -16,6 +16,8 @@ type JobPlan struct {
 	PartitionRows int
 	// DeleteBefore makes the job delete the queued entries with lower sequence numbers.
 	DeleteBefore uint64
+	// Retentions is set by the acquisition. It needs version.ChangeFeed.
+	Retentions TombstoneRetentions `cbor:",omitempty"`
 }
 
 func (p *JobPlan) IsEmpty() bool { return len(p.Tasks) == 0 && p.DeleteBefore == 0 }
@@ -38,8 +40,9 @@ type JobReply struct {
 	Collections    []byte
 	LogRanges      LogRangeList
 	Deletions      []Deletion
-	IsUrgent       bool            `cbor:",omitempty"`
-	ClusterVersion version.Version `cbor:",omitempty"`
+	IsUrgent       bool                `cbor:",omitempty"`
+	ClusterVersion version.Version     `cbor:",omitempty"`
+	Retentions     TombstoneRetentions `cbor:",omitempty"`
 }
 
 // MaxParallelFlushes bounds the flushes of one collection. They run on one compactor.

@@ -64,6 +64,8 @@ type MovedCollection struct {
 	// These need version.Expiry.
 	NextExpiry collection.ExpirySecond `cbor:"14,keyasint,omitempty"`
 	HasTTL     bool                    `cbor:"15,keyasint,omitempty"`
+	// ChangeFeed needs version.ChangeFeed.
+	ChangeFeed *FeedState `cbor:"20,keyasint,omitempty"`
 }
 
 // MovedBatch describes a batch of a tail. The bytes of all batches follow the Transfer, in order.

@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+)
+
+func (f *fixture) startFeed(spec shardproto.CollectionSpec) shardproto.CursorHold {
+	f.Helper()
+	status, err := f.client.HoldCursor(f.Context(), shardproto.CursorHold{Reference: spec.Reference})
+	f.expectCode(err, errcode.OK)
+	return shardproto.CursorHold{Reference: spec.Reference, FeedID: status.FeedID, Offset: status.HeadOffset}
+}
+
+func (f *fixture) expectHold(hold shardproto.CursorHold, expected errcode.Code) {
+	f.Helper()
+	_, err := f.client.HoldCursor(f.Context(), hold)
+	f.expectCode(err, expected)
+}
+
+func TestOnlyAFeedRetainsTombstonesAlsoAfterASlotMoveAndARestart(t *testing.T) {
+	for _, hasFeed := range []bool{false, true} {
+		runWithMoveFixture(t, func(f *moveFixture) {
+			reference, _ := f.createFlushedCollection()
+			if hasFeed {
+				defer f.expectHold(f.startFeed(makeSpec(1, "tenant")), errcode.OK)
+			}
+			f.appendRecords(reference, 2)
+			f.moveSlot(reference.ID, f.getNextShard(reference.ID))
+			f.cluster.Restart()
+			time.Sleep(2 * time.Second)
+			f.runJob(shardproto.ClassFlush)
+			time.Sleep(10 * time.Second)
+			offset := f.startJob(f.findOwner(reference.ID), shardproto.ClassPackMerge).Inputs[0].RetainedOffset
+			if (offset != nil) != hasFeed || hasFeed && *offset != 3 {
+				f.Errorf("has_feed=%t: retained_offset=%v", hasFeed, offset)
+			}
+		})
+	}
+}
+
+func TestAcceptedLossInvalidatesCursorsPermanently(t *testing.T) {
+	runWithMoveFixture(t, func(f *moveFixture) {
+		reference, _ := f.createFlushedCollection()
+		hold := f.startFeed(makeSpec(1, "tenant"))
+		_, err := shardproto.CallControl[shardproto.Empty](f.Context(), f.cluster.Propose, f.findOwner(reference.ID), shardproto.CommandStartHistory, 1)
+		f.expectCode(err, errcode.OK)
+		f.cluster.Restart()
+		f.expectHold(hold, errcode.StaleRead)
+		f.expectHold(f.startFeed(makeSpec(1, "tenant")), errcode.OK)
+		f.expectHold(hold, errcode.StaleRead)
+	})
+}
