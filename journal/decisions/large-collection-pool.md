@@ -86,3 +86,14 @@ that splits into eight. Its own compactor then waits up to 3 s for the placement
 
 The collection entered the pool after 10 s instead of 30 and 32. The p99 of those 5 s intervals was 88 to 135 ms instead of 90 to 905 (one run against two, per generator), which is still above 100.
 The price is that a fast backfill of 62,500 to 250,000 records keeps 8 partitions.
+
+## Slices by scanned bytes
+
+The limit of 1.6 million rows per core assumed a scan of 3 ms, and ignored the dimension. An idle node of 8 vCPUs took 31 ms for 10 million rows of 128 bytes, or 5 GB/s per core.
+A slice now has at most 25 ms of that. The CPU estimate of 1.2 ms per million rows was also stale: 2.6 to 5.5 were measured, and it is now 3.5, in proportion to the bytes.
+Both constants come from those earlier runs. No cluster was timed with them, and more slices also mean that a query waits for more servers.
+
+## 8 billion rows in simulation
+
+`TestEightBillionRowsStayBalancedAfterTheLossOfAServer` plans all 300 collections. `TestFleetLoadKeepsManifestsAndTheMergeBacklogBounded` loads one of 100 equal shards.
+A first guess of 2,000 manifest entries was wrong: with limited merges the largest has 2,788, against 44 per partition with instant ones.

@@ -46,7 +46,7 @@ func formatTable(table Table) string {
 func makeChange(number int, rowCount int64, partitionBits uint8) Change {
 	return Change{
 		Collection: collection.Reference{ID: collection.ID{byte(number >> 8), byte(number)}},
-		Demand:     Demand{RowCount: rowCount, MemoryBytes: 275 * rowCount, DiskBytes: 2300 * rowCount, PartitionBits: partitionBits},
+		Demand:     Demand{RowCount: rowCount, MemoryBytes: 64 * rowCount, DiskBytes: 2300 * rowCount, PartitionBits: partitionBits},
 	}
 }
 

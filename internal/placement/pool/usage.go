@@ -8,8 +8,9 @@ import (
 const (
 	// maxWriteRate is the log that a node can follow. Flushes and merges triple those bytes on its link.
 	maxWriteRate = 48 << 20
-	// maxRowsPerCore lets a node scan its share of one query in under 3 ms.
-	maxRowsPerCore = 1_600_000
+	// scanBytesPerCore is the Demand.MemoryBytes per second that a core searches when all cores share the memory bus. A
+	// node scans its share of one query within maxScanSeconds (journal/decisions/large-collection-pool.md).
+	scanBytesPerCore, maxScanSeconds = 5e9, 0.025
 	// maxSliceShare is how much of any resource of a node one slice may need. A node then has room for a
 	// standby beside it, and for that standby's queries after a failure.
 	maxSliceShare = 0.42
@@ -50,7 +51,8 @@ func (u usage) getMaximum() float64 { return max(u[0], u[1], u[2], u[3]) }
 
 // computeNodeNeed returns how many nodes of capacity a collection needs.
 func computeNodeNeed(demand *Demand, capacity Capacity) float64 {
-	return max(computeUsage(demand, 1, capacity).getMaximum()/maxSliceShare, float64(demand.RowCount)/maxRowsPerCore/float64(max(1, capacity.CoreCount)))
+	scanSeconds := float64(demand.MemoryBytes) / scanBytesPerCore / float64(max(1, capacity.CoreCount))
+	return max(computeUsage(demand, 1, capacity).getMaximum()/maxSliceShare, scanSeconds/maxScanSeconds)
 }
 
 // computeSliceCount returns the fewest slices for nodeNeed. A collection that needs every node gets enough to divide evenly.

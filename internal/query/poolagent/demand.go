@@ -19,9 +19,10 @@ const (
 	IdleTimeout = 15 * time.Minute
 	// Rates follow an increase within riseDuration, and a decrease within decayDuration, so that a pause moves no data.
 	riseDuration, decayDuration = 3 * time.Second, time.Minute
-	// These estimate the CPU time of a read, and of each row that it scans (docs/large-collections.md).
-	readSeconds, scannedRowSeconds = 1e-3, 1.2e-9
-	existenceCheckInterval         = time.Minute
+	// These estimate the CPU time of a read, and of each byte of Demand.MemoryBytes that it scans
+	// (docs/large-collections.md).
+	readSeconds, scannedByteSeconds = 1e-3, 27e-12
+	existenceCheckInterval          = time.Minute
 	// manifestTimeout keeps a shard without a leader from delaying the collections of other shards.
 	manifestTimeout = time.Second
 )
@@ -180,7 +181,8 @@ func (m *meter) updateDemand(ctx context.Context, observed *activity) bool {
 		setSizes(&observed.demand, &tail, latest.residentRowCount)
 	}
 	demand, previous, elapsed := &observed.demand, observed.measured, max(now.Sub(observed.measureTime), updateInterval)
-	cpuSeconds := readSeconds*float64(latest.readCount-previous.readCount) + scannedRowSeconds*float64(demand.RowCount)*float64(latest.scanCount-previous.scanCount)
+	cpuSeconds := readSeconds*float64(latest.readCount-previous.readCount) +
+		scannedByteSeconds*float64(demand.MemoryBytes)*float64(latest.scanCount-previous.scanCount)
 	writtenBytes := float64(latest.headOffset-previous.headOffset) * float64(demand.DiskBytes) / float64(max(1, demand.RowCount))
 	if previous.time.IsZero() {
 		observed.averageWriteRate = writtenBytes / elapsed.Seconds() // The first report must show a bulk load.
