@@ -17,6 +17,8 @@ const (
 	// minSharingCount compactors share the jobs of a shard that has none on its own machines. One flushes a bulk load,
 	// two merge it, and one may fail.
 	minSharingCount = 4
+	// secondaryCount further pool compactors take the overdue jobs of a shard's large collections.
+	secondaryCount = 6
 	// unlistedTimeout is how long a compactor waits to appear in the map. It then asks every shard, because the system
 	// shard may be unavailable, and the compactors of its last map dead.
 	unlistedTimeout = 5 * time.Second
@@ -83,18 +85,21 @@ func assignScopes(name string, m *placement.Map) Scopes {
 	for index := range m.GetShardCount() {
 		shardID := statemachine.ShardID(index + 1)
 		var owners, large workers
+		isPoolSecondary := false
 		if local := listLocalCompactors(&m.Shards[shardID], namesByMachine); len(local) > 0 {
 			owners = workers{local[:1], local[1:min(2, len(local))]}
 			large = workers{local[min(1, len(local)-1):], local[:1]}
 		} else {
-			owners.primary = selectShare(general, index, m.GetShardCount(), nil)
+			owners.primary = selectShare(general, index, m.GetShardCount(), nil).primary
 			large = owners
 		}
 		if len(pool) > 0 && len(largeByShard[shardID]) > 0 {
-			large = workers{selectShare(pool, index, m.GetShardCount(), estimateSliceTraffic(m, pool, largeByShard[shardID])), owners.primary}
+			large = selectShare(pool, index, m.GetShardCount(), estimateSliceTraffic(m, pool, largeByShard[shardID]))
+			isPoolSecondary = slices.Contains(large.secondary, name)
+			large.secondary = slices.Concat(large.secondary, owners.primary)
 		}
 		scope := &shardproto.JobScope{Default: owners.getResponsibility(name), Large: large.getResponsibility(name), LargeCollections: largeByShard[shardID]}
-		if scope.Default != shardproto.Excluded || scope.HasPrimary() {
+		if scope.Default != shardproto.Excluded || scope.HasPrimary() || isPoolSecondary {
 			scopes[shardID] = scope
 		}
 	}
@@ -149,8 +154,8 @@ func estimateSliceTraffic(m *placement.Map, compactors []string, collections []c
 }
 
 // selectShare returns the names with the least traffic, and at least two. Among equal ones it takes consecutive names for
-// the shard at shardIndex, so that all get equally many shards.
-func selectShare(names []string, shardIndex, shardCount int, traffic map[string]float64) []string {
+// the shard at shardIndex, so that all get equally many shards. The next ones are secondaries.
+func selectShare(names []string, shardIndex, shardCount int, traffic map[string]float64) workers {
 	count := min(len(names), max(minSharingCount, (len(names)+shardCount-1)/shardCount))
 	start := shardIndex * count % len(names)
 	ranked := slices.Concat(names[start:], names[:start])
@@ -158,5 +163,5 @@ func selectShare(names []string, shardIndex, shardCount int, traffic map[string]
 	for count > 2 && traffic[ranked[count-1]] > traffic[ranked[0]] {
 		count--
 	}
-	return ranked[:count]
+	return workers{ranked[:count], ranked[count:min(len(ranked), count+secondaryCount)]}
 }

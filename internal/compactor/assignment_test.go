@@ -102,3 +102,21 @@ func TestUnlistedCompactorAsksEveryShardAfterATimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestIdlePoolCompactorsEachTakeOneOverdueMerge(t *testing.T) {
+	m, id := makeMap(3, 0, 9), collection.ID{1}
+	m.Collections = pool.Table{id: {Slices: []pool.Slice{{}}}}
+	counts := map[shardproto.Responsibility]int{}
+	for _, member := range m.Compactors {
+		if scope := assignScopes(member.Name, m)[m.SelectShard(id)]; member.IsPool && scope != nil {
+			counts[scope.Large]++
+			var merging Compactor
+			if merging.largeMergeCount.Store(1); merging.hasReachedMergeShare(scope.Large) != (scope.Large == shardproto.Secondary) {
+				t.Errorf("responsibility=%v: expected only a secondary to stop after one merge", scope.Large)
+			}
+		}
+	}
+	if counts[shardproto.Primary] != 4 || counts[shardproto.Secondary] != 5 {
+		t.Errorf("counts=%v, expected 4 primaries and 5 secondaries", counts)
+	}
+}

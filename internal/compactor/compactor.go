@@ -146,6 +146,8 @@ type Compactor struct {
 	uploadProbe    uploadProbe
 	// stalledProbeCount counts the disk probes that are running after their timeout.
 	stalledProbeCount atomic.Int64
+	// largeMergeCount counts the acquired jobs of ClassLargeMerge.
+	largeMergeCount atomic.Int32
 	// purgeAge is the time.Duration that a shard last reported, or 0.
 	purgeAge atomic.Int64
 

@@ -118,6 +118,17 @@ func (c *Compactor) shouldYieldJob(class shardproto.JobClass) bool {
 	return class == shardproto.ClassDrain && len(c.slots[shardproto.ClassLargeMerge]) > 0
 }
 
+// hasReachedMergeShare reports whether further merges of large collections are left to other compactors. The first
+// secondary to poll would otherwise take all overdue ones, and merges would take the link from a bulk load's flushes.
+func (c *Compactor) hasReachedMergeShare(responsibility shardproto.Responsibility) bool {
+	const maxSecondaryMergeCount, maxMergeCountBesideFlushes = 1, 2
+	mergeCount := c.largeMergeCount.Load()
+	if responsibility == shardproto.Secondary {
+		return mergeCount >= maxSecondaryMergeCount
+	}
+	return mergeCount >= maxMergeCountBesideFlushes && len(c.held.listEnds()) > 0 && c.hasOtherCompactor()
+}
+
 func (p *shardPoller) acquireAndRun(ctx context.Context, class shardproto.JobClass, flushBytes uint64) {
 	var request chan struct{}
 	if class == shardproto.ClassFlush && len(p.slots[class]) == cap(p.slots[class]) {
@@ -150,14 +161,22 @@ func (p *shardPoller) acquireAndRun(ctx context.Context, class shardproto.JobCla
 		p.isAcquiring[class].Store(false)
 		return
 	}
+	scope := p.getScope()
+	if class == shardproto.ClassLargeMerge && p.hasReachedMergeShare(scope.Large) {
+		scope.Large = shardproto.Excluded
+	}
 	// If the outcome is unknown, the job's lease expires.
-	job, err := p.shards.AcquireJob(ctx, p.shardID, class, p.getScope())
+	job, err := p.shards.AcquireJob(ctx, p.shardID, class, scope)
 	p.isAcquiring[class].Store(false)
 	if job == nil {
 		if err != nil {
 			p.config.Logger.Debug("acquire failed", "shard", p.shardID, "class", class, "error", err)
 		}
 		return
+	}
+	if class == shardproto.ClassLargeMerge {
+		p.largeMergeCount.Add(1)
+		defer p.largeMergeCount.Add(-1)
 	}
 	p.requestPoll()
 	isCommitted := p.runJob(ctx, job, releaseReadSlot)

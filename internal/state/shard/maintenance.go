@@ -27,7 +27,7 @@ func (m *Machine) planMaintenance(_ shardproto.Empty, query *statemachine.Query)
 	m.slots.ExpireSample(query.Time)
 	work := shardproto.Maintenance{FirstIndex: query.Log.FirstIndex}
 	for epoch, job := range m.jobs.IterateJobs() {
-		if query.Time-job.RenewTime > statemachine.Time(job.Plan.LeaseDuration) || m.planner.IsFlushBlockingLog(job, query) {
+		if job.IsLeaseExpired(query.Time) || m.planner.IsFlushBlockingLog(job, query) {
 			work.ExpiredJobs = append(work.ExpiredJobs, epoch)
 		}
 	}

@@ -84,6 +84,16 @@ func (t *Table) renewJob(epoch collection.FencingEpoch, now statemachine.Time) (
 	return shardproto.Empty{}, err
 }
 
+// IsLeaseExpired extends the lease of a large merge by a quarter of the time for which it was renewed, up to six more
+// leases. No writer waits for it, and a shard that commits no renewal for seconds would discard minutes of work.
+func (j *Job) IsLeaseExpired(now statemachine.Time) bool {
+	lease := statemachine.Time(j.Plan.LeaseDuration)
+	if j.Plan.Class == shardproto.ClassLargeMerge {
+		lease += min((j.RenewTime-j.StartTime)/4, 6*lease)
+	}
+	return now-j.RenewTime > lease
+}
+
 // GetDeadRowTime returns the time from which the rejected outputs of a commit at now count as deleted.
 func (j *Job) GetDeadRowTime(now statemachine.Time) statemachine.Time {
 	if j.DeleteTime != nil {
