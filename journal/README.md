@@ -211,6 +211,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [Cluster identity](decisions/cluster-identity.md)
 - Decision: [The cluster version](decisions/cluster-version.md)
 - Decision: [Assigning large collections to a pool](decisions/large-collection-pool.md)
+- Decision: [Large collections on a saturated object store](decisions/saturated-store.md)
 - Decision: [Membership: heartbeats as soft state](decisions/membership.md)
 - Decision: [Routing unmodified clients](decisions/routing.md)
 - Decision: [Status page and deployment checks](decisions/status-page.md)

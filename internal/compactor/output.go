@@ -29,7 +29,7 @@ func (r *jobRun) selectPacingClass() overload.Class {
 	// A limited compaction rate makes the jobs of a bulk load as small as 3,906 records.
 	const minBulkRecordCount = 3500
 	switch job := r.job; {
-	case job.IsUrgent, r.isFirstSplit(),
+	case job.IsUrgent, r.isFirstSplit() && !r.config.Controller.IsStoreCongested(),
 		job.Class == shardproto.ClassDrain && job.Inputs[0].Offsets.End-job.Inputs[0].Offsets.Start >= minBulkRecordCount:
 		return overload.ClassUrgent
 	case job.Class == shardproto.ClassFlush, job.Class == shardproto.ClassDrain:

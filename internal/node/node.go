@@ -169,10 +169,7 @@ func (n *Node) openClients(ctx context.Context, config *Config, diskCacheBytes i
 		registerer = config.Registerer
 		cacheConfig := blobcache.Config{
 			Directory: config.Directory, CapacityBytes: diskCacheBytes, Store: config.Store, Controller: config.controller,
-			Logger: config.Logger, Registerer: registerer,
-		}
-		if !config.IsPool {
-			cacheConfig.ReadDiskSpace = blobcache.ReadDiskSpace
+			Logger: config.Logger, Registerer: registerer, ReadDiskSpace: blobcache.ReadDiskSpace,
 		}
 		cache, err := blobcache.Open(cacheConfig)
 		if err != nil {

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// A coordinator runs scatterCapacity searches. Partitions then rarely refuse one for a full scan queue, which
-	// under overload would discard the work of all other partitions (journal/measurements/full-load.md).
+	// A coordinator runs scatterCapacity searches of several slices. Partitions then rarely refuse one for a full
+	// scan queue, which under overload would discard the work of all other partitions
+	// (journal/measurements/full-load.md).
 	scatterCapacity       = 256
 	maxScatterQueueLength = 256
 	// assignmentTimeout covers a measurement, a heartbeat and a plan.
@@ -70,7 +71,7 @@ func (e *executor) coordinateOperation(ctx context.Context, op *operation, state
 		token:  op.token,
 		routes: e.router.RoutePartitions(op.key.Collection.ID, state.PartitionBits), assignment: e.router.GetMap().Collections[op.key.Collection.ID],
 	}
-	if op.Vectors != nil {
+	if op.Vectors != nil && (partitions.assignment == nil || len(partitions.assignment.Slices) > 1) {
 		release, err := e.scatterLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, 1)
 		if err != nil {
 			return answer{}, err

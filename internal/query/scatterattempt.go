@@ -24,7 +24,7 @@ func (s *scatter) askNodes(
 	var groups [][]uint32
 	for _, prefix := range prefixes {
 		node := s.routes[prefix].SelectNode(excludedNodes...)
-		if node == nil {
+		if node == nil || method == methodHedge && !s.canHedgeOn(node, prefix) {
 			return nil, errNoOtherNode
 		}
 		if index := slices.Index(nodes, node); index >= 0 {
@@ -58,6 +58,12 @@ func (s *scatter) askNodes(
 	}
 	err := calls.Wait()
 	return slices.Concat(answers...), err
+}
+
+// canHedgeOn keeps the hedges of a large partition on the nodes that have its slice. Another node would read the object
+// store, into the disk space of its own slices.
+func (s *scatter) canHedgeOn(node *routing.Node, prefix uint32) bool {
+	return s.state.HeadOffset>>s.partitionBits <= maxHedgedRecordCount || s.routes[prefix].HasCopyOn(node)
 }
 
 // hasWarmStandbys reports whether all partitions have a standby that follows the log. None does during a bulk load.

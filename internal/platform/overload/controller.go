@@ -23,6 +23,10 @@ const (
 	// While it limits a flow, the shared rate grows by rateGrowth times its value and the initial one per interval. It
 	// recovers from a halving in under a second.
 	rateGrowth = 1.0 / 16
+	// A process that has postponed its work takes few samples, so the store counts as congested for storeCongestionHold
+	// after the last of storeCongestionCount congested intervals that each followed within that time.
+	storeCongestionHold  = 3 * time.Second
+	storeCongestionCount = 5
 	// maxRatePerProcessor exceeds what a processor can copy.
 	maxRatePerProcessor = 4 << 30
 )
@@ -48,6 +52,9 @@ type Controller struct {
 	intervalStartTime, pacingEndTime time.Time
 	// sharedRate is in bytes per second.
 	sharedRate float64
+	// congestedStoreIntervalCount restarts after storeHoldEndTime.
+	congestedStoreIntervalCount int
+	storeHoldEndTime            time.Time
 }
 
 // NewController uses the ProcessorCount and WaitForPoll of config.
@@ -99,6 +106,19 @@ func (c *Controller) ReportLatency(resource Resource, latency time.Duration) {
 	c.monitors[resource].addSample(now, latency, resourcePolicies[resource].targetDelay)
 }
 
+// IsStoreCongested reports whether reads have been queueing at the object store. Work that is not paced, and that no
+// request needs yet, should not start then.
+func (c *Controller) IsStoreCongested() bool {
+	if c == nil {
+		return false
+	}
+	now := time.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.advanceLocked(now)
+	return c.congestedStoreIntervalCount >= storeCongestionCount && now.Before(c.storeHoldEndTime)
+}
+
 func (c *Controller) isPacing() bool {
 	now := time.Now()
 	c.mutex.Lock()
@@ -130,6 +150,12 @@ func (c *Controller) finishIntervalLocked(now time.Time, elapsed time.Duration) 
 		if isStoreCongested && flow.policy.isDeferrable {
 			flow.backlog = max(0, flow.backlog-idleWeight*elapsed)
 		}
+	}
+	if isStoreCongested {
+		if now.After(c.storeHoldEndTime) {
+			c.congestedStoreIntervalCount = 0
+		}
+		c.congestedStoreIntervalCount, c.storeHoldEndTime = c.congestedStoreIntervalCount+1, now.Add(storeCongestionHold)
 	}
 	if isBusy || isCongested {
 		c.pacingEndTime = now.Add(pacingDuration)

@@ -132,3 +132,20 @@ func TestComputationYieldsAfterEachSliceAndKeepsItsShare(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyQueueingAtTheStoreCountsAsItsCongestion(t *testing.T) {
+	for resource := range resourceCount {
+		synctest.Test(t, func(t *testing.T) {
+			c := startLoad(t, resource, time.Second, nil)
+			c.queueDelay.Store(0)
+			if time.Sleep(storeCongestionHold / 2); c.IsStoreCongested() != (resource == ResourceStore) {
+				t.Errorf("resource=%d: is_store_congested=%t", resource, c.IsStoreCongested())
+			}
+			time.Sleep(storeCongestionHold)
+			c.queueDelay.Store(int64(time.Second))
+			if time.Sleep(2 * controlInterval); c.IsStoreCongested() {
+				t.Errorf("resource=%d: two intervals count as a congestion", resource)
+			}
+		})
+	}
+}

@@ -43,6 +43,8 @@ type Agent struct {
 	warmSlices atomic.Pointer[[]pool.SliceKey]
 	// followers belongs to the goroutine of updateViews.
 	followers map[pool.SliceKey]*follower
+	// initialLoadCount counts the followers whose first attempt to load has not ended.
+	initialLoadCount atomic.Int32
 
 	mutex      sync.Mutex // guards activities and the observation in each
 	activities map[collection.ID]*activity

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	// A standby of a queried collection is kept in memory if it and the node's other queried slices fit in standbyMemoryShare
 	// of the budget, and the collection gets no bulk load, whose log reads the standby would double.
 	standbyMemoryShare = 0.75
+	// A standby starts only while fewer than maxInitialLoadCount followers are in their first load.
+	maxInitialLoadCount = 4
 
 	// moveRefreshInterval and standbyRefreshInterval are the shortest and the longest pause between the log reads of a follower.
 	moveRefreshInterval, standbyRefreshInterval = 50 * time.Millisecond, 2 * time.Second
@@ -68,14 +71,12 @@ func (a *Agent) updateViews(ctx context.Context) {
 			}
 		}
 	}
-	for key, plan := range plans {
-		// A standby waits for the owned slices of its collection, whose load it would delay.
-		if running := a.followers[key]; running == nil && (plan.isMoving || !hasColdSlice[key.ID]) {
-			a.followers[key] = a.startFollower(ctx, plan, false)
-		} else if running != nil && running.isCaughtUp.Load() {
+	for key, running := range a.followers {
+		if running.isCaughtUp.Load() {
 			warmSlices = append(warmSlices, key)
 		}
 	}
+	a.startMissingFollowers(ctx, plans, hasColdSlice)
 	if a.warmSlices.Store(&warmSlices); len(table) == 0 {
 		return
 	}
@@ -86,6 +87,23 @@ func (a *Agent) updateViews(ctx context.Context) {
 		}
 		return assignment != nil && idleDuration >= releaseDelay
 	})
+}
+
+// startMissingFollowers limits the loads of followers, which are not paced, and would delay those that queries wait for.
+// A standby waits for the owned slices of its collection, and for the end of a congestion of the object store.
+func (a *Agent) startMissingFollowers(
+	ctx context.Context, plans map[pool.SliceKey]followerPlan, hasColdSlice map[collection.ID]bool,
+) {
+	isCongested := a.config.Blobs.IsStoreCongested()
+	for key, plan := range plans {
+		canStart := !isCongested && !hasColdSlice[key.ID] && a.initialLoadCount.Load() < maxInitialLoadCount
+		if plan.isMoving {
+			canStart = !isCongested || a.initialLoadCount.Load() == 0
+		}
+		if canStart && a.followers[key] == nil {
+			a.followers[key] = a.startFollower(ctx, plan, false)
+		}
+	}
 }
 
 func getViewKey(assignment *pool.Assignment, index int) view.Key {
@@ -131,12 +149,16 @@ func (a *Agent) startFollower(ctx context.Context, plan followerPlan, isCaughtUp
 	ctx, cancel := context.WithCancel(ctx)
 	started := &follower{plan: plan, cancel: cancel}
 	started.isCaughtUp.Store(isCaughtUp)
+	a.initialLoadCount.Add(1)
+	finishInitialLoad := sync.OnceFunc(func() { a.initialLoadCount.Add(-1) })
 	a.config.Views.StartTask(func(context.Context) {
+		defer finishInitialLoad()
 		var headOffset collection.Offset
 		for delay, isFailing := time.Duration(0), false; clock.SleepFor(ctx, delay); {
 			previousOffset := headOffset
 			var err error
 			headOffset, err = a.config.Views.LoadPartitions(ctx, plan.key, plan.partitionBits)
+			finishInitialLoad()
 			if code := errcode.GetCode(err); err != nil && !isFailing && ctx.Err() == nil && code != errcode.NotFound && code != errcode.Fenced {
 				a.config.Logger.Warn("cannot load an assigned slice; retrying", "collection_id", plan.key.Collection.ID, "error", err)
 			}

@@ -257,6 +257,8 @@ type Route struct {
 	router    *Router
 	nodes     nodeSet
 	owners    []*placement.Member
+	// The first copyCount of owners have a large collection's slice. They precede the others even if they are slow.
+	copyCount int
 }
 
 // PreferLocalNode makes this node the first of the route.
@@ -265,19 +267,28 @@ func (r *Route) PreferLocalNode() { r.Owner = r.router.localNode }
 // SelectNode returns the first healthy node that is not excluded. The local node is the last resort, also
 // if it is not in the node list, and the only choice for attempt number MaxAttemptCount. The result is nil only if the local node is excluded.
 func (r Route) SelectNode(excluded ...*Node) *Node {
-	isEligible := func(node *Node) bool {
-		isExcluded := slices.ContainsFunc(excluded, func(other *Node) bool { return other.Address == node.Address })
-		return !isExcluded && r.router.isHealthy(node)
+	isExcluded := func(node *Node) bool {
+		return slices.ContainsFunc(excluded, func(other *Node) bool { return other.Address == node.Address })
 	}
+	isEligible := func(node *Node) bool { return !isExcluded(node) && r.router.isHealthy(node) }
 	if len(excluded)+1 >= MaxAttemptCount {
 		r.Owner, r.owners = r.router.localNode, nil
 	}
 	if isEligible(r.Owner) {
 		return r.Owner
 	}
-	for _, owner := range r.owners {
+	for index, owner := range r.owners {
 		if node := r.router.findNode(r.nodes, owner.Address); isEligible(node) {
 			return node
+		}
+		if index+1 != r.copyCount {
+			continue
+		}
+		for _, holder := range r.owners[:r.copyCount] {
+			node := r.router.findNode(r.nodes, holder.Address)
+			if !isExcluded(node) && r.router.config.IsReachable(node.Address) {
+				return node
+			}
 		}
 	}
 	if isEligible(r.router.localNode) {

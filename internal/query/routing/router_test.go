@@ -129,3 +129,21 @@ func TestHotCollectionSpreadsWithItsRate(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowOwnerOfASlicePrecedesTheNodesWithoutACopy(t *testing.T) {
+	router, nodes := createRouter(4, "query0")
+	id := createID(1)
+	nodes.currentMap.Collections = pool.Table{id: {Slices: []pool.Slice{{Owner: "query1"}, {Owner: "query1", Standby: "query2"}}}}
+	routes := router.RoutePartitions(id, 1)
+	for range slowCallThreshold {
+		routes[0].Owner.ReportSlowCall()
+	}
+	for index, expected := range []string{"query1", "query2"} {
+		if address := routes[index].SelectNode().Address; address != expected {
+			t.Errorf("slice=%d: node=%s, expected %s", index, address, expected)
+		}
+	}
+	if nodes.unreachableAddress = "query1"; routes[0].SelectNode().Address == "query1" {
+		t.Error("the unreachable owner is selected")
+	}
+}

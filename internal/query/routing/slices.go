@@ -34,6 +34,7 @@ func (r *Router) routeSlice(table *routingTable, assignment *pool.Assignment, in
 			owners = append(owners, member)
 		}
 	}
+	copyCount := len(owners)
 	if len(candidates) == 0 {
 		candidates = table.QueryNodes
 	}
@@ -41,7 +42,16 @@ func (r *Router) routeSlice(table *routingTable, assignment *pool.Assignment, in
 	for count := range min(fallbackNodeCount, len(candidates)) {
 		owners = append(owners, candidates[(start+count)%len(candidates)])
 	}
-	return r.createRoute(table.nodes, owners)
+	route := r.createRoute(table.nodes, owners)
+	route.copyCount = copyCount
+	return route
+}
+
+// HasCopyOn reports whether node is the owner or the standby of the route's slice.
+func (r *Route) HasCopyOn(node *Node) bool {
+	return slices.ContainsFunc(r.owners[:r.copyCount], func(owner *placement.Member) bool {
+		return owner.Address == node.Address
+	})
 }
 
 // RoutePartitions returns the route of each of 2^partitionBits partitions. Without an assignment, all lead to this node.

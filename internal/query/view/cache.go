@@ -75,14 +75,17 @@ type Cache struct {
 	barrierWaiter lazy.Waiter
 	config        Config
 	loadLimiters  [TierCount]*overload.Limiter
-	downloadSlots chan struct{}
-	pushed        push.Buffer
-	loadWarnings  rate.Sometimes
-	evictionCount prometheus.Counter
-	pushedCount   prometheus.Counter
-	ctx           context.Context
-	cancel        context.CancelFunc
-	goroutines    sync.WaitGroup
+	// largeLoadLimiters replace loadLimiters for large views.
+	largeLoadLimiters [TierCount]*overload.Limiter
+	// A paced download takes one of pacedDownloadSlots, so that one that queries need does not wait behind it.
+	downloadSlots, pacedDownloadSlots chan struct{}
+	pushed                            push.Buffer
+	loadWarnings                      rate.Sometimes
+	evictionCount                     prometheus.Counter
+	pushedCount                       prometheus.Counter
+	ctx                               context.Context
+	cancel                            context.CancelFunc
+	goroutines                        sync.WaitGroup
 
 	mutex                sync.Mutex // guards the fields below and every residency, and orders new goroutines before Close
 	views                map[Key]*View
@@ -117,8 +120,9 @@ func NewCache(config Config) *Cache {
 	cache := &Cache{
 		config: config, views: map[Key]*View{}, mappedViews: map[*View]struct{}{},
 		rootViews: map[collection.ID]*View{}, budgetBytes: config.MemoryBytes,
-		loadWarnings:  rate.Sometimes{Interval: time.Second},
-		downloadSlots: make(chan struct{}, maxDownloadCount),
+		loadWarnings:       rate.Sometimes{Interval: time.Second},
+		downloadSlots:      make(chan struct{}, maxDownloadCount),
+		pacedDownloadSlots: make(chan struct{}, maxDownloadCount),
 		pushedCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "logvec_query_pushed_batches_total", Help: "Batches of a bulk load that partitions took from a gateway instead of the log.",
 		}),
@@ -129,6 +133,7 @@ func NewCache(config Config) *Cache {
 	cache.ctx, cache.cancel = context.WithCancel(context.Background())
 	for _, tier := range []Tier{TierDisk, TierCold} {
 		cache.loadLimiters[tier] = newLoadLimiter(config.Scheduler, tier, config.MaxLoadCount)
+		cache.largeLoadLimiters[tier] = newLargeLoadLimiter(config.Scheduler, tier, config.MaxLoadCount)
 	}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_query_views", Help: "Views in memory."},
 		func() float64 { return float64(cache.GetUsage().ViewCount) })

@@ -107,32 +107,43 @@ func (v *View) requestManifest() {
 	v.seenVersion.Store(0)
 }
 
-// runDownloadStep downloads the table's segments or one postponed segment, and returns false if nothing is left.
+// runDownloadStep downloads the table's segments and one postponed segment, and returns false if nothing is left.
 func (v *View) runDownloadStep(ctx context.Context, state *download) bool {
-	select {
-	case v.cache.downloadSlots <- struct{}{}:
-		defer func() { <-v.cache.downloadSlots }()
-	case <-ctx.Done():
-	}
 	v.mutex.Lock()
-	rows, isTableChanged, postponed := v.table.Load(), state.isTableChanged, state.postponed
+	isTableChanged := state.isTableChanged
+	state.isTableChanged = false
+	hasPostponed := len(state.postponed) > 0
+	v.mutex.Unlock()
+	var err error
+	if rows := v.table.Load(); rows != nil && isTableChanged {
+		release := acquireDownloadSlot(ctx, v.cache.downloadSlots)
+		err = rows.Prefetch(ctx)
+		release()
+	}
+	defer func() {
+		if err != nil && ctx.Err() == nil {
+			v.cache.config.Logger.Warn("segment download failed", "collection_id", v.key.Collection.ID, "error", err)
+		}
+	}()
+	if hasPostponed {
+		defer acquireDownloadSlot(ctx, v.cache.pacedDownloadSlots)()
+	}
+
+	v.mutex.Lock()
+	postponed := state.postponed
 	// The newest merge is the smallest, and replaces the most segments per byte.
 	index := len(postponed) - 1
 	for index >= 0 && slices.Contains(state.finished, postponed[index]) {
 		index--
 	}
-	if state.isTableChanged = false; rows == nil || ctx.Err() != nil || (!isTableChanged && index < 0) {
+	if v.table.Load() == nil || ctx.Err() != nil || (!state.isTableChanged && index < 0) {
 		state.cancel = nil
 		v.mutex.Unlock()
 		return false
 	}
 	v.mutex.Unlock()
 
-	var err error
-	if isTableChanged {
-		err = rows.Prefetch(ctx)
-	}
-	if index >= 0 {
+	if hasPostponed && index >= 0 {
 		entry := postponed[index]
 		fetchErr := v.cache.config.Blobs.FetchFile(v.cache.config.Blobs.WithPacing(ctx), entry.Object, int64(entry.Position), int64(entry.Length))
 		v.mutex.Lock()
@@ -145,8 +156,15 @@ func (v *View) runDownloadStep(ctx context.Context, state *download) bool {
 		v.mutex.Unlock()
 		v.requestManifest()
 	}
-	if err != nil && ctx.Err() == nil {
-		v.cache.config.Logger.Warn("segment download failed", "collection_id", v.key.Collection.ID, "error", err)
-	}
 	return true
+}
+
+// acquireDownloadSlot returns without a slot if ctx ends first.
+func acquireDownloadSlot(ctx context.Context, slots chan struct{}) (release func()) {
+	select {
+	case slots <- struct{}{}:
+		return func() { <-slots }
+	case <-ctx.Done():
+		return func() {}
+	}
 }

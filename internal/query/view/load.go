@@ -20,6 +20,8 @@ const (
 	maxLoadCostDivisor = 8
 	loadQueueFactor    = 8
 	loadQueueTimeout   = time.Second
+	// maxLargeLoadQueueLength holds the partitions of the largest collection four times for one tenant.
+	maxLargeLoadQueueLength = 8192
 	// loadTimeout ends a load that makes no progress. A load outlives the request that started it, so that a
 	// partition that takes longer than one deadline is ready for a later request.
 	loadTimeout = 2 * time.Minute
@@ -67,6 +69,15 @@ func newLoadLimiter(scheduler *overload.Scheduler, tier Tier, maxLoadCount int) 
 	return scheduler.NewLimiter(overload.LimiterConfig{
 		Name: tier.String() + " loads", Capacity: maxLoadCount, YieldsProcessors: tier == TierCold,
 		MaxQueueLength: loadQueueFactor * maxLoadCount, QueueTimeout: loadQueueTimeout,
+	})
+}
+
+// newLargeLoadLimiter queues the loads of large views beyond the deadline of a request. One query can need hundreds,
+// and each refusal would send it to the end of the queue.
+func newLargeLoadLimiter(scheduler *overload.Scheduler, tier Tier, maxLoadCount int) *overload.Limiter {
+	return scheduler.NewLimiter(overload.LimiterConfig{
+		Name: tier.String() + " loads of large views", Capacity: maxLoadCount, YieldsProcessors: tier == TierCold,
+		MaxQueueLength: maxLargeLoadQueueLength, QueueTimeout: loadTimeout / 2,
 	})
 }
 
@@ -217,7 +228,11 @@ func (v *View) applyNow(ctx context.Context, rows *table.Table, manifest *collec
 	}
 	sizeBytes := estimateMemoryBytes(segments)
 	cost := 1 + min(int(sizeBytes/loadUnitBytes), config.MaxLoadCount/maxLoadCostDivisor)
-	release, err := v.cache.loadLimiters[tier].AcquireCapacity(ctx, v.key.Collection.Tenant, cost)
+	limiter := v.cache.loadLimiters[tier]
+	if v.key.Hashes.Bits > 0 || hasLargeSegment(segments) {
+		limiter = v.cache.largeLoadLimiters[tier]
+	}
+	release, err := limiter.AcquireCapacity(ctx, v.key.Collection.Tenant, cost)
 	if err != nil {
 		return tier, err
 	}

@@ -57,6 +57,8 @@ type bodyReader struct {
 	attempt
 	source io.Reader
 	flow   *overload.Flow
+	// reportProgress may be nil.
+	reportProgress func(byteCount int)
 	// reservedBytes of remainingBytes have waited for flow.
 	remainingBytes, reservedBytes int
 	// responseTimeout applies after the last byte, if it exceeds stallTimeout.
@@ -66,7 +68,16 @@ type bodyReader struct {
 }
 
 func (a attempt) wrapBody(source io.Reader, length int) *bodyReader {
-	return &bodyReader{attempt: a, source: source, flow: overload.GetFlow(a.ctx), remainingBytes: length}
+	body := &bodyReader{attempt: a, source: source, flow: overload.GetFlow(a.ctx), remainingBytes: length}
+	body.reportProgress, _ = a.ctx.Value(progressReportKey{}).(func(int))
+	return body
+}
+
+type progressReportKey struct{}
+
+// WithProgressReport returns a context whose transfers call report with the length of each part of their body.
+func WithProgressReport(ctx context.Context, report func(byteCount int)) context.Context {
+	return context.WithValue(ctx, progressReportKey{}, report)
 }
 
 func (r *bodyReader) Read(destination []byte) (int, error) {
@@ -85,6 +96,9 @@ func (r *bodyReader) Read(destination []byte) (int, error) {
 	}
 	r.stallTimer.Reset(r.stallTimeout)
 	length, err := r.source.Read(destination)
+	if r.reportProgress != nil {
+		r.reportProgress(length)
+	}
 	r.reservedBytes = max(0, r.reservedBytes-length)
 	if r.remainingBytes -= length; r.remainingBytes == 0 {
 		r.endTime.Store(new(time.Now()))

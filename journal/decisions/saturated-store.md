@@ -1,0 +1,33 @@
+# Large collections on a saturated object store
+
+**Problem.** 300 large collections on separate machines failed 40% of their queries after a load. The stand-in's `--bandwidth` reproduces that on one machine:
+
+```sh
+logvec bench fleet --scale 0.014 --rate 0.5 --fleet-collections 24 --log-flag=--partition-rows=20000 --object-bandwidth 80MiB \
+  --pool-servers 4 --small-only=false --warmup 0s --scenario 30:mark,60:mark,70:kill=4,100:end --audit-share 0.02 \
+  --log-flag=--wal-bytes=512MiB --log-flag=--deletion-delay=5s \
+  --query-flag=--processors=3 --query-flag=--disk-cache-bytes=3GiB --query-flag=--query-cache-bytes=1500MiB
+```
+
+The earlier explanation, that background transfers do not yield enough, missed that the queries multiplied the loads.
+
+| Cause | Change |
+|---|---|
+| A node counted the store as stalled if no read completed within 750 ms. Large reads took longer, and the next node looked healthy because it read nothing. That caused 20,600 failovers in 50,000 queries | Received bytes count as progress: 290 failovers |
+| A partition's load was refused after 1 s in the queue that it shared with small collections | Large views have their own queue, and keep their position |
+| A coordinator's 192 searches per tenant waited for cold collections, so warm ones got 429 | Collections of one slice skip that limit |
+| Paced downloads of merged segments held the four slots that the downloads of cold views need | They have their own slots |
+| All standbys, moves and first splits started at once, without pacing | Four standbys at a time. During a congestion none, one move, and paced splits |
+
+The changes were measured only together.
+
+## Found on separate machines
+
+These follow from the logs and metrics of one run with 9 pool servers, and have no measurement of their own.
+
+| Observation | Change |
+|---|---|
+| Servers opened 67 GB of segments on a disk cache of 22 GB, and then could not download their own | A slow owner precedes the nodes without a copy, and those get no hedge |
+| Pool disks ran to 0 bytes, because only cell servers checked the free space | All do |
+| One compactor ran five merges beside the load's flushes, and a cell server took the overdue ones, while seven were idle | Pool compactors are secondaries too. A secondary takes one merge, and a flushing compactor two |
+| Merges of over two minutes were revoked on three compactors at once, while their shard changed leaders | A large merge's lease grows with its running time |
