@@ -182,3 +182,19 @@ func TestBulkLoadEntersThePoolWithoutADownloadOnItsFirstOwner(t *testing.T) {
 		}
 	})
 }
+
+func TestStandbyLeavesMemoryWhileOpenFilesFillItsDisk(t *testing.T) {
+	runPoolTest(t, poolOptions, func(t *testing.T, cluster *testCluster, model *modelCollection) {
+		_, standby := cluster.findSliceNodes(model)
+		key, partitionBits := view.Key{Collection: model.reference}, cluster.getManifest(model).PartitionBits
+		file, err := standby.config.Blobs.OpenFile(collection.ObjectID{Shard: 1, Epoch: 1 << 30}, 0, poolOptions.diskCacheBytes)
+		requireNoError(t, err)
+		if time.Sleep(time.Second); standby.views.IsWarm(key, partitionBits) {
+			t.Error("the standby is in memory beside an open file of the disk cache's size")
+		}
+		requireNoError(t, file.Close())
+		if time.Sleep(3 * time.Minute); !standby.views.IsWarm(key, partitionBits) {
+			t.Error("the standby has not returned to memory")
+		}
+	})
+}

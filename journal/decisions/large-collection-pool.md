@@ -97,3 +97,4 @@ Both constants come from those earlier runs. No cluster was timed with them, and
 
 `TestEightBillionRowsStayBalancedAfterTheLossOfAServer` plans all 300 collections. `TestFleetLoadKeepsManifestsAndTheMergeBacklogBounded` loads one of 100 equal shards.
 A first guess of 2,000 manifest entries was wrong: with limited merges the largest has 2,788, against 44 per partition with instant ones.
+With `-fleet-collections 300`, all 8 billion rows go through one shard, in 4 minutes: 3,512 entries, the same lag of 10 minutes, and the same write amplification of 2.50 and 3.51.

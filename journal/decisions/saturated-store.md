@@ -28,6 +28,7 @@ These follow from the logs and metrics of one run with 9 pool servers, and have 
 | Observation | Change |
 |---|---|
 | Servers opened 67 GB of segments on a disk cache of 22 GB, and then could not download their own | A slow owner precedes the nodes without a copy, and those get no hedge |
+| Owners sent 190 to 290 GETs/s for single blocks, because open files filled their disk caches | Standbys leave memory for two minutes when open files exceed 95% of the cache, and the owner repeats its download |
 | Pool disks ran to 0 bytes, because only cell servers checked the free space | All do |
 | One compactor ran five merges beside the load's flushes, and a cell server took the overdue ones, while seven were idle | Pool compactors are secondaries too. A secondary takes one merge, and a flushing compactor two |
 | Merges of over two minutes were revoked on three compactors at once, while their shard changed leaders | A large merge's lease grows with its running time |

@@ -45,6 +45,10 @@ type Agent struct {
 	followers map[pool.SliceKey]*follower
 	// initialLoadCount counts the followers whose first attempt to load has not ended.
 	initialLoadCount atomic.Int32
+	// The next two fields belong to the goroutine of updateViews. No standby is in memory before standbyResumeTime.
+	standbyResumeTime time.Time
+	// displacedSlices holds when each left the plan, for releaseDelay, because a running hedge pins its views.
+	displacedSlices map[pool.SliceKey]time.Time
 
 	mutex      sync.Mutex // guards activities and the observation in each
 	activities map[collection.ID]*activity
@@ -53,6 +57,7 @@ type Agent struct {
 // StartAgent starts the background work of a node.
 func StartAgent(config Config) *Agent {
 	a := &Agent{config: config, followers: map[pool.SliceKey]*follower{}, activities: map[collection.ID]*activity{}}
+	a.displacedSlices = map[pool.SliceKey]time.Time{}
 	a.changes.Store(new([]pool.Change))
 	a.warmSlices.Store(new([]pool.SliceKey))
 	tasks := []func(context.Context){a.updateViews, (&meter{Agent: a}).measureCollections}

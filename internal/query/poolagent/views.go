@@ -3,6 +3,7 @@ package poolagent
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,9 @@ const (
 	standbyMemoryShare = 0.75
 	// A standby starts only while fewer than maxInitialLoadCount followers are in their first load.
 	maxInitialLoadCount = 4
+	// Standbys leave memory for standbySuspension after the open files have exceeded maxOpenDiskShare of the disk cache.
+	maxOpenDiskShare  = 0.95
+	standbySuspension = 2 * time.Minute
 
 	// moveRefreshInterval and standbyRefreshInterval are the shortest and the longest pause between the log reads of a follower.
 	moveRefreshInterval, standbyRefreshInterval = 50 * time.Millisecond, 2 * time.Second
@@ -49,6 +53,7 @@ type follower struct {
 // updateViews starts and stops followers, finds the warm slices, and releases the views that are no longer needed.
 func (a *Agent) updateViews(ctx context.Context) {
 	table, localName := a.config.GetAssignments()
+	a.suspendStandbysIfDiskIsFull(table, localName)
 	plans := a.planFollowers(table, localName)
 	for key, running := range a.followers {
 		if plans[key] != running.plan {
@@ -85,8 +90,33 @@ func (a *Agent) updateViews(ctx context.Context) {
 		if assignment != nil && assignment.FindSlice(key.Hashes).Owner == localName {
 			return !assignment.Demand.IsQueried && idleDuration >= unqueriedReleaseDelay
 		}
+		for slice := range a.displacedSlices {
+			if slice.ID == key.Collection.ID && slice.Hashes.ContainsRange(key.Hashes) {
+				return true
+			}
+		}
 		return assignment != nil && idleDuration >= releaseDelay
 	})
+}
+
+// suspendStandbysIfDiskIsFull releases the standbys even if hedges use them. The disk cache cannot evict an open
+// file, and downloads none whole while they do not all fit, so the owned slices would read the object store.
+func (a *Agent) suspendStandbysIfDiskIsFull(table pool.Table, localName string) {
+	maps.DeleteFunc(a.displacedSlices, func(_ pool.SliceKey, startTime time.Time) bool {
+		return time.Since(startTime) > releaseDelay
+	})
+	_, capacityBytes := a.config.Blobs.GetUsage()
+	if len(table) == 0 || capacityBytes == 0 ||
+		float64(a.config.Blobs.GetOpenBytes()) <= maxOpenDiskShare*float64(capacityBytes) {
+		return
+	}
+	a.standbyResumeTime = time.Now().Add(standbySuspension)
+	for key, running := range a.followers {
+		assignment := table[key.ID]
+		if assignment != nil && !running.plan.isMoving && assignment.FindSlice(key.Hashes).Owner != localName {
+			a.displacedSlices[key] = time.Now()
+		}
+	}
 }
 
 // startMissingFollowers limits the loads of followers, which are not paced, and would delay those that queries wait for.
@@ -128,7 +158,7 @@ func (a *Agent) planFollowers(table pool.Table, localName string) map[pool.Slice
 			case slice.Standby != localName || demand.IsSplitting:
 			case slice.IsMoving:
 				plans[assignment.GetSliceKey(index)], freeBytes = plan, freeBytes-memoryBytes
-			case demand.IsQueried && !demand.IsLoading():
+			case demand.IsQueried && !demand.IsLoading() && time.Now().After(a.standbyResumeTime):
 				standbys = append(standbys, standby{plan, memoryBytes})
 			}
 		}

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
 const (
@@ -116,9 +119,7 @@ func (v *View) runDownloadStep(ctx context.Context, state *download) bool {
 	v.mutex.Unlock()
 	var err error
 	if rows := v.table.Load(); rows != nil && isTableChanged {
-		release := acquireDownloadSlot(ctx, v.cache.downloadSlots)
-		err = rows.Prefetch(ctx)
-		release()
+		err = v.downloadTable(ctx, rows)
 	}
 	defer func() {
 		if err != nil && ctx.Err() == nil {
@@ -157,6 +158,19 @@ func (v *View) runDownloadStep(ctx context.Context, state *download) bool {
 		v.requestManifest()
 	}
 	return true
+}
+
+// downloadTable tries again if the disk cache is full, because the node then closes the files of its standbys.
+func (v *View) downloadTable(ctx context.Context, rows *table.Table) error {
+	const maxAttemptCount, retryDelay = 2, 2 * time.Second
+	for attemptCount := 1; ; attemptCount++ {
+		release := acquireDownloadSlot(ctx, v.cache.downloadSlots)
+		err := rows.Prefetch(ctx)
+		release()
+		if !errors.Is(err, blobcache.ErrFull) || attemptCount == maxAttemptCount || !clock.SleepFor(ctx, retryDelay) {
+			return err
+		}
+	}
 }
 
 // acquireDownloadSlot returns without a slot if ctx ends first.

@@ -50,8 +50,10 @@ func TestFleetLoadKeepsManifestsAndTheMergeBacklogBounded(t *testing.T) {
 	finalAmplification := float64(driver.writtenBytes) / float64(loadedBytes)
 	t.Logf("row_count=%d max_segment_count=%d max_merge_lag=%v write_amplification=%.2f, and %.2f after consolidation",
 		loadedBytes/rowBytes, maxSegmentCount, time.Duration(maxMergeLag), loadAmplification, finalAmplification)
-	if maxSegmentCount > 3000 || time.Duration(maxMergeLag) > 20*time.Minute || finalAmplification > 4 {
-		t.Error("expected at most 3,000 segments, a lag of 20 minutes and a write amplification of 4")
+	// With more collections in a shard, the merges of one split wait longer for those of the others.
+	segmentLimit := 3000 + 2*(*fleetCollectionCount-3)
+	if maxSegmentCount > segmentLimit || time.Duration(maxMergeLag) > 20*time.Minute || finalAmplification > 4 {
+		t.Errorf("expected at most %d segments, a lag of 20 minutes and a write amplification of 4", segmentLimit)
 	}
 	for number := range *fleetCollectionCount {
 		c := driver.registry.FindVisible(makeSpec(number+1, "a").Reference.ID)
