@@ -84,7 +84,11 @@ func (c *Compactor) runJob(parent context.Context, job *shardclient.Job, release
 	abort(nil)
 	c.shortJobs.removeJob(run)
 	c.held.releaseRanges(run.aliasedRanges...)
-	c.held.removeRange(run.ownRange)
+	if run.ownRange != nil {
+		c.held.removeRange(run.ownRange)
+	} else if err == nil {
+		job.LogMemory.Release()
+	}
 	c.flushMemory.Release(run.reservedBytes)
 	renewal.Wait()
 

@@ -35,7 +35,9 @@ type heldRange struct {
 	batches []record.IndexedBatch
 	isRead  chan struct{}
 	// buffer holds batches. It is reused when its own flush and all later ones that read it have released it.
-	buffer    []byte
+	buffer []byte
+	// memory owns buffer, unless that is too large for the pool.
+	memory    shardclient.LogMemory
 	userCount int // guarded by heldRanges.mutex
 }
 
@@ -56,11 +58,7 @@ func (h *heldRanges) addRange(task *shardproto.Task) (held *heldRange, spareBuff
 	return held, spareBuffer
 }
 
-// removeRange does nothing if held is nil.
 func (h *heldRanges) removeRange(held *heldRange) {
-	if held == nil {
-		return
-	}
 	h.mutex.Lock()
 	h.ranges = slices.DeleteFunc(h.ranges, func(other *heldRange) bool { return other == held })
 	h.mutex.Unlock()
@@ -71,7 +69,9 @@ func (h *heldRanges) releaseRanges(ranges ...*heldRange) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, held := range ranges {
-		if held.userCount--; held.userCount == 0 {
+		if held.userCount--; held.userCount == 0 && len(held.memory) > 0 {
+			held.memory.Release()
+		} else if held.userCount == 0 {
 			h.spareBuffer = held.buffer
 		}
 	}
@@ -144,7 +144,7 @@ func (r *jobRun) readPipelinedFlush(ctx context.Context) error {
 		err = r.shards.ReadJobLog(ctx, r.job)
 	}
 	if err == nil && input.Err == nil {
-		r.ownRange.buffer = input.Batches
+		r.ownRange.buffer, r.ownRange.memory = input.Batches, r.job.LogMemory
 		r.ownRange.batches, err = record.IndexBatches(input.Batches)
 	}
 	finishRead()

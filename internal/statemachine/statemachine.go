@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/platform/bufferpool"
 	"github.com/nerola/logvec/internal/platform/version"
 )
 
@@ -240,8 +241,8 @@ type Address struct {
 	Kind    Kind
 	// OrderKey is set for the commands that decide the position of a user's write.
 	OrderKey OrderKey
-	// ReplyBuffer, if not nil, is memory that a read may use for its result, or replace. One read at a time may use it.
-	ReplyBuffer *[]byte
+	// ReplyBuffer, if not nil, may be released by a read, and become the owner of its result. One read at a time may use it.
+	ReplyBuffer *bufferpool.Buffer
 	// IsRoundPending, if not nil, is true only while the quorum round of a read has yet to start. The result is then also
 	// linearizable for whoever loads it. A leader in another process leaves it false. One read at a time may use it.
 	IsRoundPending *atomic.Bool

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/platform/bufferpool"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/lazy"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -31,7 +32,7 @@ type attempt struct {
 	// onProgress, if not nil, is called while large replies arrive on the attempt's connection.
 	onProgress func()
 	// These two are those of statemachine.Address.
-	replyBuffer    *[]byte
+	replyBuffer    *bufferpool.Buffer
 	isRoundPending *atomic.Bool
 }
 

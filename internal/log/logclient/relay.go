@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/platform/bufferpool"
 	"github.com/nerola/logvec/internal/platform/rpc"
 )
 
@@ -18,7 +19,7 @@ type path struct{ address, relayAddress string }
 
 // sendCall has the results of rpc.Client.CallWithBuffer. The transport errors of a relay count as the client's own.
 func (p path) sendCall(
-	ctx context.Context, transport *rpc.Client, method rpc.Method, replyBuffer *[]byte, header, body []byte,
+	ctx context.Context, transport *rpc.Client, method rpc.Method, replyBuffer *bufferpool.Buffer, header, body []byte,
 ) ([]byte, error) {
 	if p.relayAddress == "" {
 		return transport.CallWithBuffer(ctx, p.address, method, replyBuffer, header, body)

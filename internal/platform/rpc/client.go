@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/nerola/logvec/internal/platform/bufferpool"
 )
 
 // MinLargeMessageBytes takes about 2 ms to send at 1 Gbit/s. Callers send such messages through a Client of
@@ -79,11 +81,11 @@ func (c *Client) Call(ctx context.Context, address string, method Method, parts 
 	return c.CallWithBuffer(ctx, address, method, nil, parts...)
 }
 
-// CallWithBuffer is Call for a caller that reuses the memory of its replies. A call within the process takes *replyBuffer,
-// if replyBuffer is not nil, and replaces it with the reply. An abandoned call keeps it, because its handler may still reply.
+// CallWithBuffer is Call for a caller that releases the memory of its replies. If replyBuffer is not nil, a successful call
+// within the process releases it, and makes it the owner of the reply. The handler of an abandoned call keeps that memory.
 func (c *Client) CallWithBuffer(
-	ctx context.Context, address string, method Method, replyBuffer *[]byte, parts ...[]byte,
-) (reply []byte, err error) {
+	ctx context.Context, address string, method Method, replyBuffer *bufferpool.Buffer, parts ...[]byte,
+) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, wrapTransportError(ErrNotSent, address, err)
 	}
@@ -93,12 +95,13 @@ func (c *Client) CallWithBuffer(
 	}
 	if server, handleCall := c.acquireLocalHandler(address, method); server != nil {
 		call := createLocalCall(parts)
-		call.Timeout = header.timeout
-		if replyBuffer != nil {
-			call.replyBuffer = *replyBuffer
-			defer func() { *replyBuffer = reply }()
+		call.Timeout, call.isReplyPooled = header.timeout, replyBuffer != nil
+		reply, err := c.callLocalHandler(ctx, server, handleCall, call)
+		if err == nil && replyBuffer != nil {
+			replyBuffer.Release()
+			*replyBuffer = call.pooledReply
 		}
-		return c.callLocalHandler(ctx, server, handleCall, call)
+		return reply, err
 	}
 	connection := c.getConnection(address)
 	if connection == nil {

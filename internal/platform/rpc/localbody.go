@@ -2,20 +2,12 @@ package rpc
 
 import (
 	"bytes"
-	"math/bits"
-	"slices"
-	"sync"
+
+	"github.com/nerola/logvec/internal/platform/bufferpool"
 )
 
-const (
-	// inlineBodyBytes holds the request of a barrier, or the reply to a write.
-	inlineBodyBytes = 112
-	// Larger bodies below 2^maxPooledBits bytes are pooled. A new allocation would miss the CPU's caches.
-	maxPooledBits = 18
-)
-
-// bodyPools[n] holds *[]byte with a capacity of 2^n.
-var bodyPools [maxPooledBits + 1]sync.Pool
+// inlineBodyBytes holds the request of a barrier, or the reply to a write.
+const inlineBodyBytes = 112
 
 // createLocalCall returns a call with a copy of parts.
 func createLocalCall(parts [][]byte) *ServerCall {
@@ -24,13 +16,9 @@ func createLocalCall(parts [][]byte) *ServerCall {
 		inlineBody [inlineBodyBytes]byte
 	}{}
 	call.Body = call.inlineBody[:0]
-	sizeBytes := sumLengths(parts)
-	if sizeBits := bits.Len(uint(sizeBytes)); sizeBytes > inlineBodyBytes && sizeBits <= maxPooledBits {
-		buffer, isPooled := bodyPools[sizeBits].Get().(*[]byte)
-		if !isPooled {
-			buffer = new(make([]byte, 0, 1<<sizeBits))
-		}
-		call.Body, call.pooledBody, call.replyBuffer = *buffer, buffer, call.inlineBody[:0]
+	if sizeBytes := sumLengths(parts); sizeBytes > inlineBodyBytes && sizeBytes < MinLargeMessageBytes {
+		call.Body, call.pooledBody = bufferpool.AcquireBuffer(sizeBytes)
+		call.replyBuffer = call.inlineBody[:0]
 	}
 	call.Body = joinParts(call.Body, parts)
 	return &call.ServerCall
@@ -58,15 +46,13 @@ func (c *ServerCall) GetReplyBuffer(sizeBytes int) []byte {
 	if c.connection != nil {
 		return nil
 	}
-	if cap(c.replyBuffer) < sizeBytes {
-		c.replyBuffer = slices.Grow([]byte(nil), max(sizeBytes, min(2*cap(c.replyBuffer), sizeBytes+sizeBytes/4)))
+	if c.isReplyPooled {
+		c.replyBuffer, c.pooledReply = bufferpool.AcquireBuffer(sizeBytes)
+	} else {
+		c.replyBuffer = make([]byte, sizeBytes)
 	}
-	return c.replyBuffer[:sizeBytes]
+	return c.replyBuffer
 }
 
 // ReleaseBody lets a later call overwrite the bytes of Body. It is optional, and may be called once.
-func (c *ServerCall) ReleaseBody() {
-	if c.pooledBody != nil {
-		bodyPools[bits.Len(uint(cap(*c.pooledBody)))-1].Put(c.pooledBody)
-	}
-}
+func (c *ServerCall) ReleaseBody() { c.pooledBody.Release() }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/platform/bufferpool"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/lazy"
 )
@@ -29,10 +30,12 @@ type ServerCall struct {
 	connection    *serverConnection
 	caller        *localCaller
 	callerContext context.Context
-	pooledBody    *[]byte
 	replyBuffer   []byte
-	callID        uint64
-	isOneWay      bool
+	// pooledBody and pooledReply own Body and replyBuffer, if those are pooled.
+	pooledBody, pooledReply bufferpool.Buffer
+	isReplyPooled           bool
+	callID                  uint64
+	isOneWay                bool
 	// hasContext and reservedBytes are set by StartContext and ReserveReply.
 	hasContext    bool
 	reservedBytes int

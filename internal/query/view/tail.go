@@ -56,8 +56,8 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 	} else if previous.PartitionBits > v.key.Hashes.Bits {
 		return v.readSnapshot(ctx, previous, isPrefetch)
 	}
-	request.ReplyBuffer = acquirePageBuffer(priority)
-	defer releasePageBuffer(request.ReplyBuffer)
+	request.ReplyBuffer = &v.pageBuffer
+	defer v.pageBuffer.Release()
 	tail, err := v.readFirstPage(ctx, request, isStale, priority)
 	if err != nil {
 		return State{}, err

@@ -13,6 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/bufferpool"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/pagefault"
 	"github.com/nerola/logvec/internal/storage/blobcache"
@@ -86,10 +87,12 @@ type View struct {
 	isRoundPending atomic.Bool
 	// requiredOffset is the highest offset at which a coordinator has asked a partition to answer.
 	requiredOffset atomic.Uint64
-	// The next three fields belong to the goroutine that runs a barrier.
+	// The next four fields belong to the goroutine that runs a barrier.
 	snapshotRetryTime, lastLargePageTime time.Time
 	// hasUnfoldedRecords is set once the running barrier has found records that the table lacked.
 	hasUnfoldedRecords bool
+	// pageBuffer owns the first page of the running barrier, which the table copies when it folds the page.
+	pageBuffer bufferpool.Buffer
 
 	mutex sync.Mutex // guards the fields below; acquired after the Cache's mutex
 	// Barriers are numbered from 1. state and barrierErr are the result of barrier finishedNumber.

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nerola/logvec/internal/platform/bufferpool"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -24,6 +25,24 @@ type logPart struct {
 	// data aliases the reply, unless it was preallocated as a part of a task's buffer.
 	data   []byte
 	isRead bool
+	// reply is set in the first part of a page whose parts alias it.
+	reply bufferpool.Buffer
+}
+
+// LogMemory owns the pooled memory that the Batches of a job's inputs alias.
+type LogMemory []bufferpool.Buffer
+
+func (m *LogMemory) addBuffer(buffer bufferpool.Buffer) {
+	if buffer != (bufferpool.Buffer{}) {
+		*m = append(*m, buffer)
+	}
+}
+
+// Release invalidates those Batches. It is optional and idempotent.
+func (m LogMemory) Release() {
+	for index := range m {
+		m[index].Release()
+	}
 }
 
 // ReadJobLog sets Input.Batches of every flush task of job. It sets Input.Err instead if the task's
@@ -37,7 +56,6 @@ func (c *Client) ReadJobLog(ctx context.Context, job *Job) error {
 	}
 	// A page takes the selector of the last one that has arrived, so a faster follower serves more pages.
 	selectors := make(chan int, concurrency)
-	pageBuffers := make([][]byte, concurrency)
 	for selector := range concurrency {
 		selectors <- selector
 	}
@@ -51,7 +69,7 @@ func (c *Client) ReadJobLog(ctx context.Context, job *Job) error {
 				if job.ObserveLogRead != nil {
 					defer job.ObserveLogRead(byteCount)()
 				}
-				return c.readLogPage(ctx, job, pageRanges, pageParts, selector, &pageBuffers[selector])
+				return c.readLogPage(ctx, job, pageRanges, pageParts, selector)
 			})
 			start, pageBytes = end, 0
 		}
@@ -60,6 +78,7 @@ func (c *Client) ReadJobLog(ctx context.Context, job *Job) error {
 		return err
 	}
 	for index, requested := range job.logRanges {
+		job.LogMemory.addBuffer(parts[index].reply)
 		if input := &job.Inputs[requested.TaskIndex]; !parts[index].isRead {
 			input.Err = errcode.Errorf(
 				errcode.Truncated,
@@ -108,7 +127,9 @@ func allocateLogParts(job *Job) []logPart {
 		if end > start+1 {
 			buffer := job.LogBuffer
 			if job.LogBuffer = nil; cap(buffer) < taskBytes {
-				buffer = make([]byte, taskBytes, taskBytes+taskBytes/16) // The next flush is about as large.
+				var pooled bufferpool.Buffer
+				buffer, pooled = bufferpool.AcquireBuffer(taskBytes + taskBytes/16) // The next flush is about as large.
+				job.LogMemory.addBuffer(pooled)
 			}
 			buffer = buffer[:taskBytes]
 			job.Inputs[ranges[start].TaskIndex].Batches = buffer
@@ -129,12 +150,12 @@ func (c *Client) readLogPage(
 	ranges shardproto.LogRangeList,
 	parts []logPart,
 	selector int,
-	pageBuffer *[]byte,
 ) error {
 	address, body := shardproto.GetAddress(job.Shard, shardproto.ReadLogRanges), wire.Marshal(ranges)
 	// A part without preallocated data keeps the reply.
+	address.ReplyBuffer = &parts[0].reply
 	if !slices.ContainsFunc(parts, func(part logPart) bool { return part.data == nil }) {
-		address.ReplyBuffer = pageBuffer
+		defer address.ReplyBuffer.Release()
 	}
 	if job.Class == shardproto.ClassDrain {
 		reply, isRead := c.readFollower(
@@ -147,6 +168,7 @@ func (c *Client) readLogPage(
 			!slices.ContainsFunc(parts, func(part logPart) bool { return !part.isRead }) {
 			return nil
 		}
+		address.ReplyBuffer = nil // Some parts may alias the follower's reply.
 	}
 	reply, err := c.log.ReadBulkHint(ctx, address, body)
 	if err != nil {

@@ -43,6 +43,8 @@ type Job struct {
 	ClusterVersion version.Version
 	// LogBuffer, if large enough, is the memory that ReadJobLog uses for the Batches of one input.
 	LogBuffer []byte
+	// LogMemory is set by ReadJobLog.
+	LogMemory LogMemory
 	// ObserveLogRead, if not nil, encloses the read of each page of the log.
 	ObserveLogRead func(byteCount int) (finish func())
 	logRanges      shardproto.LogRangeList

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/bufferpool"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/manifest"
@@ -44,8 +45,8 @@ type TailRequest struct {
 	IsBackground bool
 	// Mark makes a replica whose log does not start with that prefix answer errcode.Fenced.
 	Mark LogMark
-	// ReplyBuffer is statemachine.Address.ReplyBuffer. Tail.Batches is valid until its next use.
-	ReplyBuffer *[]byte
+	// ReplyBuffer is statemachine.Address.ReplyBuffer. Tail.Batches is valid until its next use or its release.
+	ReplyBuffer *bufferpool.Buffer
 	// IsRoundPending is statemachine.Address.IsRoundPending.
 	IsRoundPending *atomic.Bool
 }
