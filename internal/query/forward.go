@@ -83,6 +83,9 @@ func (c operationCaller) recordAttempt(sent attempt.Attempt) rpc.Method {
 
 // sendOperation runs op on node, and leaves op unchanged.
 func (f *forwarder) sendOperation(ctx context.Context, node *routing.Node, method rpc.Method, op *operation) (answer, error) {
+	if node.IsLocal && method != methodHedge && !op.isHedge && !op.isLimitShared && op.expectedBytes == 0 {
+		return f.executeLocally(ctx, op)
+	}
 	if node.IsLocal {
 		local := *op
 		local.isHedge, local.isLimitShared, local.expectedBytes = method == methodHedge, false, 0

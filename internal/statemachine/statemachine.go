@@ -159,6 +159,7 @@ type Machine interface {
 	getRegistry() *Registry
 	// Apply executes a committed command. An error must leave the state unchanged. The host records the
 	// result or error, and returns it to every retry of the request. errcode.NewerFormat stops the node instead.
+	// The result is valid until the next Apply.
 	Apply(command *Command) ([]byte, error)
 	// Read answers a query without changing replicated state.
 	Read(query *Query) (Reply, error)

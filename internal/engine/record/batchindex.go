@@ -20,18 +20,24 @@ type IndexedBatch struct {
 
 // IndexBatches parses concatenated batches. The result aliases data.
 func IndexBatches(data []byte) (batches []IndexedBatch, err error) {
+	recordCount := 0
 	for len(data) > 0 {
 		batch, remaining, err := ReadBatch(data)
 		if err != nil {
 			return nil, err
 		}
-		hashes, positions := make([]uint64, batch.RecordCount), make([]uint32, batch.RecordCount)
+		recordCount += batch.RecordCount
+		batches, data = append(batches, IndexedBatch{Batch: batch, Data: data[:len(data)-len(remaining)]}), remaining
+	}
+	hashes, positions := make([]uint64, recordCount), make([]uint32, recordCount)
+	for batchIndex := range batches {
+		batch, count := &batches[batchIndex], batches[batchIndex].RecordCount
+		batch.Hashes, batch.positions, hashes, positions = hashes[:count:count], positions[:count:count], hashes[count:], positions[count:]
 		reader := wire.NewReader(batch.records)
-		for index := range hashes {
-			positions[index] = uint32(len(batch.records) - reader.Len())
-			hashes[index] = collection.HashRecordID(ReadRecord(&reader).ID)
+		for index := range count {
+			batch.positions[index] = uint32(len(batch.records) - reader.Len())
+			batch.Hashes[index] = collection.HashRecordID(ReadRecord(&reader).ID)
 		}
-		batches, data = append(batches, IndexedBatch{batch, data[:len(data)-len(remaining)], hashes, positions}), remaining
 	}
 	return batches, nil
 }

@@ -65,7 +65,7 @@ func (m *Machine) applyBatch(command *statemachine.Command, condition *shardprot
 	}
 	c, offsetCount := decoded.Target, decoded.Batch.GetOffsetCount()
 	offsets := collection.OffsetRange{Start: c.Stored.HeadOffset, End: c.Stored.HeadOffset + offsetCount}
-	result := shardproto.AppendOffsets(make([]byte, 0, 8), offsets)
+	result := shardproto.AppendOffsets(m.appendResult[:0], offsets)
 	if offsetCount == 0 {
 		return result, nil
 	}

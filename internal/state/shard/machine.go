@@ -93,6 +93,8 @@ type Machine struct {
 	moveOrder    orderState
 	// instanceID is Tail.InstanceID.
 	instanceID uint32
+	// appendResult is the array of the last append's result.
+	appendResult [16]byte
 }
 
 var (
