@@ -43,7 +43,8 @@ func runRouteBenchmark(arguments []string) error {
 	if err := benchmark.loadCollections(*workerCount, routeTimeout); err != nil {
 		return err
 	}
-	// The reads come first, because they expect the loaded records.
+	// The reads come first, because they expect the loaded records. The upserts come last, because their flushes
+	// would count for the next route.
 	for _, route := range []struct {
 		name         string
 		requestCount int
@@ -52,8 +53,8 @@ func runRouteBenchmark(arguments []string) error {
 		{"get_or_create", *requestCount, benchmark.getOrCreateCollection},
 		{"get_by_id", *requestCount, benchmark.getFirstRecord},
 		{"top_50", *requestCount, benchmark.queryLargeResult},
-		{"upsert_100", *requestCount / 10, benchmark.upsertLargeBatch},
 		{"delete_by_id", *requestCount, benchmark.deleteRandomRecord},
+		{"upsert_100", *requestCount / 10, benchmark.upsertLargeBatch},
 	} {
 		if err := benchmark.measureRoute(route.name, route.requestCount, *workerCount, route.sendRequest); err != nil {
 			return fmt.Errorf("route %s: %w", route.name, err)

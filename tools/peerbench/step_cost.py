@@ -27,7 +27,8 @@ TRIAL_FORMAT = (
     " pss_mib={pss_mib:.0f} errors={errors} {first_error:.150}"
 )
 ROUTE_FORMAT = (
-    "{name} routed={routed} cpu_us={server_cpu_us:.0f} ms={p50_ms:.1f}/{p99_ms:.1f}"
+    "{name} routed={routed} per_s={requests_per_s:.0f}"
+    " cpu_us={server_cpu_us:.0f} ms={p50_ms:.1f}/{p99_ms:.1f}"
 )
 
 
@@ -168,6 +169,8 @@ def run_trial(
     print(f"wrong_answers={wrong_count} recall={reports['recall']['recall_at_10']}")
     phases = (f"{name}={reports[name]['seconds']:.1f}" for name in LOAD_PHASES)
     print("seconds:", *phases)
+    late_counts = Counter(reports["fixed"]["late_queries_by_second"])
+    print("most late queries by second:", dict(late_counts.most_common(8)))
     print("per step:", step_cost)
     return wrong_count == 0 and reports["fixed"]["errors"] == 0
 
@@ -178,6 +181,8 @@ def run_routes(command: list[str]) -> bool:
     for report in map(json.loads, generator.stdout.splitlines()):
         if report["event"] == "route":
             print(ROUTE_FORMAT.format_map(report))
+        elif report["event"] == "create":
+            print(f"create seconds={report['seconds']:.2f}")
     return generator.returncode == 0
 
 
