@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nerola/logvec/internal/platform/bufferpool"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/lazy"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -18,12 +19,16 @@ type taskFunc func()
 
 func (f taskFunc) RunTask() { f() }
 
+func replyInPlace(call *rpc.ServerCall) {
+	call.Reply(nil, append(call.GetReplyBuffer(len(call.Body))[:0], call.Body...))
+}
+
 func TestCallWithinAProcessNeedsNoConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const address = "advertised:1" // nothing listens there
 		network, server, heldCalls := rpc.NewProcessNetwork(rpctest.NewNetwork()), rpc.NewServer(), make(chan *rpc.ServerCall, 1)
 		server.SetIdentity("a", address)
-		server.Handle(methodEcho, func(call *rpc.ServerCall) { call.RunOnCaller(taskFunc(func() { call.Reply(nil, call.Body) })) })
+		server.Handle(methodEcho, func(call *rpc.ServerCall) { call.RunOnCaller(taskFunc(func() { replyInPlace(call) })) })
 		server.Handle(methodReject, func(call *rpc.ServerCall) { call.Reply(errcode.Errorf(errcode.Overloaded, "backlog is full")) })
 		server.Handle(methodSleep, func(call *rpc.ServerCall) { heldCalls <- call })
 		listener, err := network.Listen("listening:1")
@@ -57,7 +62,7 @@ func TestCallWithinAProcessNeedsNoConnection(t *testing.T) {
 // The handler of an abandoned call keeps its request, and its reply reaches neither a later call nor that call's buffer.
 func checkLateReplyAfterCancellation(t *testing.T, client *rpc.Client, address string, heldCalls <-chan *rpc.ServerCall) {
 	first, second := bytes.Repeat([]byte{1}, 4000), bytes.Repeat([]byte{2}, 4000)
-	replyBuffer, startTime := make([]byte, len(first)), time.Now()
+	replyBuffer, startTime := bufferpool.Buffer{}, time.Now()
 	ctx, cancel := context.WithCancel(t.Context())
 	time.AfterFunc(time.Millisecond, cancel)
 	_, err := client.CallWithBuffer(ctx, address, methodSleep, &replyBuffer, first)
@@ -66,7 +71,7 @@ func checkLateReplyAfterCancellation(t *testing.T, client *rpc.Client, address s
 	}
 	abandoned := <-heldCalls
 	reply, err := client.CallWithBuffer(t.Context(), address, methodEcho, &replyBuffer, second)
-	abandoned.Reply(nil, abandoned.Body)
+	replyInPlace(abandoned)
 	if !bytes.Equal(reply, second) || !bytes.Equal(abandoned.Body, first) {
 		t.Errorf("error=%v: the abandoned call and the next one share memory", err)
 	}
