@@ -130,7 +130,7 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 				r.checkpoint = c.state.Replicas[r.group]
 			}
 		}
-		s.retention.replayFile = replayFile
+		s.retention.replayFile, s.poller.storedSkipRecords = replayFile, c.state.SkipRecords
 	})
 	return context.Cause(s.ctx)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/nerola/logvec/internal/log/raftgroup"
 	"github.com/nerola/logvec/internal/log/restart"
 	"github.com/nerola/logvec/internal/log/rollback"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -49,6 +50,8 @@ type poller struct {
 	learnedConfigs map[statemachine.ShardID]groupConfig
 	// skipRecords also outlasts a replica. Its slices are immutable.
 	skipRecords map[statemachine.ShardID]rollback.SkipRecords
+	// storedSkipRecords is the immutable copy in the checkpoint.
+	storedSkipRecords map[statemachine.ShardID]rollback.SkipRecords
 }
 
 // learnConfig records a committed configuration of a group of which this node has a replica.
@@ -72,7 +75,12 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 		return nil, err
 	}
 	reply := pollReply{Name: s.config.Node.Name, Replicas: map[statemachine.ShardID]replicaSummary{}}
+	areSkipRecordsStored := true
 	s.runLocked(func() {
+		for group, records := range request.SkipRecords {
+			poller.addSkipRecords(group, records)
+			areSkipRecordsStored = areSkipRecordsStored && poller.hasStoredSkipRecords(group, records)
+		}
 		s.adoptHistory(request.History)
 		reply.History = s.guard.Load().history
 		if request.History < reply.History {
@@ -101,7 +109,6 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 				for _, receipt := range request.Receipts[group] {
 					r.restart.checker.ObserveReceipt(receipt)
 				}
-				poller.addSkipRecords(group, request.SkipRecords[group])
 				summary := replicaSummary{
 					ReplicaID: r.id, Term: r.term, LastEntry: r.getLastEntry(), Config: r.getCommittedConfig(),
 					NewestConfig: poller.learnedConfigs[group], StoredConfigVersion: r.checkpoint.Config.GetVersion(),
@@ -116,6 +123,9 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 			}
 		}
 	})
+	if !areSkipRecordsStored { // An answer would let the sender discard its log.
+		return nil, errcode.Errorf(errcode.Unavailable, "node=%s has not stored the skip records of the poll yet", reply.Name)
+	}
 	return wire.Marshal(reply), context.Cause(s.ctx)
 }
 

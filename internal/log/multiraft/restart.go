@@ -67,6 +67,9 @@ func (r *Replica) executeRestartActions(actions restart.Actions) {
 	if actions.SendsPolls {
 		s.poller.queuePolls(r)
 	}
+	if actions.MinTerm > r.term && !r.restart.isExcludedFromRaft() {
+		r.becomeFollower(actions.MinTerm)
+	}
 	if actions.DestroysReplica {
 		r.isRemoved = true
 		s.checkpointer.wakeSignal.send()

@@ -163,7 +163,7 @@ func (s *session) waitUntilDiscardIsSafe() {
 		isWaiting := false
 		s.runLocked(func() {
 			for _, r := range s.replicas {
-				isPolling := r.restart.IsUnconfirmed() && !r.isRemoved && time.Now().Before(deadline)
+				isPolling := r.restart.IsUnconfirmed() && !r.isRemoved && (time.Now().Before(deadline) || r.awaitsSkipRecords())
 				isWaiting = isWaiting || isPolling || r.restart.checker.HasLoss()
 			}
 		})

@@ -55,8 +55,7 @@ func (r *Replica) observeAnswer(answer replicaSummary) (needsNewRound bool) {
 	checker := &r.restart.checker
 	checker.ObserveReceipt(answer.Receipt)
 	checker.ObserveLastEntry(answer.LastEntry)
-	own := rollback.Answer{ReplicaID: r.id, Term: r.term, LastEntry: r.getLastEntry()}
-	needsNewRound = checker.ObserveGap(own, answer.Gap)
+	needsNewRound = checker.ObserveGap(r.describeRound(nil).Own, rollback.Answer{Gap: answer.Gap, SkipRecords: answer.SkipRecords})
 	if needsNewRound {
 		r.session.poller.addSkipRecords(r.group, checker.GetOwnSkips())
 	}
@@ -69,6 +68,19 @@ func (poller *poller) addSkipRecords(group statemachine.ShardID, added rollback.
 		poller.skipRecords[group] = records
 		poller.session.checkpointer.wakeSignal.send()
 	}
+}
+
+// hasStoredSkipRecords reports whether the checkpoint has each of records that follows the restart of a majority.
+func (poller *poller) hasStoredSkipRecords(group statemachine.ShardID, records rollback.SkipRecords) bool {
+	return !slices.ContainsFunc(records.SelectRestarts(), func(record rollback.SkipRecord) bool {
+		return !slices.Contains(poller.storedSkipRecords[group], record)
+	})
+}
+
+// awaitsSkipRecords reports whether the replica may hold lost entries, and some member has not answered its round.
+func (r *Replica) awaitsSkipRecords() bool {
+	round := r.restart.GetRound()
+	return r.restart.IsUnconfirmed() && r.restart.checker.MayHoldLostEntries() && (round == nil || !round.IsComplete())
 }
 
 // checkStartGate takes the answers of a complete round, which lack this replica. A voter below its vote floor counts
@@ -124,14 +136,14 @@ func (r *Replica) checkCommittedHistory(answers map[string]replicaSummary) {
 
 // needsAnswersBeforeReplacement reports whether this removed replica may hold lost entries that its poll has not detected
 // yet, so that a snapshot from senderName for a later replica ID must wait. The answer of senderName is required, because
-// it has the gap. Other members may have further skip records, but get only electionTicks to answer, because
+// it has the gap. Unless that is the restart of a majority, other members get only electionTicks to answer, because
 // the replacement of a failed voter may depend on the snapshot.
 func (r *Replica) needsAnswersBeforeReplacement(senderName string) bool {
 	if !r.restart.IsUnconfirmed() {
 		return false
 	}
 	round := r.restart.GetRound()
-	if round == nil || !round.Answers[senderName].Config.IsRemoved(r.id) {
+	if round == nil || !round.Answers[senderName].Config.IsRemoved(r.id) || r.awaitsSkipRecords() {
 		return true
 	}
 	return !round.IsComplete() && r.session.tickCount-round.StartTick < electionTicks
@@ -141,7 +153,7 @@ func (r *Replica) needsAnswersBeforeReplacement(senderName string) bool {
 func (g rollbackGate) RetainsRemovedLog(answers map[string]replicaSummary) bool {
 	r := g.replica
 	r.checkCommittedHistory(answers)
-	return r.restart.checker.HoldsLostEntries() || r.describeRound(answers).IsContradictedByOtherNode()
+	return r.restart.checker.HoldsLostEntries() || r.awaitsSkipRecords() || r.describeRound(answers).IsContradictedByOtherNode()
 }
 
 // markDiverged excludes a replica whose committed entries the node otherName has replaced.

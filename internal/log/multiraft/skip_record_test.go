@@ -11,6 +11,8 @@ import (
 	"github.com/nerola/logvec/internal/log/wal/waltest"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // loseUnrecordedWrite lets the first holderCount nodes acknowledge a write, and all nodes continue on disks from before it.
@@ -216,5 +218,102 @@ func TestUnreachableVoterDelaysASuccessorSnapshotByOneElectionTimeout(t *testing
 		if delay := time.Since(startTime); delay < electionTimeout-tickInterval || delay >= 2*electionTimeout {
 			t.Errorf("the snapshot was accepted after delay=%s, expected about election_timeout=%s", delay, electionTimeout)
 		}
+	})
+}
+
+// returnLatestDisk restarts node n on the disk of restoreDisk, and lets its poll finish.
+func (c *testCluster) returnLatestDisk(n *testNode, restoreDisk func()) {
+	c.cutPowerOfNodes(n)
+	restoreDisk()
+	c.restartNode(n)
+	time.Sleep(10 * time.Second)
+}
+
+func (c *testCluster) moveGroup(nodeIndexes ...int) {
+	var nodes []*testNode
+	for _, index := range nodeIndexes {
+		nodes = append(nodes, c.nodes[index])
+	}
+	c.setPlacement(0, nodes...)
+	c.waitUntil("the move ends", time.Minute, func() bool { return c.isConverged(0) })
+}
+
+// The gap of the rollback expires before the return of the disk with expiryIndex.
+func TestLastOfTheLatestDisksKeepsTheLostWriteAfterItsGapHasExpired(t *testing.T) {
+	for expiryIndex := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 3, 3, 1)
+			restoreLatestDisk, _ := c.loseUnrecordedWrite(2)
+			c.adjustConfig = func(*Config) {}
+			for index, restoreDisk := range restoreLatestDisk {
+				for restartCount := 0; index == expiryIndex && restartCount < rollback.MaxTermChangeCount+4; restartCount++ {
+					c.stopAllNodes()
+					c.startNodes(c.nodes...)
+					c.writeToAllGroups(2, 40<<10)
+					c.releasePayloads()
+					time.Sleep(time.Second)
+				}
+				c.returnLatestDisk(c.nodes[index], restoreDisk)
+				if index == 0 {
+					c.waitUntil("the first disk rejoins", time.Minute, func() bool { return c.isConverged(0) })
+				}
+			}
+			c.checkWaitReason(c.nodes[1], WaitForLostEntries)
+		})
+	}
+}
+
+func TestSkipRecordOutlastsAllMembersThatReceivedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 6, 3, 1)
+		restoreLatestDisk, _ := c.loseUnrecordedWrite(2)
+		c.returnLatestDisk(c.nodes[0], restoreLatestDisk[0])
+		c.moveGroup(3, 4, 5)
+		c.cutPowerOfNodes(c.nodes[:3]...)
+		c.returnLatestDisk(c.nodes[1], restoreLatestDisk[1])
+		c.checkWaitReason(c.nodes[1], WaitForLostEntries)
+	})
+}
+
+// The holder's replica was moved away and back. The stopped member could have the only skip record of the other holder.
+func TestSuccessorSnapshotWaitsForEveryMemberAfterARollback(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 5, 3, 1)
+		restoreLatestDisk, _ := c.loseUnrecordedWrite(2)
+		c.moveGroup(0, 2, 3)
+		c.moveGroup(0, 1, 2, 3, 4)
+		holder, stopped := c.nodes[1], c.nodes[4]
+		c.cutPowerOfNodes(stopped)
+		c.returnLatestDisk(holder, restoreLatestDisk[1])
+		s := holder.host.session.Load()
+		s.runLocked(func() {
+			const foundingReplicaID = 2
+			if r := s.replicas[0]; r == nil || r.id != foundingReplicaID {
+				t.Errorf("replica_id=%d was discarded before node=%s had answered", foundingReplicaID, stopped.Name)
+			}
+		})
+		c.restartNode(stopped)
+		c.waitUntil("the holder rejoins", time.Minute, func() bool { return c.isConverged(0) })
+	})
+}
+
+func TestAnsweredSkipRecordOutlastsAPowerLoss(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.checkConvergence()
+		n, expected := c.nodes[0], rollback.SkipRecords{{ReplicaID: 2, NextTerm: 900, FollowsRestart: true}}
+		request := wire.Marshal(pollRequest{SkipRecords: map[statemachine.ShardID]rollback.SkipRecords{0: expected}})
+		c.waitUntil("the node answers the poll", time.Minute, func() bool {
+			_, err := n.host.session.Load().poller.handlePoll(request)
+			return err == nil
+		})
+		c.cutPowerOfNodes(n)
+		c.restartNode(n)
+		c.checkConvergence()
+		s := n.host.session.Load()
+		s.runLocked(func() {
+			if records := s.poller.skipRecords[0]; !slices.Equal(records, expected) {
+				t.Errorf("skip_records=%v, expected %v", records, expected)
+			}
+		})
 	})
 }

@@ -178,6 +178,7 @@ func (receiver *snapshotReceiver) claimSnapshot(header *snapshotHeader) (*staged
 	if err := receiver.checkSnapshot(header); err != nil {
 		return nil, err
 	}
+	s.poller.addSkipRecords(header.Group, header.SkipRecords)
 	if current := s.replicas[header.Group]; current != nil {
 		current.recordReleasePoint(header.State.getReleasePoint())
 	}

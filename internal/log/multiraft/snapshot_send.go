@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/nerola/logvec/internal/log/raftstore"
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -42,6 +43,8 @@ type snapshotHeader struct {
 	IsLast      bool
 	// IsRequested marks the answer to a snapshotRequest. LeaderID is then any replica, and Term that of its checkpoint.
 	IsRequested bool `cbor:",omitempty"`
+	// SkipRecords lets the records outlast the members that have received them in a poll.
+	SkipRecords rollback.SkipRecords `cbor:",omitempty"`
 }
 
 // snapshotSender streams one snapshot.
@@ -56,6 +59,7 @@ type snapshotSender struct {
 func (r *Replica) newSnapshotSender(remote *remoteReplica) *snapshotSender {
 	return &snapshotSender{replica: r, remote: remote, target: remote.peer.getTarget(), header: snapshotHeader{
 		Sender: r.session.config.Node, Identity: r.session.getIdentity(), Group: r.group, LeaderID: r.id,
+		SkipRecords: r.session.poller.skipRecords[r.group].SelectRestarts(),
 	}}
 }
 

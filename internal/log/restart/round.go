@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/raftgroup"
+	"github.com/nerola/logvec/internal/log/rollback"
 )
 
 // Round collects the answers to requests that were sent after its creation. Only its Rule changes it.
@@ -80,19 +81,19 @@ func (r *Round) computeResult(o Observation) roundResult {
 			result.lastEntry = raftgroup.SelectLaterPosition(result.lastEntry, answer.LastEntry)
 		}
 	}
-	if r.Config.HasMajority(func(m raftgroup.Member) bool { return r.Answers[m.Name].hasRestarted(m) }) {
+	if IsMajorityRecovering(r.Config, r.Answers) {
 		result.term = generateUniqueTerm(max(result.term, o.Term), o.Time)
 	}
 	return result
 }
 
-// generateUniqueTerm returns at least minTerm. The result is random if an earlier clock error has put minTerm ahead
-// of now.
+// generateUniqueTerm returns at least minTerm+rollback.MinRestartTermIncrease. The result is random if an earlier clock
+// error has put minTerm ahead of now.
 func generateUniqueTerm(minTerm uint64, now time.Time) uint64 {
 	const maxSkewMilliseconds, randomTermCount = 1000, 1 << 16
 	clockTerm := uint64(max(0, now.UnixMilli()))
 	if minTerm > clockTerm+maxSkewMilliseconds {
-		return minTerm + rand.Uint64N(randomTermCount)
+		minTerm += rand.Uint64N(randomTermCount)
 	}
-	return max(minTerm, clockTerm)
+	return max(minTerm+rollback.MinRestartTermIncrease, clockTerm)
 }

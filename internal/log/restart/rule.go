@@ -68,7 +68,9 @@ type Actions struct {
 	SendsPolls bool
 	// ConfirmationTerm, if not 0, confirms the replica. It must store this term with a vote for itself.
 	ConfirmationTerm uint64
-	DestroysReplica  bool
+	// MinTerm, if not 0, is a term that the confirmed replica must reach before its next vote.
+	MinTerm         uint64
+	DestroysReplica bool
 }
 
 // Rule is the state of one replica ID, so it outlasts a snapshot. It is not stored, and not safe for concurrent use.
@@ -186,6 +188,8 @@ func (r *Rule) finishRound(o Observation, gate Gate) Actions {
 	}
 	if floor.CompareTo(r.voteFloor) < 0 {
 		r.voteFloor = floor // The former one was an entry that its only holder has lost.
+		// That entry may have been committed, so clause 10 applies.
+		return Actions{MinTerm: generateUniqueTerm(max(result.term, o.Term), o.Time)}
 	}
 	return Actions{}
 }

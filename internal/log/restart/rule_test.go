@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/raftgroup"
+	"github.com/nerola/logvec/internal/log/rollback"
 )
 
 const ownTerm, clockTerm = 3, 1_000_000
@@ -158,6 +159,28 @@ func TestRemovedReplicaKeepsItsLogUntilEveryVoterHasStoredTheRemoval(t *testing.
 		r.retainsLog = retainsLog
 		if actions := r.receiveAnswers(storeRemoval, 2, 3); actions.DestroysReplica == retainsLog {
 			t.Errorf("retains_log=%t: actions=%+v", retainsLog, actions)
+		}
+	}
+}
+
+func TestEveryPossibleLossRaisesTheTermMoreThanAnElection(t *testing.T) {
+	for name, getTerm := range map[string]func(r *testReplica) uint64{
+		"restarted voter": func(r *testReplica) uint64 {
+			return r.receiveAnswers(func(a *Answer) { a.IsUnconfirmed = a.ReplicaID == 2 }, 2, 3, 2, 3).ConfirmationTerm
+		},
+		"voter below its floor": func(r *testReplica) uint64 {
+			return r.receiveAnswers(func(a *Answer) { a.IsBelowVoteFloor = a.ReplicaID == 2 }, 2, 3, 2, 3).ConfirmationTerm
+		},
+		"lowered floor": func(r *testReplica) uint64 {
+			r.receiveAnswers(func(a *Answer) { a.LastEntry.Index = 9 }, 2, 3, 2, 3)
+			return r.receiveAnswers(nil, 2, 3, 2, 3).MinTerm
+		},
+	} {
+		r := newTestReplica(3, 0)
+		r.observation.Time = time.UnixMilli(0)
+		r.runTick()
+		if term := getTerm(r); term < ownTerm+rollback.MinRestartTermIncrease {
+			t.Errorf("%s: term=%d, expected at least %d", name, term, ownTerm+rollback.MinRestartTermIncrease)
 		}
 	}
 }

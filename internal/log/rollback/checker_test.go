@@ -85,10 +85,21 @@ func TestSkipRecordOfAnEarlierReturnCompletesAMajority(t *testing.T) {
 	for nextTerm, expected := range map[uint64]bool{899: false, 900: true} {
 		var checker Checker
 		round := makeRound([3]Log{makeLog(2, 2, 2, 2), other, other})
-		checker.ObserveGap(round.Own, round.Answers["log3"].Gap)
+		checker.ObserveGap(round.Own, round.Answers["log3"])
 		round.Own.SkipRecords, _ = checker.GetOwnSkips().AppendRecords(SkipRecords{{ReplicaID: 2, NextTerm: nextTerm}})
 		if _, isFound := round.FindReplacingNode(); isFound != expected {
 			t.Errorf("next_term=%d: is_found=%t, expected %t", nextTerm, isFound, expected)
 		}
+	}
+}
+
+func TestSkipRecordOfARestartNeverExpires(t *testing.T) {
+	var records SkipRecords
+	const pairCount = 3 * MaxTermChangeCount
+	for term := range uint64(2 * pairCount) {
+		records, _ = records.AppendRecords(SkipRecords{{ReplicaID: 1, NextTerm: term, FollowsRestart: term%2 == 0}})
+	}
+	if restartCount := len(records.SelectRestarts()); restartCount != pairCount || len(records) != pairCount+MaxTermChangeCount {
+		t.Errorf("record_count=%d restart_count=%d, expected %d and %d", len(records), restartCount, pairCount+MaxTermChangeCount, pairCount)
 	}
 }

@@ -10,8 +10,9 @@ import (
 const (
 	// MaxTermChangeCount bounds TermChanges.
 	MaxTermChangeCount = 32
-	// An election raises the term by less than minRestartTermIncrease, unless a majority has restarted.
-	minRestartTermIncrease = 100
+	// MinRestartTermIncrease distinguishes the restart of a majority from an election. Every loss of committed entries
+	// includes such a restart.
+	MinRestartTermIncrease = 100
 )
 
 // TermChange says that the committed entry after LastEntry has NextTerm. It outlasts the truncation of both entries.
@@ -24,7 +25,7 @@ func (c TermChange) skipsEntry(entry raftgroup.Position) bool {
 	return c.LastEntry.CompareTo(entry) < 0 && entry.Term < c.NextTerm
 }
 
-func (c TermChange) isElection() bool { return c.NextTerm-c.LastEntry.Term < minRestartTermIncrease }
+func (c TermChange) isElection() bool { return c.NextTerm-c.LastEntry.Term < MinRestartTermIncrease }
 
 // TermChanges is an immutable list of the latest changes in a replica's applied entries.
 type TermChanges []TermChange
@@ -38,6 +39,20 @@ func (c TermChanges) AppendChange(added TermChange) TermChanges {
 	}
 	index := max(0, slices.IndexFunc(c[:MaxTermChangeCount/2], TermChange.isElection))
 	return slices.Delete(c, index, index+1)
+}
+
+// findExpiredGap returns one gap for all dropped changes, if those may include the restart of a majority that has
+// skipped entry. The log may have entry instead, so the gap is not committed: it counts only against a majority of
+// disks that have not reached its next term.
+func (c TermChanges) findExpiredGap(entry raftgroup.Position) Gap {
+	// AppendChange drops a restart only from an older half without elections.
+	if len(c) < MaxTermChangeCount || slices.ContainsFunc(c[:MaxTermChangeCount/2-1], TermChange.isElection) {
+		return Gap{}
+	}
+	if change := (TermChange{NextTerm: c[0].LastEntry.Term}); change.skipsEntry(entry) {
+		return Gap{Change: change}
+	}
+	return Gap{}
 }
 
 // GetRestartTerm returns the term that followed the last restart of a majority, or 0.
@@ -101,7 +116,10 @@ func (l Log) FindGap(entry raftgroup.Position) Gap {
 	index := l.FirstIndex + uint64(sort.Search(int(l.LastEntry.Index+1-l.FirstIndex), hasLaterTerm))
 	change := TermChange{l.getPosition(index - 1), l.GetTerm(index)}
 	if change.LastEntry.Term == 0 || !change.skipsEntry(entry) {
-		return Gap{}
+		if l.GetTerm(entry.Index) == entry.Term {
+			return Gap{}
+		}
+		return l.TermChanges.findExpiredGap(entry)
 	}
 	return Gap{change, index <= l.CommitIndex}
 }
