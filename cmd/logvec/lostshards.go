@@ -23,7 +23,7 @@ const unknownBootID = 1
 func findLostShards(ctx context.Context, network rpc.Network, addresses []string, points rollback.Points) membership.ShardFounders {
 	addresses = slices.Clone(addresses)
 	for _, point := range points {
-		for _, member := range point.Config.Members {
+		for _, member := range point.GetLastConfig().Members {
 			addresses = append(addresses, member.Address)
 		}
 	}
@@ -48,7 +48,7 @@ func selectLostShards(points rollback.Points, disks []multiraft.DiskContent) mem
 	}
 	lostShards := membership.ShardFounders{}
 	for shard, point := range points {
-		for _, member := range point.Config.Members {
+		for _, member := range point.GetLastConfig().Members {
 			process := placement.Process{Incarnation: uint64(member.Incarnation), BootID: unknownBootID}
 			if !isMounted[process.Incarnation] {
 				delete(lostShards, shard)

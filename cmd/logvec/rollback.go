@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +18,6 @@ import (
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/log/rollback"
-	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -95,10 +93,10 @@ func newAcceptLossCommand(connection *connectionFlags) *cobra.Command {
 	data.store.addFlags(command.Flags(), "URLs of the object store of a multi-host cluster; needed with --seeds")
 	command.Flags().BoolVar(&acceptance.skipsVerification, "no-verify", false, "do not read all segments afterwards")
 	command.Flags().BoolVar(&isOffline, "offline", false,
-		"all log nodes and compactors are stopped: accept whatever the log disks lack at their next start")
+		"all log nodes are stopped: accept whatever the log disks lack at their next start")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		data.connectionFlags = *connection
-		acceptance.startTime, acceptance.output = time.Now(), command.OutOrStdout()
+		acceptance.output = command.OutOrStdout()
 		acceptance.logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 		if isOffline {
 			return acceptance.acceptAllLosses(command.Context(), data)
@@ -112,7 +110,6 @@ func newAcceptLossCommand(connection *connectionFlags) *cobra.Command {
 
 // lossAcceptance runs `cluster accept-loss`.
 type lossAcceptance struct {
-	startTime         time.Time
 	output            io.Writer
 	logger            *slog.Logger
 	skipsVerification bool
@@ -148,7 +145,8 @@ func (a lossAcceptance) acceptAllLosses(ctx context.Context, data dataFlags) (er
 	}
 	history, err := a.startHistory(ctx, store.Store, rollback.AcceptAllLosses)
 	if err == nil {
-		a.printLine("Started history %d. Start the nodes, then run 'logvec verify'.", history)
+		a.printLine("Started history %d. Start the nodes, then run 'logvec verify'. "+
+			"If a shard has no replica on any disk, first repeat this command without --offline.", history)
 	}
 	return errors.Join(err, store.Close())
 }
@@ -205,7 +203,7 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 	announceHistory(ctx, cluster.Network, addresses, history)
 	a.printLine("Started history %d.", history)
 	if err = recreateShards(ctx, cluster.Log, history, lostShards); err == nil {
-		err = a.finishRecovery(ctx, cluster, lostShards)
+		err = a.finishRecovery(ctx, cluster)
 	}
 	if err != nil {
 		return fmt.Errorf("the loss is accepted, but %w", err)
@@ -214,7 +212,7 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 }
 
 // finishRecovery waits until the system shard serves, and then verifies the collections.
-func (a lossAcceptance) finishRecovery(ctx context.Context, cluster backup.Cluster, lostShards membership.ShardFounders) error {
+func (a lossAcceptance) finishRecovery(ctx context.Context, cluster backup.Cluster) error {
 	_, err := statemachine.ReadVersion(ctx, cluster.Log, statemachine.SystemShard)
 	if err == nil && !a.skipsVerification {
 		err = waitForSlotOwners(ctx, shardclient.NewClient(cluster.Log))
@@ -226,7 +224,7 @@ func (a lossAcceptance) finishRecovery(ctx context.Context, cluster backup.Clust
 		return nil
 	}
 	a.printLine("The cluster serves again. Checking for unreadable collections; an interrupt stops only this check.")
-	return verifyCluster(ctx, cluster, "", acceptedLoss{time: a.startTime, shards: lostShards}, a.output)
+	return verifyCluster(ctx, cluster, "", a.output)
 }
 
 func announceHistory(

@@ -13,6 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -39,14 +40,14 @@ func newVerifyCommand() *cobra.Command {
 			})
 		}
 		return data.runWithCluster(ctx, func(cluster backup.Cluster) error {
-			return verifyCluster(ctx, cluster, tenantName, acceptedLoss{}, output)
+			return verifyCluster(ctx, cluster, tenantName, output)
 		})
 	}
 	return command
 }
 
 // verifyCluster checks every tenant if tenantName is empty.
-func verifyCluster(ctx context.Context, cluster backup.Cluster, tenantName string, loss acceptedLoss, output io.Writer) error {
+func verifyCluster(ctx context.Context, cluster backup.Cluster, tenantName string, output io.Writer) error {
 	tenants, names := tenant.NewClient(tenant.Config{Client: cluster.Log}), catalog.NewClient(cluster.Log)
 	defer tenants.Close()
 	if tenantName != "" {
@@ -54,8 +55,11 @@ func verifyCluster(ctx context.Context, cluster backup.Cluster, tenantName strin
 			return err
 		}
 	}
-	report, err := verify.CheckCluster(ctx, shardclient.NewClient(cluster.Log), cluster.Store,
-		func(reference collection.Reference) bool { return tenantName == "" || reference.Tenant == tenantName })
+	isHiddenByID := map[collection.ID]bool{}
+	report, err := verify.CheckCluster(ctx, shardclient.NewClient(cluster.Log), cluster.Store, func(info *shardproto.CollectionInfo) bool {
+		isHiddenByID[info.Reference.ID] = info.IsHidden
+		return tenantName == "" || info.Reference.Tenant == tenantName
+	})
 	for index, damage := range report.Damages {
 		// The ID identifies the collection if its name cannot be read.
 		reference := damage.Collection.Reference
@@ -66,7 +70,7 @@ func verifyCluster(ctx context.Context, cluster backup.Cluster, tenantName strin
 	}
 	var lost []verify.Damage
 	if err == nil {
-		lost, err = listLostCollections(ctx, cluster.Log, tenants, tenantName, loss)
+		lost, err = listLostCollections(ctx, cluster.Log, tenants, tenantName, isHiddenByID)
 	}
 	err = writeVerifyReport(output, &report, errors.Join(err, writeDamages(output, "LOST", lost)))
 	if len(lost) > 0 {

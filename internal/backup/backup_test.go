@@ -27,6 +27,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine/slottable"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -129,7 +130,7 @@ func (c *testCluster) restoreBackup(id backup.ID) *testCluster {
 }
 
 func (c *testCluster) checkCluster(store objectstore.Store) verify.Report {
-	report, err := verify.CheckCluster(c.t.Context(), shardclient.NewClient(c.backups.Log), store, func(collection.Reference) bool { return true })
+	report, err := verify.CheckCluster(c.t.Context(), shardclient.NewClient(c.backups.Log), store, func(*shardproto.CollectionInfo) bool { return true })
 	requireNoError(c.t, err)
 	return report
 }

@@ -110,7 +110,8 @@ type clusterImage struct {
 	slots        slottable.Table
 	incarnations map[uint64]bool
 	// omitted collections count as deleted.
-	omitted map[collection.ID]bool
+	omitted             map[collection.ID]bool
+	followsAcceptedLoss bool
 }
 
 // loadClusterImage loads a backup, and makes its checkpoints agree although they differ in time. What any
@@ -121,6 +122,7 @@ func loadClusterImage(ctx context.Context, store objectstore.Store, manifest *Ma
 		return nil, err
 	}
 	image := &clusterImage{slots: slots, shards: make([]*shardImage, len(manifest.Checkpoints)), incarnations: map[uint64]bool{}, omitted: map[collection.ID]bool{}}
+	image.followsAcceptedLoss = manifest.ID >= shardproto.HoldIDsPerHistory
 	loads, ctx := errgroup.WithContext(ctx)
 	loads.SetLimit(loadConcurrency)
 	for index, checkpoint := range manifest.Checkpoints {
@@ -259,6 +261,8 @@ func (c *clusterImage) IsCollectionHidden(id collection.ID) bool {
 func (c *clusterImage) HasCollection(id collection.ID) bool {
 	return c.selectShard(id).HasCollection(id)
 }
+
+func (c *clusterImage) FollowsAcceptedLoss() bool { return c.followsAcceptedLoss }
 
 func (c *clusterImage) selectShard(id collection.ID) *shardimage.Image {
 	return c.shards[c.slots.FindOwner(id)].collections

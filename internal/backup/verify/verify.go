@@ -69,7 +69,7 @@ func (r *Report) GetError() error {
 }
 
 // CheckCluster checks the collections of a running cluster for which isSelected is true.
-func CheckCluster(ctx context.Context, shards *shardclient.Client, store objectstore.Store, isSelected func(collection.Reference) bool) (total Report, _ error) {
+func CheckCluster(ctx context.Context, shards *shardclient.Client, store objectstore.Store, isSelected func(*shardproto.CollectionInfo) bool) (total Report, _ error) {
 	err := shards.VisitShards(ctx, func(shardID statemachine.ShardID, isNew func(collection.ID) bool) error {
 		var group []shardproto.CollectionInfo
 		for after, isLast := (collection.ID{}), false; !isLast; {
@@ -78,7 +78,7 @@ func CheckCluster(ctx context.Context, shards *shardclient.Client, store objects
 				return err
 			}
 			for _, info := range page {
-				if after = info.Reference.ID; isNew(after) && isSelected(info.Reference) {
+				if after = info.Reference.ID; isNew(after) && isSelected(&info) {
 					group = append(group, info)
 				}
 			}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -23,7 +22,11 @@ func StartHistory(
 	if err != nil {
 		return 0, err
 	}
-	maps.DeleteFunc(points, func(shard statemachine.ShardID, _ Point) bool { return isLossAccepted(shard) })
+	for shard, point := range points {
+		if isLossAccepted(shard) {
+			points[shard] = Point{VoidConfig: point.GetLastConfig()}
+		}
+	}
 	history++
 	if _, err := store.PutObjectIfMatch(ctx, formatHistoryKey(history), encodeRecord(0, points), ""); err != nil {
 		return 0, fmt.Errorf("create key=%q: %w", formatHistoryKey(history), err)

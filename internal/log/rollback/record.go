@@ -49,6 +49,16 @@ type Point struct {
 	Config raftgroup.Config
 	// LostEntry is the entry of a Receipt that the shard has skipped. Entry may belong to the log without it.
 	LostEntry raftgroup.Position `cbor:",omitzero"`
+	// VoidConfig is the last one of an earlier history. It is no evidence, and only names the disks that had replicas.
+	VoidConfig raftgroup.Config `cbor:",omitzero"`
+}
+
+// GetLastConfig returns Config, or VoidConfig if the shard has recorded nothing in its history.
+func (p Point) GetLastConfig() raftgroup.Config {
+	if len(p.Config.Members) == 0 {
+		return p.VoidConfig
+	}
+	return p.Config
 }
 
 // Points is the content of a record.
@@ -59,11 +69,13 @@ func (p Points) mergePoints(other Points) (isChanged bool) {
 	for shard, point := range other {
 		own := p[shard]
 		merged := Point{
-			Entry:     raftgroup.SelectLaterPosition(own.Entry, point.Entry),
-			Config:    raftgroup.SelectNewerConfig(own.Config, point.Config),
-			LostEntry: cmp.Or(own.LostEntry, point.LostEntry),
+			Entry:      raftgroup.SelectLaterPosition(own.Entry, point.Entry),
+			Config:     raftgroup.SelectNewerConfig(own.Config, point.Config),
+			LostEntry:  cmp.Or(own.LostEntry, point.LostEntry),
+			VoidConfig: raftgroup.SelectNewerConfig(own.VoidConfig, point.VoidConfig),
 		}
-		hasNewConfig := merged.Config.GetVersion() != own.Config.GetVersion()
+		hasNewConfig := merged.Config.GetVersion() != own.Config.GetVersion() ||
+			merged.VoidConfig.GetVersion() != own.VoidConfig.GetVersion()
 		if merged.Entry != own.Entry || hasNewConfig || merged.LostEntry != own.LostEntry {
 			p[shard], isChanged = merged, true
 		}

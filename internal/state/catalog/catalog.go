@@ -12,6 +12,7 @@
 //     only after the data shard has it, and reports a name as absent only after the data shard has
 //     deleted it, whichever client recorded the intent. The exception is a listing whose data shard accepts
 //     no command, so a data shard's "not found" needs ConfirmAbsence.
+//   - Only its intent creates a collection in a data shard, so a lost collection never returns empty (see loss.go).
 //   - Collection and database IDs are never reused. The data shard keeps tombstones, so a delayed
 //     creation cannot undo a deletion.
 //   - No write that begins after a deletion's answer is acknowledged and then deleted by it.

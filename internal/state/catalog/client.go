@@ -115,15 +115,17 @@ func (c *Client) GetCollectionByID(ctx context.Context, owner *tenant.Tenant, da
 func (c *Client) findCollection(ctx context.Context, owner *tenant.Tenant, database string, selector Collection) (Collection, error) {
 	arguments := newRequest(owner, database)
 	arguments.Collection = selector
-	for {
+	for missingID := (collection.ID{}); ; {
 		result, err := c.lookUpCollection(ctx, readCollection, *arguments)
 		if err != nil {
 			return Collection{}, err
 		}
 		// After a concurrent deletion the name may already belong to another collection: read again.
-		if isAnyDeleted, err := c.completeCollections(ctx, arguments, &result); err != nil || !isAnyDeleted {
+		isMissing, err := c.completeCollections(ctx, arguments, &result)
+		if err != nil || !isMissing || result.Collections[0].ID == missingID {
 			return result.Collections[0], err
 		}
+		missingID = result.Collections[0].ID
 	}
 }
 
@@ -198,29 +200,17 @@ func (c *Client) Reset(ctx context.Context, tenants *tenant.Client) error {
 	return errcode.Errorf(errcode.UnknownOutcome, "reset is incomplete: %v", err)
 }
 
-// ConfirmAbsence returns nil if the catalog lacks a collection that its data shard has not found. Otherwise it returns
-// errcode.Unavailable, because a listing may have revealed the ID of that unfinished creation.
-func (c *Client) ConfirmAbsence(ctx context.Context, owner *tenant.Tenant, database string, id collection.ID) error {
-	arguments := newRequest(owner, database)
-	arguments.Collection.ID, arguments.MaxReplyBytes = id, 1 // The reply needs no attributes.
-	result, err := sendRequest(ctx, c.log.Read, c.selectShard(owner.Name), readCollection, arguments)
-	if err != nil || result.ErrorCode == errcode.NotFound {
-		return err
-	}
-	return errcode.Errorf(errcode.Unavailable, "the creation of collection [%s] has not reached shard=%d yet; retry the request", id, c.data.SelectShard(id))
-}
-
 // completeCollections is describeCollections and then finishCreations.
-func (c *Client) completeCollections(ctx context.Context, arguments *request, result *reply) (isAnyDeleted bool, err error) {
+func (c *Client) completeCollections(ctx context.Context, arguments *request, result *reply) (isAnyMissing bool, err error) {
 	missing, err := c.describeCollections(ctx, arguments, result)
-	if err != nil {
+	if err != nil || len(missing) == 0 {
 		return false, err
 	}
-	return c.finishCreations(ctx, arguments, result, missing)
+	return true, c.finishCreations(ctx, arguments.Tenant, missing)
 }
 
 // describeCollections sets the dimensions of result.Collections, and returns those that their data shards lack.
-func (c *Client) describeCollections(ctx context.Context, arguments *request, result *reply) (missing []*Collection, err error) {
+func (c *Client) describeCollections(ctx context.Context, arguments *request, result *reply) (missing []collection.ID, err error) {
 	var uncached []*Collection
 	var references []collection.Reference
 	for index := range result.Collections {
@@ -242,24 +232,10 @@ func (c *Client) describeCollections(ctx context.Context, arguments *request, re
 		described.Dimension = description.Dimension
 		c.dimensions.storeDimension(described.ID, described.Dimension)
 		if !description.Exists {
-			missing = append(missing, described)
+			missing = append(missing, described.ID)
 		}
 	}
 	return missing, nil
-}
-
-// finishCreations creates the missing elements of result.Collections in their data shards.
-// It reports whether one of them was deleted after the catalog was read.
-func (c *Client) finishCreations(ctx context.Context, arguments *request, result *reply, missing []*Collection) (isAnyDeleted bool, err error) {
-	database := Database{ID: result.DatabaseID, Name: arguments.Database}
-	for _, created := range missing {
-		exists, err := c.createInDataShard(ctx, arguments.Tenant, database, created, result.NextIntent)
-		if err != nil {
-			return false, newIncompleteError(false, err)
-		}
-		isAnyDeleted = isAnyDeleted || !exists
-	}
-	return isAnyDeleted, nil
 }
 
 func newRequest(owner *tenant.Tenant, database string) *request {

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -50,19 +51,23 @@ func (c *Client) deleteCollection(
 
 // DeleteDatabase deletes a database and its collections permanently, also those in its recycle bin.
 func (c *Client) DeleteDatabase(ctx context.Context, owner *tenant.Tenant, name string) error {
-	return c.deleteDatabase(ctx, owner, name, 0)
+	return c.deleteDatabase(ctx, owner, Database{Name: name}, 0)
 }
 
 // RecycleDatabase moves a database to the recycle bin.
 func (c *Client) RecycleDatabase(ctx context.Context, owner *tenant.Tenant, name string) error {
-	return c.deleteDatabase(ctx, owner, name, time.Now().Unix())
+	return c.deleteDatabase(ctx, owner, Database{Name: name}, time.Now().Unix())
 }
 
-func (c *Client) deleteDatabase(ctx context.Context, owner *tenant.Tenant, name string, deletedAt int64) error {
+// deleteDatabase does nothing if target has an ID, and its name belongs to another database.
+func (c *Client) deleteDatabase(ctx context.Context, owner *tenant.Tenant, target Database, deletedAt int64) error {
 	return deletelock.RunDeletion(ctx, func(ctx context.Context, lockTimeout time.Duration) error {
-		arguments := newRequest(owner, name)
+		arguments := newRequest(owner, target.Name)
 		arguments.DeletedAt = deletedAt
 		found, err := c.sendRead(ctx, readDatabase, arguments)
+		if err == nil && target.ID != (collection.DatabaseID{}) && target.ID != found.DatabaseID {
+			return nil
+		}
 		if err == nil {
 			arguments.LockedID, arguments.Epoch = found.DatabaseID, found.Epoch
 			err = c.data.AcquireLockInAllSlots(ctx, arguments.createLock(lockTimeout))

@@ -49,6 +49,8 @@ type Deletions interface {
 	// IsCollectionHidden is false for a collection that is hidden only with its database.
 	IsCollectionHidden(id collection.ID) bool
 	HasCollection(id collection.ID) bool
+	// FollowsAcceptedLoss is true if a collection that its data shard lacks may be lost, instead of new.
+	FollowsAcceptedLoss() bool
 }
 
 // ListDeletedTenants returns the names of the deleted tenants that still have a database outside the bin in
@@ -105,7 +107,8 @@ func (i *Image) ApplyDeletions(shardID statemachine.ShardID, deletions Deletions
 		if origin.IsRestored && deletions.HasCollection(origin.Source) {
 			spec.Source = origin.Source
 		}
-		lacksRecords := spec.Source != origin.Source && !deletions.HasCollection(id)
+		mayBeLost := deletions.FollowsAcceptedLoss() && spec.Source == collection.ID{}
+		lacksRecords := (spec.Source != origin.Source || mayBeLost) && !deletions.HasCollection(id)
 		switch {
 		case database.isDeleted && recycled == nil:
 		case !lacksRecords && !deletions.IsCollectionDeleted(&spec.CollectionSpec):

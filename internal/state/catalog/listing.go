@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -98,28 +97,6 @@ func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, data
 	}
 }
 
-// VisitCollections visits the collections of all databases of a tenant, without a request to their data shards.
-func (c *Client) VisitCollections(
-	ctx context.Context, owner *tenant.Tenant, visit func(reference collection.Reference, name string) error,
-) error {
-	databases, err := c.ListDatabases(ctx, owner, 0, -1)
-	for _, database := range databases {
-		pages := newListing(newRequest(owner, database.Name), 0, -1)
-		for result := (reply{IsIncomplete: true}); err == nil && result.IsIncomplete; {
-			result, err = c.sendLargeRead(ctx, readCollectionPage, &pages.next)
-			for index := 0; err == nil && index < len(result.Collections); index++ {
-				listed := &result.Collections[index]
-				pages.next.AfterName = listed.Name
-				err = visit(collection.Reference{Tenant: owner.Name, Database: database.Name, ID: listed.ID}, listed.Name)
-			}
-		}
-		if errcode.GetCode(err) == errcode.NotFound {
-			err = nil // The database was deleted meanwhile.
-		}
-	}
-	return err
-}
-
 // describePage is completeCollections, except that a collection stays in the page if its creation cannot be finished now.
 // The catalog has committed it, so it is counted and its name is in use. See ConfirmAbsence.
 func (c *Client) describePage(ctx context.Context, pages *listing, page *reply) error {
@@ -127,8 +104,7 @@ func (c *Client) describePage(ctx context.Context, pages *listing, page *reply) 
 	if len(missing) > 0 && !pages.hasCreationFailed {
 		ctx, cancel := context.WithTimeout(ctx, listedCreationTimeout)
 		defer cancel()
-		_, creationErr := c.finishCreations(ctx, &pages.next, page, missing)
-		pages.hasCreationFailed = creationErr != nil
+		pages.hasCreationFailed = c.finishCreations(ctx, pages.next.Tenant, missing) != nil
 	}
 	return err
 }

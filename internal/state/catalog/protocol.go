@@ -50,6 +50,7 @@ const (
 	readRecycledPage
 	readForkCount
 	readReplacementMark
+	readLostDeletions
 )
 
 func getCommandVersion(kind statemachine.Kind) version.Version {
@@ -88,6 +89,8 @@ type request struct {
 	// StartIntent and EndIntent are the half-open range of readIntents. StartIntent is also that of commandRestorePage.
 	StartIntent intentSequence `cbor:"12,keyasint,omitempty"`
 	EndIntent   intentSequence `cbor:"13,keyasint,omitempty"`
+	// SelectedIDs, if not empty, limits readIntents to those collections. It has the databases of readLostDeletions.
+	SelectedIDs map[[16]byte]bool `cbor:"40,keyasint,omitempty"`
 	// LockedID is the collection or database that a deletion has locked with Epoch, or zero if it found none.
 	LockedID [16]byte         `cbor:"14,keyasint,omitzero"`
 	Epoch    deletelock.Epoch `cbor:"15,keyasint,omitempty"`

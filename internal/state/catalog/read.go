@@ -68,6 +68,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		m.fillBinPage(first, &arguments, &result, func(*binEntry) bool { return true })
 	case readRecycledPage:
 		return m.readSourcePage(&arguments, result)
+	case readLostDeletions:
+		result.Intents = m.listLostDeletions(&arguments)
 	case readIntents:
 		result.IsBinCommandDue = m.isBinCommandDue(query)
 		result.HasExpiredResults = m.hasExpiredResults(query.Time)
@@ -75,7 +77,9 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 			if sequence >= arguments.EndIntent || len(result.Intents) >= arguments.Limit {
 				return false
 			}
-			result.Intents = append(result.Intents, unfinished)
+			if len(arguments.SelectedIDs) == 0 || arguments.SelectedIDs[unfinished.CollectionID] {
+				result.Intents = append(result.Intents, unfinished)
+			}
 			return true
 		})
 	default:

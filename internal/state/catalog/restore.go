@@ -205,7 +205,7 @@ func (m *machine) readSourcePage(arguments *request, result reply) (statemachine
 		return statemachine.Reply{}, errcode.Errorf(errcode.NotFound,
 			"database_id=%s is not in the recycle bin", arguments.DatabaseID)
 	}
-	result.Intents = m.selectIntentsOf(source)
+	result.Intents, result.Databases = m.selectIntentsOf(source), []Database{m.databases[source.DatabaseID].Database}
 	return m.readEntryPage(m.databases[source.DatabaseID], arguments, result)
 }
 

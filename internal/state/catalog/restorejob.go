@@ -82,16 +82,25 @@ func (c *Client) forkPage(ctx context.Context, running *intent, command *request
 	return nil
 }
 
+// visitTenantBin visits the pages of all bin entries of a tenant.
+func (c *Client) visitTenantBin(ctx context.Context, owner *tenant.Tenant, visit func(page *reply) error) error {
+	selector := newRequest(owner, "")
+	selector.Limit, selector.MaxReplyBytes = -1, maxSmallMessageBytes
+	for {
+		page, err := c.sendRead(ctx, readTenantBinPage, selector)
+		if err == nil {
+			err = visit(&page)
+		}
+		if selector.BinEntry = page.NextBinEntry; err != nil || selector.BinEntry == nil {
+			return err
+		}
+	}
+}
+
 // restoreTenantData is the tenant.RestoreDataFunc.
 func restoreTenantData(ctx context.Context, log statemachine.Client, restored *tenant.BinEntry) error {
 	client := newIntentClient(log)
-	selector := newRequest(restored.Tenant, "")
-	selector.Limit, selector.MaxReplyBytes = -1, maxSmallMessageBytes
-	for hasPage := true; hasPage; hasPage = selector.BinEntry != nil {
-		page, err := client.sendRead(ctx, readTenantBinPage, selector)
-		if err != nil {
-			return err
-		}
+	err := client.visitTenantBin(ctx, restored.Tenant, func(page *reply) error {
 		var imports errgroup.Group
 		imports.SetLimit(importConcurrency)
 		for _, source := range page.BinEntries {
@@ -99,12 +108,11 @@ func restoreTenantData(ctx context.Context, log statemachine.Client, restored *t
 			source.DeleteTime -= page.Time
 			imports.Go(func() error { return client.importBinEntry(ctx, restored, source) })
 		}
-		if err := imports.Wait(); err != nil {
-			return err
-		}
-		selector.BinEntry = page.NextBinEntry
+		return imports.Wait()
+	})
+	if err == nil {
+		_, err = client.proposeCommand(ctx, commandAbortDeletions, newRequest(restored.Successor, ""))
 	}
-	_, err := client.proposeCommand(ctx, commandAbortDeletions, newRequest(restored.Successor, ""))
 	return err
 }
 

@@ -222,7 +222,8 @@ func (c *controller) finishSurvey(
 		repairs[shardID].FoundingShardCount = c.log.GetShardCount()
 		_ = c.shards.AssignSlots(ctx, shardID, *repairs[shardID]) // The next survey repeats it.
 	})
-	if len(statuses) == shardCount && len(repairs) == 0 && repeatDatabaseDeletions(ctx, c.shards, shardCount) == nil {
+	if len(statuses) == shardCount && len(repairs) == 0 && c.repairedHistory < growth.History &&
+		repeatDatabaseDeletions(ctx, c.log, shardCount) == nil {
 		c.repairedHistory = growth.History
 	}
 	// A lost shard must exist again, to answer PrepareHistory and to delete its blobs.

@@ -9,7 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/slottable"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -81,26 +83,38 @@ func recoverMoves(
 	return nil
 }
 
-// repeatDatabaseDeletions completes each deletion that some shards have lost and others have kept. Otherwise the
-// database would accept writes until a slot move spreads its deletion.
-func repeatDatabaseDeletions(ctx context.Context, shards *shardclient.Client, shardCount int) error {
+// repeatDatabaseDeletions completes each deletion that some shards or a catalog have lost, and other shards have kept.
+// Otherwise the database would stay listed, and accept writes until a slot move spreads its deletion.
+func repeatDatabaseDeletions(ctx context.Context, log statemachine.Client, shardCount int) error {
 	const collector = 1
-	for _, isCollecting := range []bool{true, false} {
+	callEachShard := func(first statemachine.ShardID, last int, call func(context.Context, statemachine.ShardID) error) error {
 		var calls errgroup.Group
 		calls.SetLimit(requestConcurrency)
-		for other := statemachine.ShardID(collector + 1); int(other) <= shardCount; other++ {
+		for shardID := first; int(shardID) <= last; shardID++ {
 			calls.Go(func() error {
 				ctx, cancel := statemachine.LimitDeadline(ctx)
 				defer cancel()
-				if isCollecting {
-					return shards.CopyDatabaseDeletions(ctx, other, collector)
-				}
-				return shards.CopyDatabaseDeletions(ctx, collector, other)
+				return call(ctx, shardID)
 			})
 		}
-		if err := calls.Wait(); err != nil {
-			return err
-		}
+		return calls.Wait()
 	}
-	return nil
+	shards := shardclient.NewClient(log)
+	err := callEachShard(collector+1, shardCount, func(ctx context.Context, other statemachine.ShardID) error {
+		return shards.CopyDatabaseDeletions(ctx, other, collector)
+	})
+	if err != nil {
+		return err
+	}
+	marks, err := shards.ReadDatabaseMarks(ctx, collector, &shardproto.DatabaseDigest{})
+	if err != nil {
+		return err
+	}
+	return callEachShard(collector, shardCount, func(ctx context.Context, shardID statemachine.ShardID) error {
+		err := shards.CopyDatabaseDeletions(ctx, collector, shardID)
+		if hasCatalog := int(shardID) <= log.GetShardCount(); err == nil && hasCatalog {
+			err = catalog.RepeatDatabaseDeletions(ctx, log, shardID, &marks)
+		}
+		return err
+	})
 }

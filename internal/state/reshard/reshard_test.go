@@ -112,9 +112,6 @@ func TestRepairGivesEachSlotToTheShardThatStillHasIt(t *testing.T) {
 			}
 			break
 		}
-		if lostSlots, err := shardclient.NewClient(log).ListLostSlots(t.Context()); err != nil || (len(lostSlots) == 0) != test.isKept {
-			t.Errorf("%+v: lost_slots=%v; error=%v", test, lostSlots, err)
-		}
 		found, err := shardclient.NewClient(log).DescribeCollections(t.Context(), []collection.Reference{{}})
 		if requireNoError(t, err); found[0].Exists != test.isKept {
 			t.Errorf("%+v: description=%+v", test, found[0])

@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -28,9 +29,14 @@ func (m *Machine) ForkCollections(specs []shardproto.ForkSpec, now statemachine.
 // forkCollection copies no record: the fork refers to the blobs and the log entries of its source. The entries and the
 // batches keep their times, so rows that were deleted before the fork leave both collections on time.
 //
-// The catalog executes a fork before it deletes the source. A missing source therefore never got its creation.
+// The catalog executes a fork before it deletes the source. A missing source therefore never got its creation,
+// unless an accepted loss has removed it. The fork is then lost too.
 func (m *Machine) forkCollection(spec *shardproto.ForkSpec, now statemachine.Time) {
 	source := m.registry.FindCollection(spec.Source)
+	if source == nil && spec.Source != (collection.ID{}) && m.blobs.GetHistory() > 0 {
+		m.registry.Locks.RemoveLock(deletelock.Target{ID: spec.Reference.ID})
+		return
+	}
 	if source == nil {
 		m.registry.InsertFork(spec, nil, now)
 		return

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -172,21 +171,6 @@ func (c *Client) ReadCurrentTable(ctx context.Context) (slottable.Table, error) 
 	table := slices.Concat(slices.Collect(maps.Values(runsByShard))...)
 	slices.SortFunc(table, func(left, right slottable.Run) int { return cmp.Compare(left.Start, right.Start) })
 	return table, err
-}
-
-// ListLostSlots returns the age of the latest shardproto.SlotLoss of each slot that has one.
-func (c *Client) ListLostSlots(ctx context.Context) (map[collection.HashSlot]time.Duration, error) {
-	ages := map[collection.HashSlot]time.Duration{}
-	err := c.VisitShards(ctx, func(shardID statemachine.ShardID, _ func(collection.ID) bool) error {
-		status, err := c.ReadSlots(ctx, shardID)
-		for _, loss := range status.Losses {
-			for slot := loss.Slots.Start; slot < loss.Slots.End; slot++ {
-				ages[slot] = min(cmp.Or(ages[slot], loss.Age), loss.Age)
-			}
-		}
-		return err
-	})
-	return ages, err
 }
 
 // VisitShards calls visit for one shard at a time, until each slot has stayed in some shard throughout a call. So it

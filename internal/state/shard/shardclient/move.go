@@ -76,11 +76,17 @@ func (c *Client) CopyDatabaseDeletions(ctx context.Context, source, target state
 	return err
 }
 
+// ReadDatabaseMarks returns the deleted and hidden databases of source that a shard with digest may lack.
+func (c *Client) ReadDatabaseMarks(
+	ctx context.Context, source statemachine.ShardID, digest *shardproto.DatabaseDigest,
+) (shardproto.DatabaseMarks, error) {
+	return shardproto.CallControl[shardproto.DatabaseMarks](ctx, c.log.ReadBulkHint, source, shardproto.ReadDatabaseMarks, digest)
+}
+
 func (c *Client) copyDatabaseMarks(
 	ctx context.Context, source, target statemachine.ShardID, digest *shardproto.DatabaseDigest,
 ) (hasCopied bool, _ error) {
-	marks, err := shardproto.CallControl[shardproto.DatabaseMarks](
-		ctx, c.log.ReadBulkHint, source, shardproto.ReadDatabaseMarks, digest)
+	marks, err := c.ReadDatabaseMarks(ctx, source, digest)
 	var pages []shardproto.DatabaseMarks
 	for deleted := range slices.Chunk(marks.Deleted, maxMergedDatabaseCount) {
 		pages = append(pages, shardproto.DatabaseMarks{Deleted: deleted})

@@ -110,15 +110,8 @@ type SlotStatus struct {
 	Move *Move `cbor:",omitempty"`
 	// InstalledSequences has the move of each source whose copy awaits an Assignment.
 	InstalledSequences map[statemachine.ShardID]MoveSequence `cbor:",omitempty"`
-	Losses             []SlotLoss                            `cbor:",omitempty"`
 	// History is the latest that the shard has started.
 	History statemachine.HistoryNumber `cbor:",omitempty"`
-}
-
-// SlotLoss says that a shard got slots without their collections, Age ago, because an accepted loss included the copy.
-type SlotLoss struct {
-	Slots slottable.Range
-	Age   time.Duration
 }
 
 // HasLostMove reports whether a move of an earlier history is not running in its source. s may be nil.

@@ -20,7 +20,6 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -47,8 +46,6 @@ type storedState struct {
 	Move               *shardproto.Move        `cbor:",omitempty"`
 	// Releases includes those of the last returnDelay.
 	Releases []timedRange `cbor:",omitempty"`
-	// Losses are the slots that the shard has got without their state.
-	Losses []timedRange `cbor:",omitempty"`
 	// Copies and DecidedSequences are keyed by the source.
 	Copies           map[statemachine.ShardID]*Copy                   `cbor:",omitempty"`
 	DecidedSequences map[statemachine.ShardID]shardproto.MoveSequence `cbor:",omitempty"`
@@ -99,9 +96,6 @@ func (t *Table) GetStatus(now statemachine.Time) shardproto.SlotStatus {
 		sequences[source] = installed.Transfer.Sequence
 	}
 	status := shardproto.SlotStatus{Ownership: t.GetOwnership(), Move: t.state.Move, InstalledSequences: sequences}
-	for _, lost := range t.state.Losses {
-		status.Losses = append(status.Losses, shardproto.SlotLoss{Slots: lost.Slots, Age: time.Duration(now - lost.Time)})
-	}
 	return status
 }
 
@@ -282,12 +276,6 @@ func (t *Table) AssignSlots(
 		}
 		if installed.Transfer.Sequence <= t.state.DecidedSequences[source] {
 			delete(t.state.Copies, source)
-		}
-	}
-	for _, run := range newer {
-		hasCopy := slices.ContainsFunc(activated, func(installed *Copy) bool { return installed.isActivatedBy(run) })
-		if run.Owner == t.shardID && table.FindRun(run.Start).Owner != t.shardID && !hasCopy {
-			t.state.Losses = append(t.state.Losses, timedRange{run.GetRange(), now})
 		}
 	}
 	t.storeTable(merged, assignment.FoundingShardCount)

@@ -1,0 +1,169 @@
+package catalog
+
+// A data shard lacks a collection of the catalog for one of three reasons:
+//
+//   - Its intent is unfinished. A reader then executes that.
+//   - It was deleted after the catalog was read. A second read of the catalog then lacks it.
+//   - An accepted loss has removed it. It is lost: it keeps its name until it is deleted, and requests for its records fail.
+
+import (
+	"context"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/tenant"
+)
+
+// finishCreations executes the unfinished intents that create the collections ids.
+func (c *Client) finishCreations(ctx context.Context, tenantName string, ids []collection.ID) error {
+	arguments := &request{EndIntent: ^intentSequence(0), Limit: resumeBatchSize, SelectedIDs: map[[16]byte]bool{}}
+	for _, id := range ids {
+		arguments.SelectedIDs[id] = true
+	}
+	for {
+		page, err := sendRequest(ctx, c.log.Read, c.selectShard(tenantName), readIntents, arguments)
+		for _, unfinished := range page.Intents {
+			isCreation := unfinished.Kind == intentCreateCollection || unfinished.Kind == intentForkCollection
+			// A leader of 52382ff ignores SelectedIDs.
+			if isCreation && arguments.SelectedIDs[unfinished.CollectionID] {
+				if err := c.executeIntent(ctx, unfinished); err != nil {
+					return newIncompleteError(false, err)
+				}
+			}
+			arguments.StartIntent = unfinished.Sequence + 1
+		}
+		if err != nil || len(page.Intents) < arguments.Limit {
+			return err
+		}
+	}
+}
+
+// ConfirmAbsence returns nil if the catalog lacks a collection that its data shard has not found. Otherwise it returns
+// errcode.Unavailable: the collection is lost, or a listing has revealed the ID of its unfinished creation.
+func (c *Client) ConfirmAbsence(ctx context.Context, owner *tenant.Tenant, database string, id collection.ID) error {
+	arguments := newRequest(owner, database)
+	arguments.Collection.ID, arguments.MaxReplyBytes = id, 1 // The reply needs no attributes.
+	isInCatalog := func() (bool, error) {
+		result, err := sendRequest(ctx, c.log.Read, c.selectShard(owner.Name), readCollection, arguments)
+		return err == nil && result.ErrorCode != errcode.NotFound, err
+	}
+	if exists, err := isInCatalog(); !exists {
+		return err
+	}
+	creationContext, cancel := context.WithTimeout(ctx, listedCreationTimeout)
+	defer cancel()
+	listed := ListedCollection{Reference: collection.Reference{Tenant: owner.Name, ID: id}}
+	if isMissing, err := c.isMissingAfterCreation(creationContext, listed); err != nil || !isMissing {
+		return errcode.Errorf(errcode.Unavailable,
+			"the creation of collection [%s] has not reached shard=%d yet; retry the request", id, c.data.SelectShard(id))
+	}
+	if exists, err := isInCatalog(); !exists {
+		return err
+	}
+	return errcode.Errorf(errcode.Unavailable,
+		"the records of collection [%s] were lost in a rollback; restore it from a backup, or delete it", id)
+}
+
+// ListedCollection is a collection as the catalog has it.
+type ListedCollection struct {
+	Reference      collection.Reference
+	Name           string
+	IsInRecycleBin bool
+}
+
+func (c *Client) isMissingAfterCreation(ctx context.Context, listed ListedCollection) (bool, error) {
+	if err := c.finishCreations(ctx, listed.Reference.Tenant, []collection.ID{listed.Reference.ID}); err != nil {
+		return false, err
+	}
+	found, err := c.data.FindCollection(ctx, listed.Reference.ID)
+	return found == nil || found.IsHidden && !listed.IsInRecycleBin, err
+}
+
+// ListLostCollections returns the lost collections of a tenant, which may be in the recycle bin itself. isKnown
+// spares the request for a collection that the caller has seen in its data shard.
+func (c *Client) ListLostCollections(
+	ctx context.Context, owner *tenant.Tenant, isKnown func(ListedCollection) bool,
+) (lost []ListedCollection, _ error) {
+	missing := map[ListedCollection]bool{}
+	err := c.visitCollections(ctx, owner, func(listed ListedCollection) error {
+		if isKnown(listed) {
+			return nil
+		}
+		isMissing, err := c.isMissingAfterCreation(ctx, listed)
+		if isMissing {
+			missing[listed] = true
+		}
+		return err
+	})
+	if err != nil || len(missing) == 0 {
+		return nil, err
+	}
+	err = c.visitCollections(ctx, owner, func(listed ListedCollection) error {
+		if missing[listed] {
+			lost = append(lost, listed)
+		}
+		return nil
+	})
+	return lost, err
+}
+
+// visitCollections includes the recycle bin. It skips a database that is deleted or purged meanwhile.
+func (c *Client) visitCollections(ctx context.Context, owner *tenant.Tenant, visit func(ListedCollection) error) error {
+	databases, err := c.ListDatabases(ctx, owner, 0, -1)
+	if ignoreNotFound(err) != nil {
+		return err
+	}
+	for _, database := range databases {
+		if err := c.visitDatabase(ctx, newRequest(owner, database.Name), false, visit); err != nil {
+			return err
+		}
+	}
+	err = c.visitTenantBin(ctx, owner, func(page *reply) error {
+		for _, recycled := range page.BinEntries {
+			arguments := newRequest(owner, "")
+			arguments.DatabaseID = recycled.DatabaseID
+			if err := c.visitDatabase(ctx, arguments, true, visit); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if errcode.GetCode(err) == errcode.VersionNotActive {
+		return nil // The cluster has no recycle bin yet.
+	}
+	return err
+}
+
+func (c *Client) visitDatabase(ctx context.Context, arguments *request, isInRecycleBin bool, visit func(ListedCollection) error) error {
+	kind := readCollectionPage
+	if isInRecycleBin {
+		kind = readRecycledPage
+	}
+	arguments.Limit, arguments.MaxReplyBytes = -1, listingPageBytes
+	for {
+		page, err := c.sendRead(ctx, kind, arguments)
+		if err != nil {
+			return ignoreNotFound(err)
+		}
+		reference := collection.Reference{Tenant: arguments.Tenant, Database: arguments.Database}
+		if isInRecycleBin {
+			reference.Database = page.Databases[0].Name
+		}
+		for _, listed := range page.Collections {
+			reference.ID, arguments.AfterName = listed.ID, listed.Name
+			if err := visit(ListedCollection{reference, listed.Name, isInRecycleBin}); err != nil {
+				return err
+			}
+		}
+		if !page.IsIncomplete {
+			return nil
+		}
+	}
+}
+
+func ignoreNotFound(err error) error {
+	if errcode.GetCode(err) == errcode.NotFound {
+		return nil
+	}
+	return err
+}
