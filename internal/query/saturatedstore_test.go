@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
@@ -43,5 +45,51 @@ func TestHedgeOfALargePartitionNeedsACopy(t *testing.T) {
 				t.Errorf("coordinator=%s: error=%v, expected %v", node.address, err, errNoOtherNode)
 			}
 		}
+	})
+}
+
+func TestBurstOnAWakingCollectionOfOneSliceIsAnswered(t *testing.T) {
+	options := partitionedOptions
+	options.nodeCount = 1
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createCollection("tenant", 4)
+		cluster.growUntilSplit(model, 2, func() {})
+		cluster.truncateLog()
+		cluster.waitUntilMoved(model)
+		cluster.restartNodes()
+		cluster.interceptFetch.Store(createDelay(500 * time.Millisecond))
+		var searches errgroup.Group
+		for range scatterCapacity + maxScatterQueueLength {
+			searches.Go(func() error {
+				request := SearchRequest{Collection: model.reference, Vectors: [][]float32{{1, 2, 3, 4}}, ResultCount: 3}
+				return cluster.nodes[0].Search(t.Context(), &request, &Result{})
+			})
+		}
+		requireNoError(t, searches.Wait())
+	})
+}
+
+func TestBackfilledCollectionsWaitForTheirLoadsBehindASlowStore(t *testing.T) {
+	options := clusterOptions{nodeCount: 1, query: Config{MaxLoadCount: 2}}
+	options.shard.FlushAge = time.Minute // The deltas are not merged for an hour.
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		models := []*modelCollection{cluster.createCollection("tenant", 512), cluster.createCollection("tenant", 512)}
+		for range 2 {
+			for _, model := range models {
+				model.insertRows(1200)
+			}
+			time.Sleep(time.Minute)
+			cluster.truncateLog()
+		}
+		cluster.restartNodes()
+		cluster.interceptFetch.Store(createDelay(2 * time.Second))
+		var counts errgroup.Group
+		for _, model := range models {
+			counts.Go(func() error {
+				_, _, err := cluster.nodes[0].Count(t.Context(), model.reference)
+				return err
+			})
+		}
+		requireNoError(t, counts.Wait())
 	})
 }

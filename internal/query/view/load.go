@@ -20,6 +20,8 @@ const (
 	maxLoadCostDivisor = 8
 	loadQueueFactor    = 8
 	loadQueueTimeout   = time.Second
+	// A view is also large if its deltas and small segments exceed maxSmallLoadBytes, as after a backfill.
+	maxSmallLoadBytes = 4 << 20
 	// maxLargeLoadQueueLength holds the partitions of the largest collection four times for one tenant.
 	maxLargeLoadQueueLength = 8192
 	// loadTimeout ends a load that makes no progress. A load outlives the request that started it, so that a
@@ -97,7 +99,9 @@ func (v *View) admitPrefetch(manifest *collection.Manifest, priority loadPriorit
 	cache, segments := v.cache, manifest.SelectSegments(v.key.Hashes)
 	isLarge := hasLargeSegment(segments)
 	// While queries wait for loads, a hedge would load their collections twice, and a prefetch would delay them.
-	if (isLarge && priority == priorityHedge) || (!isLarge && cache.loadLimiters[TierCold].HasWaiters()) {
+	hasWaiters := cache.loadLimiters[TierCold].HasWaiters() ||
+		estimateMemoryBytes(segments) > maxSmallLoadBytes && cache.largeLoadLimiters[TierCold].HasWaiters()
+	if (isLarge && priority == priorityHedge) || (!isLarge && hasWaiters) {
 		return false
 	}
 	cache.mutex.Lock()
@@ -229,7 +233,7 @@ func (v *View) applyNow(ctx context.Context, rows *table.Table, manifest *collec
 	sizeBytes := estimateMemoryBytes(segments)
 	cost := 1 + min(int(sizeBytes/loadUnitBytes), config.MaxLoadCount/maxLoadCostDivisor)
 	limiter := v.cache.loadLimiters[tier]
-	if v.key.Hashes.Bits > 0 || hasLargeSegment(segments) {
+	if v.key.Hashes.Bits > 0 || hasLargeSegment(segments) || sizeBytes > maxSmallLoadBytes {
 		limiter = v.cache.largeLoadLimiters[tier]
 	}
 	release, err := limiter.AcquireCapacity(ctx, v.key.Collection.Tenant, cost)
