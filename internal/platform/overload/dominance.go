@@ -1,9 +1,13 @@
 package overload
 
-import "time"
+import (
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 const (
-	// A tenant may always have minDominantBudgetCount budgets of requests in progress.
+	// A tenant may have minDominantBudgetCount budgets of requests in progress, unless its backlog delays other tenants.
 	minDominantBudgetCount = 2
 	// A poll within maxIdlePollDelay has found a processor without a queue.
 	maxIdlePollDelay = 250 * time.Microsecond
@@ -12,21 +16,84 @@ const (
 	dominantCycleInterval = time.Millisecond
 	// dominantLimitStep doubles or halves the limit within 35 cycles.
 	dominantLimitStep = 1.02
+	// A tenant has a backlog if over one budget of its requests wait. It is large above a largeBacklogDivisor-th of the queue.
+	largeBacklogDivisor = 3
+	// Beside a large backlog, a standing queue cuts the delay of the other tenants only to maxMinorityDelay.
+	maxMinorityDelay = 4 * maxStandingDelay
+	// sharingTimeout is how long a node counts as shared after the requests of two tenants.
+	sharingTimeout = time.Second
 )
 
-// isDominantLocked reports whether owner is at the limit on one tenant's requests in progress, which applies in a standing
+// dominance is the part of a gate that keeps one tenant's overload from delaying the others.
+type dominance struct {
+	// dominantLimit is the number of requests in progress from which a tenant with a backlog is dominant.
+	dominantLimit float64
+	// hasDeferredTenant is set if a dominant tenant waits.
+	hasDeferredTenant bool
+	// largeBacklogTime is when a request last joined a large backlog.
+	largeBacklogTime time.Time
+
+	// isShared is set for sharingTimeout after two consecutive requests of different tenants.
+	lastTenantHash             uint64
+	hasTenantChanged, isShared bool
+	tenantChangeTime           time.Time
+}
+
+func (d *dominance) recordTenant(tenant string) {
+	if hash := xxhash.Sum64String(tenant); hash != d.lastTenantHash {
+		d.hasTenantChanged, d.lastTenantHash = d.lastTenantHash != 0, hash
+	}
+}
+
+func (g *gate) hasBacklogLocked(owner *account) bool { return len(owner.waiters) > g.cycleBudget }
+
+func (g *gate) hasLargeBacklogLocked(owner *account) bool {
+	return g.hasBacklogLocked(owner) && len(owner.waiters) > g.waiterCount/largeBacklogDivisor
+}
+
+// hasWaiterWithoutBacklogLocked reports whether the queue delays a tenant that does not cause it.
+func (g *gate) hasWaiterWithoutBacklogLocked() (isFound bool) {
+	g.waitingAccounts.Scan(func(owner *account) bool {
+		isFound = !g.hasBacklogLocked(owner)
+		return !isFound
+	})
+	return isFound
+}
+
+// isDominantLocked reports whether owner is at the limit on one tenant's requests in progress, which applies in a long
 // queue and beside another tenant. Its admitted requests would otherwise delay every step of the others'.
 func (g *gate) isDominantLocked(owner *account) bool {
-	return g.monitor.state == QueueStanding && owner.requestCount >= int(g.dominantLimit) && owner.requestCount < g.requestCount
+	return g.monitor.state > QueueShort && owner.requestCount >= int(g.dominantLimit) &&
+		(g.isShared || owner.requestCount < g.requestCount) &&
+		(owner.requestCount >= minDominantBudgetCount*g.cycleBudget || g.hasBacklogLocked(owner))
 }
 
 // adjustDominantLimitLocked settles where half of the polls find a processor without a queue. Requests that wait for a
-// slow log or object store use no CPU, so the limit grows until it admits them all.
-func (g *gate) adjustDominantLimitLocked(pollDelay time.Duration) {
-	if pollDelay > maxIdlePollDelay {
-		g.dominantLimit /= dominantLimitStep
-	} else if g.hasDeferredTenant {
+// slow log or object store use no CPU, so the limit grows until it admits them all. It precedes the renewal of the budget.
+func (g *gate) adjustDominantLimitLocked(now time.Time, isIdle bool) {
+	if g.hasTenantChanged {
+		g.hasTenantChanged, g.tenantChangeTime = false, now
+	}
+	g.isShared = now.Sub(g.tenantChangeTime) < sharingTimeout
+	switch usualLimit := float64(minDominantBudgetCount * g.cycleBudget); {
+	case g.monitor.state == QueueShort && isIdle:
+		g.dominantLimit = usualLimit + float64(g.requestCount)
+	case g.monitor.state == QueueShort:
+		g.dominantLimit = usualLimit
+	case !isIdle && g.remainingBudget <= 0 && g.hasWaiterWithoutBacklogLocked():
+		g.dominantLimit = max(g.dominantLimit/2, float64(g.cycleBudget/minBudgetDivisor))
+	case !isIdle && g.dominantLimit >= usualLimit:
+		g.dominantLimit = max(g.dominantLimit/dominantLimitStep, usualLimit)
+	case g.hasDeferredTenant:
 		g.dominantLimit *= dominantLimitStep
 	}
-	g.dominantLimit = max(g.dominantLimit, float64(minDominantBudgetCount*g.cycleBudget))
+	g.hasDeferredTenant = false
+}
+
+// getMaxDelayLocked returns the wait after which a standing queue refuses a request of owner.
+func (g *gate) getMaxDelayLocked(owner *account, now time.Time) time.Duration {
+	if now.Sub(g.largeBacklogTime) < maxMinorityDelay && !g.hasBacklogLocked(owner) {
+		return maxMinorityDelay
+	}
+	return maxStandingDelay
 }

@@ -15,8 +15,8 @@ const (
 	maxRequestCycle = 6 * time.Millisecond
 	maxBudgetFactor = 4
 	// More than targetBudgetCount budgets of requests in progress, forwarded ones included, queue behind each other. The
-	// budget then does not grow, and in an overload it falls to a minBudgetDivisor-th. That does not limit requests that
-	// wait for a disk or a peer, because an idle processor ends each cycle at once.
+	// budget then does not grow, and in an overload it falls to a minBudgetDivisor-th. That does not apply while most
+	// processors are idle: the requests then wait for a disk or a peer, and a long cycle is the wake-up of a thread.
 	targetBudgetCount, minBudgetDivisor = 6, 6
 	// maxUnmeasuredCycle is the time after which a half-used budget is renewed without waiting for a poll.
 	maxUnmeasuredCycle = 50 * time.Millisecond
@@ -36,18 +36,16 @@ const (
 // An account's usage is its admissions in the current dispatch, so tenants that exceed their share alternate.
 type gate struct {
 	fairQueue
+	dominance
 	controller                   *Controller
 	waitForPoll                  func()
+	areProcessorsIdle            func() bool
 	cycleBudget, maxRequestCount int
 
 	remainingBudget, requestCount int
 	cycleStartTime                time.Time
 	// isCycling is set while runCycles runs, which it does at least while a request waits.
 	isCycling bool
-	// hasDeferredTenant is set if a dominant tenant waits.
-	hasDeferredTenant bool
-	// dominantLimit is the number of requests in progress from which a tenant can be dominant.
-	dominantLimit float64
 	// budgetRequested ends a blockedCycleInterval, which would otherwise limit the rate of all other tenants.
 	budgetRequested chan struct{}
 	// arrivals holds the waiters in order of arrival, and some that have left the queue.
@@ -104,21 +102,29 @@ func (g *gate) tryAdmitWaiterLocked(owner *account, _ *waiter) decision {
 	return decisionGrant
 }
 
-// admitRequest returns the account for finishRequest. A forwarded request never waits, and needs no budget.
-func (g *gate) admitRequest(ctx context.Context, tenant string, isForwarded bool) (*account, error) {
+type admissionOptions struct {
+	// A forwarded request never waits, and needs no budget.
+	isForwarded bool
+	// queueTimeout, if not 0, ends the wait in any state of the queue.
+	queueTimeout time.Duration
+}
+
+// admitRequest returns the account for finishRequest.
+func (g *gate) admitRequest(ctx context.Context, tenant string, options admissionOptions) (*account, error) {
 	g.controller.CountRequest()
 	g.mutex.Lock()
 	owner, err := g.openAccountLocked(tenant), errTimeout
+	g.recordTenant(tenant)
 	switch {
-	case isForwarded:
+	case options.isForwarded:
 		if g.tryStartLocked(owner) {
 			err = nil
 		}
-	case g.remainingBudget > 0 && !g.isDominantLocked(owner) && g.tryStartLocked(owner):
+	case g.remainingBudget > 0 && !g.hasBacklogLocked(owner) && !g.isDominantLocked(owner) && g.tryStartLocked(owner):
 		g.spendBudgetLocked()
 		err = nil
 	default:
-		err = g.waitForAdmissionLocked(ctx, owner)
+		err = g.waitForAdmissionLocked(ctx, owner, options.queueTimeout)
 	}
 	if err == nil {
 		g.mutex.Unlock()
@@ -141,17 +147,20 @@ func (g *gate) spendBudgetLocked() {
 		return
 	}
 	if now := time.Now(); now.Sub(g.cycleStartTime) > maxUnmeasuredCycle {
-		g.startCycleLocked(now, 0)
+		g.startCycleLocked(now, 0, false)
 	} else {
 		g.requestCyclesLocked()
 	}
 }
 
-func (g *gate) waitForAdmissionLocked(ctx context.Context, owner *account) error {
+func (g *gate) waitForAdmissionLocked(ctx context.Context, owner *account, timeout time.Duration) error {
 	waiting := &arrival{owner: owner, startTime: time.Now()}
 	waiting.priority, waiting.granted = g.takeSequenceLocked(), make(chan struct{})
 	g.addWaiterLocked(owner, &waiting.waiter)
 	g.arrivals = append(g.arrivals, waiting)
+	if g.hasLargeBacklogLocked(owner) {
+		g.largeBacklogTime = waiting.startTime
+	}
 	if !g.isAtRequestLimitLocked(owner) && !g.isDominantLocked(owner) {
 		select {
 		case g.budgetRequested <- struct{}{}:
@@ -160,7 +169,11 @@ func (g *gate) waitForAdmissionLocked(ctx context.Context, owner *account) error
 	}
 	g.requestCyclesLocked()
 	g.mutex.Unlock()
-	err := waitForGrant(ctx, waiting.granted, time.Time{})
+	var deadline time.Time
+	if timeout > 0 {
+		deadline = waiting.startTime.Add(timeout)
+	}
+	err := waitForGrant(ctx, waiting.granted, deadline)
 	g.mutex.Lock()
 	switch {
 	case waiting.isRefused:
@@ -189,7 +202,7 @@ func (g *gate) requestCyclesLocked() {
 
 func (g *gate) runCycles() {
 	var interval time.Duration
-	for hasWaiters := true; hasWaiters; {
+	for cycleCount, hasWaiters := 0, true; hasWaiters; cycleCount++ {
 		if interval > 0 {
 			select {
 			case <-time.After(interval):
@@ -198,9 +211,10 @@ func (g *gate) runCycles() {
 		}
 		startTime := time.Now()
 		g.waitForPoll()
+		areProcessorsIdle := cycleCount > 0 && g.areProcessorsIdle() // The first cycle usually has no waiter.
 		g.mutex.Lock()
 		now := time.Now()
-		g.startCycleLocked(now, now.Sub(startTime))
+		g.startCycleLocked(now, now.Sub(startTime), areProcessorsIdle)
 		switch hasWaiters = g.waiterCount > 0; {
 		case g.remainingBudget <= 0:
 			interval = 0
@@ -214,20 +228,22 @@ func (g *gate) runCycles() {
 	}
 }
 
-func (g *gate) computeBudgetLocked(pollDelay time.Duration) int {
-	minBudget := g.cycleBudget
+func (g *gate) computeBudgetLocked(pollDelay time.Duration, areProcessorsIdle bool) int {
+	factor := min(max(1, float64(pollDelay)/float64(maxRequestCycle)), maxBudgetFactor)
+	minBudget, maxBudget := g.cycleBudget, int(factor*float64(g.cycleBudget))
+	if areProcessorsIdle {
+		return maxBudget
+	}
 	if g.monitor.state >= QueueGrowing {
 		minBudget /= minBudgetDivisor
 	}
-	factor := min(max(1, float64(pollDelay)/float64(maxRequestCycle)), maxBudgetFactor)
-	return max(minBudget, min(int(factor*float64(g.cycleBudget)), targetBudgetCount*g.cycleBudget-g.requestCount))
+	return max(minBudget, min(maxBudget, targetBudgetCount*g.cycleBudget-g.requestCount))
 }
 
 // startCycleLocked renews the budget, admits waiters, and refuses the old ones of a standing queue.
-func (g *gate) startCycleLocked(now time.Time, pollDelay time.Duration) {
-	g.remainingBudget, g.cycleStartTime = g.computeBudgetLocked(pollDelay), now
-	g.adjustDominantLimitLocked(pollDelay)
-	g.hasDeferredTenant = false
+func (g *gate) startCycleLocked(now time.Time, pollDelay time.Duration, areProcessorsIdle bool) {
+	g.adjustDominantLimitLocked(now, areProcessorsIdle || pollDelay <= maxIdlePollDelay)
+	g.remainingBudget, g.cycleStartTime = g.computeBudgetLocked(pollDelay, areProcessorsIdle), now
 	g.dispatchLocked()
 	for _, owner := range g.chargedAccounts {
 		g.addUsageLocked(owner, -owner.usage)
@@ -241,11 +257,22 @@ func (g *gate) startCycleLocked(now time.Time, pollDelay time.Duration) {
 	if g.isNewestFirst {
 		g.minRankedUsage = 1 // Every usage is 0, so the order of the accounts stays valid.
 	}
-	for state == QueueStanding && g.getDelayLocked(now) > maxStandingDelay {
-		oldest := g.arrivals[0]
-		oldest.isRefused = true
-		g.removeWaiterLocked(oldest.owner, &oldest.waiter)
-		close(oldest.granted)
+	if state == QueueStanding {
+		g.refuseOldWaitersLocked(now)
+	}
+}
+
+func (g *gate) refuseOldWaitersLocked(now time.Time) {
+	for _, waiting := range g.arrivals {
+		delay := now.Sub(waiting.startTime)
+		if delay <= maxStandingDelay {
+			return
+		}
+		if waiting.isQueued && delay > g.getMaxDelayLocked(waiting.owner, now) {
+			waiting.isRefused = true
+			g.removeWaiterLocked(waiting.owner, &waiting.waiter)
+			close(waiting.granted)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package overload
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -320,4 +321,62 @@ func TestLongCyclesOfRequestsDoNotRaiseTheirNumber(t *testing.T) {
 			t.Errorf("in_progress_count=%d, expected 100 to 200", count)
 		}
 	})
+}
+
+// On a contended hypervisor, a thread needs milliseconds to wake up.
+func TestSlowLogDoesNotReduceTheBudgetOfIdleProcessors(t *testing.T) {
+	config := saturatedConfig
+	config.AreProcessorsIdle = func() bool { return true }
+	runWithScheduler(t, config, func(t *testing.T, s *Scheduler) {
+		inProgressCount, stop := runSlowClients(t, s, 2000, formatTenant)
+		defer stop()
+		time.Sleep(2 * time.Second)
+		if count := inProgressCount.Load(); count < 900 {
+			t.Errorf("in_progress_count=%d, expected at least 900", count)
+		}
+	})
+}
+
+func TestProcessorsAreIdleOnlyWithoutRunnableGoroutines(t *testing.T) {
+	const processorCount = 8
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorCount))
+	for deadline := time.Now().Add(time.Minute); !areMostProcessorsIdle(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("are_idle=false for a minute without work")
+		}
+	}
+	defer runWorkers(t, 2*processorCount, func(context.Context, int) {})()
+	time.Sleep(50 * time.Millisecond)
+	if areMostProcessorsIdle() {
+		t.Error("are_idle=true beside spinning goroutines")
+	}
+}
+
+func TestQueueTimeoutEndsTheWaitInABurst(t *testing.T) {
+	runWithScheduler(t, saturatedConfig, func(t *testing.T, s *Scheduler) {
+		counts, stop := runClients(t, s, "tenant", 2000)
+		defer stop()
+		time.Sleep(10 * time.Millisecond)
+		startTime := time.Now()
+		_, err := s.AdmitRequestWithin(t.Context(), "tenant", 50*time.Millisecond)
+		if delay := time.Since(startTime); errcode.GetCode(err) != errcode.Overloaded || delay != 50*time.Millisecond {
+			t.Errorf("error = %v after %v, expected Overloaded after 50 ms", err, delay)
+		}
+		if refusalCount := counts[1].Load(); refusalCount > 0 {
+			t.Errorf("refusal_count=%d without a queue timeout, expected 0", refusalCount)
+		}
+	})
+}
+
+func TestQueueGrowsUntilItShrinks(t *testing.T) {
+	var monitor QueueMonitor
+	var states []QueueState
+	for index, length := range []int{1000, 2000, 2000, 1500, 1500} {
+		now := time.Unix(0, 0).Add(time.Duration(index) * trendInterval)
+		states = append(states, monitor.ObserveQueue(now, targetDelay, length))
+	}
+	expected := []QueueState{QueueDraining, QueueGrowing, QueueGrowing, QueueDraining, QueueDraining}
+	if !slices.Equal(states, expected) {
+		t.Errorf("states=%v, expected %v", states, expected)
+	}
 }

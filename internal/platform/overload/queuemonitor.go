@@ -28,7 +28,7 @@ const (
 	QueueShort QueueState = iota
 	// QueueDraining has a longer delay, but does not grow.
 	QueueDraining
-	// QueueGrowing has grown during the last trendInterval.
+	// QueueGrowing has grown during a trendInterval, and not shrunk since.
 	QueueGrowing
 	// QueueStanding has not drained for maxBurstDuration. The state lasts while the delay reaches targetDelay for a
 	// fifth of the time, and ends at most 4 s after the last such delay.
@@ -78,9 +78,11 @@ func (m *QueueMonitor) ObserveQueue(now time.Time, delay time.Duration, length i
 
 // finishTrendInterval compares peaks, because the length fluctuates with each pause of the clients.
 func (m *QueueMonitor) finishTrendInterval(now time.Time) {
-	m.state = QueueDraining
-	if m.trendPeak > m.previousPeak+m.previousPeak/growthDivisor {
+	// A queue also stops growing when it holds all connections of its clients.
+	if margin := m.previousPeak / growthDivisor; m.trendPeak > m.previousPeak+margin {
 		m.state = QueueGrowing
+	} else if m.state != QueueGrowing || m.trendPeak < m.previousPeak-margin {
+		m.state = QueueDraining
 	}
 	switch {
 	case m.excess < maxBurstDuration:

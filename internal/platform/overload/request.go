@@ -1,6 +1,9 @@
 package overload
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // Request is what one request holds on a node. The methods of a nil Request, that of background work, reserve nothing.
 type Request struct {
@@ -17,21 +20,28 @@ type requestKey struct{}
 
 // AdmitRequest waits until the node can start a client's request. The caller must call Close.
 func (s *Scheduler) AdmitRequest(ctx context.Context, tenant string) (*Request, error) {
-	return s.admitRequest(ctx, tenant, false)
+	return s.admitRequest(ctx, tenant, admissionOptions{})
+}
+
+// AdmitRequestWithin is AdmitRequest for a client that prefers a refusal to a wait of over queueTimeout. A queueTimeout
+// of 0 sets no limit.
+func (s *Scheduler) AdmitRequestWithin(ctx context.Context, tenant string, queueTimeout time.Duration) (*Request, error) {
+	return s.admitRequest(ctx, tenant, admissionOptions{queueTimeout: queueTimeout})
 }
 
 // AdmitForwardedRequest is AdmitRequest for a part of a request that another node has admitted. It does not wait,
 // because two nodes could then wait for each other, and a refusal would waste the work of the other parts.
 func (s *Scheduler) AdmitForwardedRequest(ctx context.Context, tenant string) (*Request, error) {
-	return s.admitRequest(ctx, tenant, true)
+	return s.admitRequest(ctx, tenant, admissionOptions{isForwarded: true})
 }
 
-func (s *Scheduler) admitRequest(ctx context.Context, tenant string, isForwarded bool) (*Request, error) {
-	admitted, err := s.gate.admitRequest(ctx, tenant, isForwarded)
+func (s *Scheduler) admitRequest(ctx context.Context, tenant string, options admissionOptions) (*Request, error) {
+	admitted, err := s.gate.admitRequest(ctx, tenant, options)
 	if err != nil {
 		return nil, err
 	}
-	return &Request{scheduler: s, tenant: tenant, admitted: admitted, memory: reservation{isForwarded: isForwarded}}, nil
+	memory := reservation{isForwarded: options.isForwarded}
+	return &Request{scheduler: s, tenant: tenant, admitted: admitted, memory: memory}, nil
 }
 
 // AttachTo returns ctx with r, for GetRequest. It may be called once.

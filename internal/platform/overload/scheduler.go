@@ -42,6 +42,8 @@ type Config struct {
 	MeasureRunDelay func() time.Duration
 	// WaitForPoll replaces the wait until a processor has no runnable goroutine and polls the network.
 	WaitForPoll func()
+	// AreProcessorsIdle reports whether most processors are idle after WaitForPoll. It is used only with WaitForPoll.
+	AreProcessorsIdle func() bool
 	// Controller, if not nil, is told of the requests and their wait for admission.
 	Controller *Controller
 }
@@ -60,9 +62,11 @@ func NewScheduler(config Config, registerer prometheus.Registerer) *Scheduler {
 	processorCount := cmp.Or(config.ProcessorCount, runtime.GOMAXPROCS(0))
 	s := &Scheduler{monitor: newDelayMonitor(config.MeasureRunDelay), metrics: promauto.With(registerer)}
 	if config.WaitForPoll == nil {
-		config.WaitForPoll = waitForNetworkPoll
+		config.WaitForPoll, config.AreProcessorsIdle = waitForNetworkPoll, areMostProcessorsIdle
+	} else if config.AreProcessorsIdle == nil {
+		config.AreProcessorsIdle = func() bool { return false }
 	}
-	s.gate.controller = config.Controller
+	s.gate.controller, s.gate.areProcessorsIdle = config.Controller, config.AreProcessorsIdle
 	s.gate.initialize(config.WaitForPoll, processorCount, cmp.Or(config.MaxRequestCount, defaultMaxRequestCount))
 	s.memory.initialize(cmp.Or(config.MemoryBytes, defaultMemoryBytes))
 	s.processors.initialize(max(1, processorCount/2))
