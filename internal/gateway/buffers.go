@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/nerola/logvec/internal/gateway/payload"
+	"github.com/nerola/logvec/internal/query"
 )
 
 const (
@@ -21,10 +22,17 @@ type requestBuffers struct {
 	parser      payload.Parser
 }
 
+// exchangeBuffers is the memory that consecutive requests reuse.
+type exchangeBuffers struct {
+	requestBuffers
+	responseBody []byte
+	result       query.Result
+}
+
 // bufferPools is ready as the zero value.
 type bufferPools struct {
-	// These hold *exchange, *requestInput and *bufio.Writer.
-	exchanges, inputs, outputs sync.Pool
+	// These hold *exchange, *exchangeBuffers, *requestInput and *bufio.Writer.
+	exchanges, exchangeBuffers, inputs, outputs sync.Pool
 	// These hold *requestBuffers up to largeBodyBytes and above it, and *[]byte up to largeBodyBytes.
 	mediumRequests, largeRequests, responses sync.Pool
 }
@@ -52,11 +60,25 @@ func (p *bufferPools) lendResponseBuffer(e *exchange, sizeBytes int) {
 	}
 }
 
-func (g *Gateway) acquireExchange() *exchange {
-	if e, isFound := g.buffers.exchanges.Get().(*exchange); isFound {
-		return e
+func (p *bufferPools) attachBuffers(e *exchange) {
+	if e.exchangeBuffers, _ = p.exchangeBuffers.Get().(*exchangeBuffers); e.exchangeBuffers == nil {
+		e.exchangeBuffers = &exchangeBuffers{}
 	}
-	return &exchange{}
+}
+
+func (p *bufferPools) detachBuffers(e *exchange) {
+	e.requestBody, e.responseBody = e.requestBody[:0], e.responseBody[:0]
+	p.exchangeBuffers.Put(e.exchangeBuffers)
+	e.exchangeBuffers = nil
+}
+
+func (g *Gateway) acquireExchange() *exchange {
+	e, isFound := g.buffers.exchanges.Get().(*exchange)
+	if !isFound {
+		e = &exchange{}
+	}
+	g.buffers.attachBuffers(e)
+	return e
 }
 
 // finishProcessing frees all but the response, which a slow client can hold for transferTimeout.
@@ -91,6 +113,6 @@ func (g *Gateway) releaseExchange(e *exchange) {
 		e.admitted.Close()
 	}
 	e.request, e.response, e.scope = request{}, response{}, scope{}
-	e.requestBody, e.responseBody = e.requestBody[:0], e.responseBody[:0]
+	g.buffers.detachBuffers(e)
 	g.buffers.exchanges.Put(e)
 }

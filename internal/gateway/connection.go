@@ -141,7 +141,10 @@ func (c *connection) serveRequest(isFirst bool) bool {
 // rejectRequest answers a request whose header could not be read.
 func (c *connection) rejectRequest(err error) {
 	status, message := classifyHeaderError(err)
-	rejection := exchange{request: request{isLast: true}, response: response{status: status}, responseBody: appendErrorBody(nil, getErrorName(status), message)}
+	rejection := exchange{
+		request: request{isLast: true}, response: response{status: status},
+		exchangeBuffers: &exchangeBuffers{responseBody: appendErrorBody(nil, getErrorName(status), message)},
+	}
 	rejection.generateRequestID()
 	if c.writeResponse(&rejection) == nil {
 		c.discardInput()

@@ -17,7 +17,6 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
-	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -37,12 +36,9 @@ type exchange struct {
 	request
 	response
 	scope
-
-	// These buffers survive in the pool.
-	requestBuffers
-	responseBody []byte
-	result       query.Result
-	meter        overload.Meter
+	// exchangeBuffers is nil during the wait for admission.
+	*exchangeBuffers
+	meter overload.Meter
 }
 
 // request is filled in by the connection. The method and the keys alias its input, and are valid until the body is read.
@@ -138,7 +134,7 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 		}
 	}
 	if e.route.hasTenant && e.route.access != accessAdmin {
-		if e.admitted, err = g.scheduler.AdmitRequest(ctx, e.reference.Tenant); err != nil {
+		if err := g.admitRequest(ctx, e); err != nil {
 			return err
 		}
 	}

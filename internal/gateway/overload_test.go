@@ -83,7 +83,10 @@ func TestPooledExchangeKeepsNoLargeBuffer(t *testing.T) {
 	e := g.acquireExchange()
 	e.requestBody, e.responseBody = make([]byte, 900<<10), make([]byte, 900<<10)
 	g.finishProcessing(e)
-	if g.releaseExchange(e); cap(e.requestBody)+cap(e.responseBody) > maxOwnedBytes {
-		t.Errorf("request_capacity=%d response_capacity=%d, which the next request would hold while it waits", cap(e.requestBody), cap(e.responseBody))
+	pooled := e.exchangeBuffers
+	g.releaseExchange(e)
+	if cap(pooled.requestBody)+cap(pooled.responseBody) > maxOwnedBytes {
+		t.Errorf("request_capacity=%d response_capacity=%d, which the next request would hold while it waits",
+			cap(pooled.requestBody), cap(pooled.responseBody))
 	}
 }
