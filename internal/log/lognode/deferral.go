@@ -25,8 +25,6 @@ const (
 	deferralDeadlineMargin = statemachine.RequestTimeout / 2
 	// deferralIdleTimeout ends a deferral that no command of a fast client has used for that long.
 	deferralIdleTimeout = time.Second
-	// Nothing is deferred while the node's commands in flight exceed maxDeferringBytes.
-	maxDeferringBytes = maxCommandBytes / 4
 )
 
 // deferral is the period in which the slow commands of one key are not admitted.
@@ -90,28 +88,21 @@ func (l *leadership) scheduleDeferralRemoval(key statemachine.OrderKey) {
 	})
 }
 
-// deferAdmission returns true if it has scheduled the admission of pending for later.
-func (l *leadership) deferAdmission(pending *proposal) bool {
-	if pending.envelope.Order.Key == 0 || !pending.exceedsRoundTrip(minToleratedWait) || l.replica.node.commandBytes.used.Load() > maxDeferringBytes {
-		return false
+// getDeferralDelay returns how long pending must wait for its admission. Nothing is deferred while memory is contended.
+func (l *leadership) getDeferralDelay(pending *proposal) time.Duration {
+	if pending.envelope.Order.Key == 0 || !pending.exceedsRoundTrip(minToleratedWait) {
+		return 0
 	}
-	if deferrer, isDeferrer := l.replica.machines[pending.service].(statemachine.Deferrer); !isDeferrer || !deferrer.IsDeferrable(pending.command.Kind) {
-		return false
+	deferrer, isDeferrer := l.replica.machines[pending.service].(statemachine.Deferrer)
+	if !isDeferrer || !deferrer.IsDeferrable(pending.command.Kind) || l.replica.node.commandBytes.isContended() {
+		return 0
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	current := l.order.deferrals[pending.envelope.Order.Key]
 	if current == nil || !pending.exceedsRoundTrip(current.maxRoundTrip) {
-		return false
+		return 0
 	}
-	delay := time.Duration(min(current.getEndTime(), pending.envelope.Deadline.Time-statemachine.Time(deferralDeadlineMargin)) - l.getTime())
-	if delay <= 0 {
-		return false
-	}
-	time.AfterFunc(delay, func() {
-		if l.ctx.Err() == nil { // Otherwise endLeadership answers pending.
-			l.admitProposal(pending, false)
-		}
-	})
-	return true
+	latestTime := pending.envelope.Deadline.Time - statemachine.Time(deferralDeadlineMargin)
+	return time.Duration(min(current.getEndTime(), latestTime) - l.getTime())
 }

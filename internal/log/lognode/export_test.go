@@ -5,12 +5,17 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// SetPacedBytesLimit lowers the limit of an idle node, so that a test reaches it with small commands.
-func (n *Node) SetPacedBytesLimit(limit int64) { n.pacedBytes.limit = limit }
+// SetCommandBytesLimit lowers the limit of an idle node, so that a test reaches it with small commands.
+func (n *Node) SetCommandBytesLimit(limit int64) { n.commandBytes.limit = limit }
+
+// SetPacedBytesLimit is SetCommandBytesLimit for the part that delayed commands may use.
+func (n *Node) SetPacedBytesLimit(limit int64) {
+	n.SetCommandBytesLimit(limit * undelayedDivisor / (undelayedDivisor - 1))
+}
 
 // GetBytesInFlight returns the sum of all request budgets in use.
 func (n *Node) GetBytesInFlight() int64 {
-	return n.commandBytes.used.Load() + n.pacedBytes.used.Load() + n.readBytes.used.Load()
+	return n.commandBytes.used.Load() + n.commandBytes.sumTenantCharges() + n.readBytes.used.Load()
 }
 
 // GetStagedBytes returns the size of the staged bodies.

@@ -1,8 +1,6 @@
 package lognode
 
 import (
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/logproto"
@@ -17,8 +15,6 @@ import (
 const (
 	// maxCommandBytes bounds commands from arrival until they are applied: about a second of a fast disk.
 	maxCommandBytes = 384 << 20
-	// maxPacedBytes is the part of maxCommandBytes that delayed commands may hold, so that they cannot displace all others.
-	maxPacedBytes = 256 << 20
 	// maxReadBytes bounds reads from arrival until they are answered: about 100,000 small ones.
 	maxReadBytes = 64 << 20
 	// maxRelayBytes bounds the requests that wait for another node's reply.
@@ -26,29 +22,6 @@ const (
 	// requestOverheadBytes is charged to each request for its bookkeeping.
 	requestOverheadBytes = 512
 )
-
-// byteBudget bounds the memory of requests in flight.
-type byteBudget struct {
-	used  atomic.Int64
-	limit int64
-
-	mutex         sync.Mutex // guards bytesByTenant, which only reserveForTenant fills
-	bytesByTenant map[string]int64
-}
-
-func getChargedBytes(call *rpc.ServerCall) int64 { return int64(len(call.Body)) + requestOverheadBytes }
-
-func (b *byteBudget) reserveRequest(call *rpc.ServerCall) bool {
-	if b.used.Add(getChargedBytes(call)) > b.limit {
-		b.releaseRequest(call)
-		return false
-	}
-	return true
-}
-
-func (b *byteBudget) releaseRequest(call *rpc.ServerCall) {
-	b.used.Add(-getChargedBytes(call))
-}
 
 func createOverloadedError(format string, arguments ...any) error {
 	err := errcode.Errorf(errcode.Overloaded, format, arguments...)

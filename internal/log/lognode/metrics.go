@@ -33,7 +33,8 @@ func newMetrics(node *Node) *metrics {
 		return float64(resultCount)
 	})
 	addGauge("command_bytes_in_flight", "Bytes of commands that are not applied yet.", func() float64 { return float64(node.commandBytes.used.Load()) })
-	addGauge("paced_bytes_in_flight", "Bytes of commands that admission control has delayed.", func() float64 { return float64(node.pacedBytes.used.Load()) })
+	addGauge("paced_bytes_in_flight", "Bytes of commands that count for a tenant's share, as all delayed ones do.",
+		func() float64 { return float64(node.commandBytes.sumTenantCharges()) })
 	addGauge("staged_bytes", "Bytes of large commands that wait for their Raft entry.", func() float64 { return float64(node.stagedBodies.GetSizeBytes()) })
 	addGauge("read_bytes_in_flight", "Bytes of read requests that are not answered yet.", func() float64 { return float64(node.readBytes.used.Load()) })
 	return &metrics{

@@ -133,14 +133,14 @@ type Node struct {
 	// isPlacementComplete is set if no move was pending at the last check. Only a node without a cell or replicas checks.
 	isPlacementComplete atomic.Bool
 	// shardCount is zero until known.
-	shardCount                          atomic.Int64
-	commandBytes, pacedBytes, readBytes byteBudget
-	largeReadSlots                      chan struct{}
-	replyBuffers                        sync.Pool // of *[]byte
-	relayBytes                          byteBudget
-	stagedBodies                        staging.Store
-	elider                              staging.Elider
-	relayTransport, relayReadTransport  *rpc.Client
+	shardCount                         atomic.Int64
+	commandBytes, readBytes            byteBudget
+	largeReadSlots                     chan struct{}
+	replyBuffers                       sync.Pool // of *[]byte
+	relayBytes                         byteBudget
+	stagedBodies                       staging.Store
+	elider                             staging.Elider
+	relayTransport, relayReadTransport *rpc.Client
 	// entryBuffer holds the entry that the Raft loop builds.
 	entryBuffer []byte
 	// connected is closed when client is set.
@@ -232,7 +232,7 @@ func newNode(config Config) *Node {
 		replyBuffers: sync.Pool{New: func() any { return new([]byte) }},
 	}
 	node.entryBuffer = make([]byte, 0, entryBufferBytes)
-	node.commandBytes.limit, node.pacedBytes.limit, node.readBytes.limit = maxCommandBytes, maxPacedBytes, maxReadBytes
+	node.commandBytes.limit, node.readBytes.limit = maxCommandBytes, maxReadBytes
 	node.relayBytes.limit = maxRelayBytes
 	node.ctx, node.cancel = context.WithCancel(context.Background())
 	node.failure, node.setFailure = context.WithCancelCause(context.Background())

@@ -19,10 +19,6 @@ const (
 	maxPipelinedEntryCount = 3
 	// pipelineBytes is the queue size at which an entry is built without waiting for any previous one.
 	pipelineBytes = 256 << 10
-	// maxQueueDelay is the wait of the oldest queued command above which a leader refuses the commands that
-	// reserve capacity at admission: writes, but not the commits of compactors. A leader without a quorum has
-	// stepped down by then.
-	maxQueueDelay = 1500 * time.Millisecond
 )
 
 // proposal is a command on its way through the leader: deduplication, admission, an optional delay,
@@ -44,9 +40,10 @@ type proposal struct {
 	replyCall   *rpc.ServerCall
 	release     func()
 	enqueueTime statemachine.Time
-	// delayTimer is set once the proposal has been delayed, which charges it to tenant in Node.pacedBytes until it finishes.
-	delayTimer                       *time.Timer
+	delayTimer  *time.Timer
+	// isTenantCharged says that the proposal counts for the share of tenant in Node.commandBytes.
 	tenant                           string
+	isTenantCharged                  bool
 	isUrgent, isAppended, isFinished bool
 	// confirmationTimer is set while the proposal is unconfirmed, which it became at positionTime.
 	confirmationTimer *time.Timer
@@ -120,97 +117,6 @@ func (l *leadership) registerProposal(attempt *proposal) bool {
 		return true
 	}
 	return false
-}
-
-func (l *leadership) requestAdmission(pending *proposal) (statemachine.Admission, error) {
-	if err := l.replica.handle.CheckWritable(); err != nil {
-		return statemachine.Admission{}, err
-	}
-	l.replica.stateMutex.RLock()
-	defer l.replica.stateMutex.RUnlock()
-	machine := l.replica.machines[pending.service]
-	pending.command.Time, pending.command.Version = l.getTime(), l.replica.versions.GetVersion()
-	err := statemachine.CheckCommand(machine, pending.command.Kind, pending.command.Version)
-	admitter, isAdmitter := machine.(statemachine.Admitter)
-	if err != nil || !isAdmitter {
-		return statemachine.Admission{}, err
-	}
-	return admitter.Admit(&pending.command, l.replica.handle.GetLogStatus())
-}
-
-// admitProposal queues, delays or rejects pending. isConfirmed says that a read barrier has followed its arrival.
-func (l *leadership) admitProposal(pending *proposal, isConfirmed bool) {
-	if l.deferAdmission(pending) {
-		return
-	}
-	admission, err := l.requestAdmission(pending)
-	if admission.Release != nil && (err != nil || admission.Retry) {
-		admission.Release()
-		admission.Release = nil
-	}
-	if !isConfirmed && logproto.IsRejectionPermanent(err) {
-		l.confirmRejection(pending)
-		return
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if pending.isFinished {
-		if admission.Release != nil {
-			admission.Release()
-		}
-		return
-	}
-	pending.release, pending.isUrgent = admission.Release, admission.IsUrgent
-	if pending.delayTimer == nil {
-		pending.tenant = admission.Tenant
-	}
-	switch {
-	case err != nil:
-		l.rejectProposalLocked(pending, err)
-	case admission.Release != nil && len(l.queue) > 0 && l.getTime()-l.queue[0].enqueueTime > statemachine.Time(maxQueueDelay):
-		l.rejectProposalLocked(pending, createOverloadedError("shard=%d has writes that waited more than %v for replication; retry at a lower rate",
-			l.replica.handle.GetGroup(), maxQueueDelay))
-	case admission.Delay > 0 || admission.Retry:
-		l.delayProposalLocked(pending, max(admission.Delay, time.Millisecond), admission.Retry)
-	default:
-		l.orderProposalLocked(pending)
-	}
-}
-
-// confirmRejection repeats the admission after a read barrier. A rejection such as NotFound states a
-// fact about the shard, and a deposed leader's state may be stale.
-func (l *leadership) confirmRejection(pending *proposal) {
-	l.replica.handle.ReadIndex(func(err error) {
-		if err == nil {
-			l.admitProposal(pending, true)
-			return
-		}
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.finishProposalLocked(pending, logproto.ReplyHeader{Status: logproto.StatusNotLeader}, nil)
-	})
-}
-
-func (l *leadership) delayProposalLocked(pending *proposal, delay time.Duration, needsAdmission bool) {
-	if l.getTime()+statemachine.Time(delay) >= pending.envelope.Deadline.Time {
-		l.rejectProposalLocked(pending, createOverloadedError("the wait for the write backlog or for other writes and deletes exceeds the request's deadline; retry at a lower rate"))
-		return
-	}
-	if node := l.replica.node; pending.delayTimer == nil && !node.pacedBytes.reserveForTenant(pending.tenant, pending.call) {
-		l.rejectProposalLocked(pending, createOverloadedError("log node=%q is delaying this tenant's share of %d bytes of writes; retry at a lower rate", node.config.Name, maxPacedBytes))
-		return
-	}
-	pending.delayTimer = time.AfterFunc(delay, func() {
-		if needsAdmission {
-			l.admitProposal(pending, false)
-			return
-		}
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		if !pending.isFinished {
-			l.orderProposalLocked(pending)
-		}
-	})
 }
 
 func (l *leadership) enqueueProposalLocked(pending *proposal) {
@@ -340,8 +246,8 @@ func (l *leadership) finishProposalLocked(pending *proposal, header logproto.Rep
 	l.replica.node.commandBytes.releaseRequest(pending.call)
 	if pending.delayTimer != nil {
 		pending.delayTimer.Stop()
-		l.replica.node.pacedBytes.releaseForTenant(pending.tenant, pending.call)
 	}
+	l.releaseTenantChargeLocked(pending)
 	if pending.release != nil {
 		pending.release()
 	}

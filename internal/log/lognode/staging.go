@@ -1,8 +1,6 @@
 package lognode
 
 import (
-	"slices"
-
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
@@ -10,24 +8,16 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// maxStagingQueueDelay is below maxQueueDelay, because more commands join the queue while a body is transferred.
-const maxStagingQueueDelay = maxQueueDelay / 3
-
 func (n *Node) handleAdmitStaging(call *rpc.ServerCall) {
 	reader := wire.NewReader(call.Body)
 	shard := logproto.ReadRequestHeader(&reader).Shard
-	if l := n.getLeadership(shard); l != nil && l.isReplicationBehind() {
-		call.Reply(createOverloadedError("shard=%d has writes that waited more than %v for replication; retry at a lower rate", shard, maxStagingQueueDelay))
-		return
+	err := reader.Err()
+	if l := n.getLeadership(shard); l != nil && err == nil {
+		l.mutex.Lock()
+		err = l.checkQueueDelayLocked(stagingMargin)
+		l.mutex.Unlock()
 	}
-	call.Reply(reader.Err())
-}
-
-func (l *leadership) isReplicationBehind() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	dueTime := l.getTime() - statemachine.Time(maxStagingQueueDelay)
-	return slices.ContainsFunc(l.queue, func(queued *proposal) bool { return queued.enqueueTime < dueTime })
+	call.Reply(err)
 }
 
 func (n *Node) handleStage(call *rpc.ServerCall) {
