@@ -34,6 +34,7 @@ Each file records one design decision, bug or measurement, with the options that
 ## Compaction and segments
 
 - Decision: [Backpressure for clients that never retry](decisions/backpressure.md)
+- Decision: [The reasons to delay a write](decisions/write-admission.md)
 - Decision: [Draining a bulk load](decisions/bulk-flushes.md)
 - Decision: [Commit, fencing and log garbage collection](decisions/commit-and-fencing.md)
 - Decision: [Where compaction runs](decisions/compaction-placement.md)

@@ -20,6 +20,9 @@ const (
 	largeBacklogDivisor = 3
 	// Beside a large backlog, a standing queue cuts the delay of the other tenants only to maxMinorityDelay.
 	maxMinorityDelay = 4 * maxStandingDelay
+	// Tenants are limited only while those with a backlog send over excessPercent of what the node admits in all. A limit
+	// would otherwise sustain the queue of a load that the node can carry.
+	excessPercent = 125
 	// sharingTimeout is how long a node counts as shared after the requests of two tenants.
 	sharingTimeout = time.Second
 )
@@ -33,6 +36,11 @@ type dominance struct {
 	// largeBacklogTime is when a request last joined a large backlog.
 	largeBacklogTime time.Time
 
+	// hasExcess is the result of the previous trendInterval, and the counts are since intervalStartTime.
+	hasExcess                           bool
+	intervalStartTime                   time.Time
+	backlogArrivalCount, admissionCount int
+
 	// isShared is set for sharingTimeout after two consecutive requests of different tenants.
 	lastTenantHash             uint64
 	hasTenantChanged, isShared bool
@@ -42,6 +50,17 @@ type dominance struct {
 func (d *dominance) recordTenant(tenant string) {
 	if hash := xxhash.Sum64String(tenant); hash != d.lastTenantHash {
 		d.hasTenantChanged, d.lastTenantHash = d.lastTenantHash != 0, hash
+	}
+}
+
+func (d *dominance) classifyLoad(now time.Time) {
+	if d.hasTenantChanged {
+		d.hasTenantChanged, d.tenantChangeTime = false, now
+	}
+	d.isShared = now.Sub(d.tenantChangeTime) < sharingTimeout
+	if now.Sub(d.intervalStartTime) >= trendInterval {
+		d.hasExcess = 100*d.backlogArrivalCount > excessPercent*d.admissionCount
+		d.intervalStartTime, d.backlogArrivalCount, d.admissionCount = now, 0, 0
 	}
 }
 
@@ -60,10 +79,10 @@ func (g *gate) hasWaiterWithoutBacklogLocked() (isFound bool) {
 	return isFound
 }
 
-// isDominantLocked reports whether owner is at the limit on one tenant's requests in progress, which applies in a long
-// queue and beside another tenant. Its admitted requests would otherwise delay every step of the others'.
+// isDominantLocked reports whether owner is at the limit on one tenant's requests in progress, which applies to an
+// excess and beside another tenant. Its admitted requests would otherwise delay every step of the others'.
 func (g *gate) isDominantLocked(owner *account) bool {
-	return g.monitor.state > QueueShort && owner.requestCount >= int(g.dominantLimit) &&
+	return g.hasExcess && owner.requestCount >= int(g.dominantLimit) &&
 		(g.isShared || owner.requestCount < g.requestCount) &&
 		(owner.requestCount >= minDominantBudgetCount*g.cycleBudget || g.hasBacklogLocked(owner))
 }
@@ -71,14 +90,11 @@ func (g *gate) isDominantLocked(owner *account) bool {
 // adjustDominantLimitLocked settles where half of the polls find a processor without a queue. Requests that wait for a
 // slow log or object store use no CPU, so the limit grows until it admits them all. It precedes the renewal of the budget.
 func (g *gate) adjustDominantLimitLocked(now time.Time, isIdle bool) {
-	if g.hasTenantChanged {
-		g.hasTenantChanged, g.tenantChangeTime = false, now
-	}
-	g.isShared = now.Sub(g.tenantChangeTime) < sharingTimeout
+	g.classifyLoad(now)
 	switch usualLimit := float64(minDominantBudgetCount * g.cycleBudget); {
-	case g.monitor.state == QueueShort && isIdle:
+	case !g.hasExcess && isIdle:
 		g.dominantLimit = usualLimit + float64(g.requestCount)
-	case g.monitor.state == QueueShort:
+	case !g.hasExcess:
 		g.dominantLimit = usualLimit
 	case !isIdle && g.remainingBudget <= 0 && g.hasWaiterWithoutBacklogLocked():
 		g.dominantLimit = max(g.dominantLimit/2, float64(g.cycleBudget/minBudgetDivisor))

@@ -80,6 +80,7 @@ func (g *gate) tryStartLocked(owner *account) bool {
 	}
 	owner.requestCount++
 	g.requestCount++
+	g.admissionCount++
 	return true
 }
 
@@ -158,6 +159,9 @@ func (g *gate) waitForAdmissionLocked(ctx context.Context, owner *account, timeo
 	waiting.priority, waiting.granted = g.takeSequenceLocked(), make(chan struct{})
 	g.addWaiterLocked(owner, &waiting.waiter)
 	g.arrivals = append(g.arrivals, waiting)
+	if g.hasBacklogLocked(owner) {
+		g.backlogArrivalCount++
+	}
 	if g.hasLargeBacklogLocked(owner) {
 		g.largeBacklogTime = waiting.startTime
 	}
@@ -190,6 +194,9 @@ func (g *gate) finishRequest(owner *account) {
 	defer g.mutex.Unlock()
 	owner.requestCount--
 	g.requestCount--
+	if g.hasDeferredTenant && len(owner.waiters) > 0 {
+		g.dispatchLocked()
+	}
 	g.closeAccountLocked(owner)
 }
 
