@@ -10,8 +10,10 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -30,17 +32,15 @@ type validKeys struct {
 }
 
 // runKeyPublication stores the validKeys within pollInterval of each change of a tenant, once a backup has begun.
+// It waits for the finalization, because a return to 52382ff would leave a stale list that a restore trusts.
 func (s *service) runKeyPublication(ctx context.Context, cluster Cluster) {
 	var publishedVersion uint64
 	warning := rate.Sometimes{Interval: retryDelay}
-	for hasBackup := false; clock.SleepFor(ctx, pollInterval); {
-		if !hasBackup {
-			result, err := callRegistry(ctx, cluster.Log.ReadHint, readRegistry, request{})
-			if hasBackup = err == nil && result.Registry.LastID > 0; !hasBackup {
-				continue
-			}
+	for isDue := false; clock.SleepFor(ctx, pollInterval); {
+		if isDue = isDue || cluster.isKeyPublicationDue(ctx); !isDue {
+			continue
 		}
-		if version, err := tenant.ReadVersionHint(ctx, cluster.Log); err != nil || version == publishedVersion {
+		if tenantVersion, err := tenant.ReadVersionHint(ctx, cluster.Log); err != nil || tenantVersion == publishedVersion {
 			continue
 		}
 		var err error
@@ -50,8 +50,16 @@ func (s *service) runKeyPublication(ctx context.Context, cluster Cluster) {
 	}
 }
 
+func (c Cluster) isKeyPublicationDue(ctx context.Context) bool {
+	if result, err := callRegistry(ctx, c.Log.ReadHint, readRegistry, request{}); err != nil || result.Registry.LastID == 0 {
+		return false
+	}
+	active, err := statemachine.ReadVersion(ctx, c.Log, statemachine.SystemShard)
+	return err == nil && active > version.Base
+}
+
 // publishValidKeys reads the keys after the object's tag, so that a deposed leader cannot replace a later list.
-func (c Cluster) publishValidKeys(ctx context.Context) (version uint64, _ error) {
+func (c Cluster) publishValidKeys(ctx context.Context) (tenantVersion uint64, _ error) {
 	_, tag, err := c.Store.GetObjectWithETag(ctx, validKeysKey)
 	if err != nil && errcode.GetCode(err) != errcode.NotFound {
 		return 0, err

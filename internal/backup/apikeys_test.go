@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -62,6 +63,17 @@ func TestRestoredRecycleBinHasNoKeys(t *testing.T) {
 		restored.api.RequireSuccess(t, http.MethodGet, "/deleted_tenants", nil, &entries)
 		restored.api.RequireSuccess(t, http.MethodPost, "/deleted_tenants/"+entries[0].ID+"/restore", object{"restore_keys": true}, nil)
 		if restored.api.RequireSuccess(t, http.MethodGet, "/tenants/leaving/keys", nil, &keys); len(keys) > 0 {
+			t.Errorf("keys=%v, expected none", keys)
+		}
+	})
+}
+
+func TestClusterThatCanReturnToAnEarlierReleaseStoresNoListOfKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startRollbackCluster(t, nil, version.Base)
+		c.createBackup(time.Hour)
+		time.Sleep(2 * time.Second)
+		if keys := c.listKeys("api-keys/"); len(keys) > 0 {
 			t.Errorf("keys=%v, expected none", keys)
 		}
 	})
