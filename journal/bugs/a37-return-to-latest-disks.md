@@ -183,14 +183,66 @@ Each failed 20 of 20 runs without the fix, and passed 20 of 20 with it. The flak
 
 **Rejected.** Storing the flag, because that misses the first start on the latest disk. Waiting for a complete round, because that blocks the replacement of a failed voter.
 
+## The evidence could disappear
+
+A review of the open cases found that most were costly rather than impossible. One observation made them cheap: only a gap at the restart of a majority can skip a committed entry.
+Skip records of such gaps are rare, because the vote floor of a restart covers every voter's last entry. So they can be handled strictly, while those of deposed leaders stay cheap.
+
+| Case | Fix | Test that fails without it |
+|---|---|---|
+| Disks that were rolled back one at a time left a gap like an election's, which expired after 32 terms | A voter below its floor counts as restarted, and a voter that lowers its floor takes the term from the clock. The increase is at least 100 with any clock | `TestEveryPossibleLossRaisesTheTermMoreThanAnElection` |
+| A gap expired after 16 further restarts of a majority | All dropped terms form one uncommitted gap. A disk within it leaves a skip record, and counts for the terms of earlier records | `TestLastOfTheLatestDisksKeepsTheLostWriteAfterItsGapHasExpired` |
+| A skip record expired after 32 later ones | Only those of elections expire | `TestSkipRecordOfARestartNeverExpires` |
+| The members crashed before their checkpoints | A member answers the poll only after it has stored the record | `TestAnsweredSkipRecordOutlastsAPowerLoss` |
+| All members with the record were replaced. This was not on the list | A snapshot carries the records | `TestSkipRecordOutlastsAllMembersThatReceivedIt` |
+| A successor's snapshot was accepted after one election timeout | A replica with such a record is not replaced, destroyed or discarded before a complete round | `TestSuccessorSnapshotWaitsForEveryMemberAfterARollback` |
+
+**Why each loss has such a gap.** A leader without the entry needs the vote of a former holder. If that voter's poll saw the entry, it has lowered its floor since.
+Otherwise all other holders had lost it before, and each was unconfirmed, below its floor, or had raised the term already.
+
+**Cost.** The expired gap may contain no loss. Without a rollback it still excludes nobody, because a majority has voted in each term that had a leader. But if a majority of the disks return,
+one at a time, to copies from before 16 restarts of a majority, the last one stays out of service until it is emptied. Lowering a floor now causes an election.
+
+**Rejected.** Keeping every restart: a crash loop would grow each checkpoint without a bound. Treating expired elections like expired restarts: 32 elections between two restores of single disks would cause that false alarm.
+
 ## What remains
 
 Since the [start gate](../decisions/start-gate.md), all of this needs a shard that has served on the earlier disks: after a loss that no record covers, or after the operator's override. `--commit-record-sync` excludes the former.
+If a majority of the latest disks returns, the shard or the last replica stops and reports it. Both logs can hold acknowledged writes, so the operator must choose.
 
-- **Shards stay unavailable without the procedure.** That is intended: the records show commits that the latest disks lack, which is a second rollback.
-  Omitting empty entries from the records would not help. In a traced run without any client write, the system shard committed a command 0.1 s after its election on the earlier disks.
-- **Fewer than a majority of the latest disks return** (`--case minority`). They lose the entries whose commit index they have not stored. No fix is possible, by the argument about the first disk above.
-- **The evidence is gone.** A gap [expires](a24-rolled-back-majority.md#elections-displaced-the-evidence) after 16 or more further restarts of a majority, or after 32 terms if the disks were also rolled back one at a time.
-  A skip record expires after 32 later ones. It is also lost if its node crashes before the checkpoint that the record starts, and each other member does so too or changes its disk. Earlier releases keep neither.
-- **A node whose replica was moved away and back** accepts a snapshot for the new replica if the leader lacks the other skip records, and no member that has them answers within an election timeout.
-- **Deletions** continue before the detection, and on a node that no notice reaches. Waiting for an answer of every node would let one unreachable node stop all deletions.
+Each proof gives two executions in which the deciding node has the same disk, messages and objects. A promise obliges it to proceed in the second, so it also proceeds in the first.
+The voters are A, B and C. A leads, C is down, and no commit record or receipt covers the write w.
+
+**1. Only a minority of the latest disks returns.** This is the default case of `latest_disks_lose_last_write.py`, `--case minority`.
+
+- X: A and B store w. A acknowledges it, and all crash before a disk has the commit index. A and B start on copies from before w, and the shard continues. Then A alone gets its latest disk.
+- Y: only A stores w, and all crash before B receives it. Nothing is acknowledged. A starts on its copy, and B on its only disk, which equals its copy in X. The rest is as in X.
+
+After the crash, the executions differ only in B's unmounted disk and in the client's memory. In Y one disk was rolled back and nothing was lost, so A must catch up and rejoin (I3), which replaces w.
+Storing the commit index on A before each acknowledgement would not help if B returned instead: B's disk is then equal to one whose acknowledgement never reached a leader that had not synced w.
+Only a further synced round before each acknowledgement separates those, and that is a different write path, as `--commit-record-sync` is. Given the disks that one round leaves, no recovery procedure can.
+
+The same pair covers a second holder that returns after all disks with the first one's skip record were exchanged again.
+A single disk that has stored the commit index of w is kept only until its gap expires. The state is bounded (I11) and the histories are not, so after enough restarts a log with w and one without it leave equal states.
+
+**2. A superseded disk gets no answer.** Its node has rejoined with an empty disk, so its peers reject the old one, which is discarded after 3 s unless an answer shows a gap.
+
+- X: the disk is the last holder of w, and every answer to its polls is delayed beyond the timeout.
+- Y: nothing was lost, and the members in the disk's configuration have been retired, so they never answer.
+
+In Y the node must rejoin, so the timeout is finite. For each finite timeout X exists.
+
+**3. Deletions before the detection.**
+
+- X: A and B store and acknowledge w, crash, and start on copies from time t.
+- Y: both crash at t, and w is never sent.
+
+All mounted disks and the bucket are equal. In Y deleted data must leave the store within `--purge-age`, so segments are rewritten and deleted. In X the latest disks still refer to them.
+
+**4. Deletions on a node that no notice reaches.**
+
+- X: A reports a rollback, and reaches neither the other nodes nor the store.
+- Y: A has crashed, and nothing was lost.
+
+In Y the purge is due although a minority is down. This proof does not cover another cell that A cannot reach while both reach the store.
+A notice in the store would stop those deletions, but the latest disks are already exposed to all deletions of case 3, so the procedure would still need its `verify`. It was not built.

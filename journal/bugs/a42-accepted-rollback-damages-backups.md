@@ -73,3 +73,30 @@ Test: `TestCachedVersionStaysActiveAfterARollbackOfItsActivation`.
 **The segment feed.** A reader that was paused until the feed had its earlier length again got no gap. It missed removals, so deleted segments stayed in its disk cache. Answers do not depend on the feed.
 Positions now have an origin that derives from the term after the last restart of a majority, which every rollback includes. That changes no message or stored field, and costs each cache one scan of the shard.
 Tests: `TestPositionOfALostHistoryHasAGap`, `TestRestartTermChangesOnlyWhenAMajorityRestarts`.
+
+## A lost collection returned empty
+
+**Symptom.** A shard had lost a collection that its catalog still had. The next listing created it again, so reads got 200 without records, and `verify` passed.
+
+**Cause.** Four paths took "the shard lacks it" for "its creation is unfinished".
+
+| Path | Fix |
+|---|---|
+| A listing or a lookup | It executes the catalog's unfinished intent, if there is one. That costs one more read, only for a missing collection |
+| A fork or an undelete | In a history above 0, a missing source gives no fork |
+| A restore of a backup | A backup of such a history omits a collection that its shard's checkpoint lacks. If that was created during the backup instead, its absence is an earlier state too |
+| `verify` | It compares each catalog and recycle bin with the shards. The stored list of lost slots is deleted |
+
+**Rejected.** Deleting lost collections in `accept-loss`: the next `get_or_create` would return an empty one without an error. A stored flag per collection: the absence of the intent already says it.
+
+**Cost.** `verify` keeps all collection IDs in memory, and reads each tenant's catalog. After a loss, the undelete of a collection whose creation never reached its shard counts as lost, although it had no records.
+
+The controller now also repeats a database deletion in the catalog that has lost it.
+
+`--offline` could not be followed by the creation of a lost shard, because the new history had voided the only list of its members. `histories/N` now keeps that list as `VoidConfig`.
+On real processes with two cells, 2 shards were split into 8 and one cell was rolled back (one run each). Before, the second command found no rollback, and listings got 503.
+Now it created 3 shards, and `verify` named the same 9 collections, 5 of them in the bin, before and after a listing.
+
+Stopped compactors are needed only beside a log node of `52382ff` that cannot reach the store. The command can write only to the bucket, which neither released process reads then, so their executions with and without it are equal.
+
+**Open.** A tenant deletion that only the system shard has lost is not repeated. The tenant is listed without databases until it is deleted again.

@@ -144,6 +144,7 @@ The parent fails more often, so nothing was undone. `accb95b` itself has the sma
 A compactor's polls list each job that has waited 8 s for one kind of transfer, with an upper bound on the rate of all its transfers of that kind. The leader passes that on
 without replicating it. Another compactor revokes the job if a probe shows twice the rate. The bound counts unfinished transfers as complete, so an equal compactor cannot pass the probe.
 The rule by duration remains for a flush that is blocked elsewhere.
+The fields need no cluster version. They occur only in reads and their replies, `52382ff` ignores them, and the revocation is an existing command.
 
 In one run each of `slow_link_keeps_indexed_flush.py`, the oldest tail was 15 s old, and 12 s with four shards and 60 collections. No write was refused.
 `TestMergeWithSlowReadsMovesOnlyToAFasterCompactor` covers merges.

@@ -25,6 +25,9 @@ If the user removes those columns, the file has the same bytes as one that anoth
 for every such file would break each documented import of an `l2` file. Hiding the space in the IDs, vectors or metadata would change the records for other readers.
 The import names the space that it uses instead.
 
+**Proof for a dropped column.** Export a `cosine` and an `l2` collection with equal records, and let a tool keep only the records' columns. An export must preserve IDs, vectors, documents and metadata,
+so the two files are equal. `52382ff` documents that the import of the second one, without `--space`, creates an `l2` collection. The same command on the same bytes does that for the first one too.
+
 ## G6: a named field that the file lacks
 
 A field of JSON Lines can be sparse, so the first line proves nothing, and a check at the end comes after the writes. The import reads

@@ -61,5 +61,7 @@ runs the lookups after its merge, because a node may have missed all of its copi
 The lookup is a negative `KeptShare`, and its rows carry a mark after the ranking distance. Earlier releases disregard both, and the coordinator discards rows without the mark, so it needs no cluster version.
 
 **Limit.** A search that finds exactly one copy sees no tie. The missed copies then lower recall like any missed row, and a larger `n_results` may find them.
+That is not impossible to prevent: a copy lookup for every returned row would do it, for `n_results` more scans per query. But it is the approximation of the search, and not an order of ties.
+Change the found copy by one bit, so that nothing ties: the part with the missed copy has the same codes and misses it too, and pages shift in the same way. Only an exact search prevents both.
 
 **Tests.** `TestSearchReturnsTheEarliestCopiesOfAVector` and `TestMergeOfNodesReturnsTheCopiesThatOneNodeMissed` fail without the lookups.
