@@ -10,8 +10,8 @@ func (m *machine) MarkAllKeysChanged() {
 	for id := range m.databases {
 		m.markDirty(keyDatabase, id)
 	}
-	for id := range m.entries {
-		m.markDirty(keyEntry, id)
+	for handle := range m.entries.IterateValues() {
+		m.markDirty(keyEntry, m.getID(handle))
 	}
 	for _, sequence := range m.intents.Keys() {
 		m.markDirty(keyIntent, encodeKeyNumber(sequence))

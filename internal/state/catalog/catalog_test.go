@@ -344,8 +344,8 @@ func FuzzMachine(f *testing.F) {
 		for _, shared := range m.configurations {
 			referenceCount += shared.referenceCount
 		}
-		if referenceCount != len(m.entries) {
-			t.Fatalf("reference_count=%d, expected entry_count=%d", referenceCount, len(m.entries))
+		if referenceCount != m.entries.GetLength() {
+			t.Fatalf("reference_count=%d, expected entry_count=%d", referenceCount, m.entries.GetLength())
 		}
 	})
 }

@@ -138,7 +138,7 @@ func (m *machine) appendValue(value []byte, kind byte, identifier [identifierLen
 			}
 		}
 	case keyEntry:
-		if handle, exists := m.entries[identifier]; exists {
+		if handle, exists := m.entries.FindValue(identifier); exists {
 			value = append(value, m.records.GetBytes(handle)[identifierLength:]...)
 			if suffix = m.largeMetadata[identifier]; suffix != nil {
 				value = value[:len(value)-1] // The last byte is the length of the empty metadata.

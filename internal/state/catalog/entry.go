@@ -46,6 +46,10 @@ func (m *machine) getEntry(handle slab.Handle) *entry {
 	return found
 }
 
+func (m *machine) getID(handle slab.Handle) collection.ID {
+	return collection.ID(m.records.GetBytes(handle))
+}
+
 func (m *machine) getName(handle slab.Handle) []byte {
 	reader := wire.NewReader(m.records.GetBytes(handle)[recordNamePosition:])
 	return reader.ReadBytes()
@@ -57,7 +61,7 @@ func (m *machine) isNameBefore(left, right slab.Handle) bool {
 
 // findEntryByID returns nil for an unknown ID.
 func (m *machine) findEntryByID(id collection.ID) *entry {
-	if handle, exists := m.entries[id]; exists {
+	if handle, exists := m.entries.FindValue(id); exists {
 		return m.getEntry(handle)
 	}
 	return nil

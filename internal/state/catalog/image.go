@@ -84,7 +84,10 @@ func (i *Image) ApplyDeletions(shardID statemachine.ShardID, deletions Deletions
 	// A later checkpoint of a data shard refuses the sequences that it has seen finished.
 	m.nextIntent += skippedIntentCount
 	m.markDirty(keyHeader, [identifierLength]byte{})
-	ids := slices.Collect(maps.Keys(m.entries))
+	ids := make([]collection.ID, 0, m.entries.GetLength())
+	for handle := range m.entries.IterateValues() {
+		ids = append(ids, m.getID(handle))
+	}
 	for _, id := range ids {
 		if stored := m.findEntryByID(id); !stored.database.isDeleted && deletions.IsCollectionHidden(id) {
 			m.recycleCollection(stored, i.deletedAt, i.now)

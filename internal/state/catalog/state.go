@@ -30,7 +30,7 @@ type machine struct {
 	locks deletelock.Table
 	// databases and entries include those of deleted databases, until finishIntents purges them.
 	databases      map[collection.DatabaseID]*databaseState
-	entries        map[collection.ID]slab.Handle
+	entries        slab.Index[collection.ID, slab.Handle]
 	records        slab.Store
 	configurations map[configurationHash]*configuration
 	intents        btree.Map[intentSequence, *intent]
@@ -106,7 +106,6 @@ func newMachine() *machine {
 		deletionEpochs:   map[uint64]deletelock.Epoch{},
 		quotaCopies:      map[uint64]quotaCopy{},
 		databases:        map[collection.DatabaseID]*databaseState{},
-		entries:          map[collection.ID]slab.Handle{},
 		configurations:   map[configurationHash]*configuration{},
 		maxResidentBytes: maxResidentBytes,
 		largeMetadata:    map[collection.ID]*attribute{},
@@ -115,6 +114,7 @@ func newMachine() *machine {
 		lineages:         map[collection.ID]lineage{},
 		forkTrees:        map[collection.ID]forkTree{},
 	}
+	m.entries = slab.NewIndex(m.getID)
 	m.registerCommands()
 	m.registerKeyTypes()
 	return m
@@ -201,7 +201,7 @@ func (m *machine) removeDatabase(database *databaseState) {
 func (m *machine) insertEntry(inserted *entry) {
 	var buffer [256]byte
 	handle := m.records.AddBytes(appendRecord(buffer[:0], inserted))
-	if m.entries[inserted.id] = handle; inserted.largeMetadata != nil {
+	if m.entries.StoreValue(handle); inserted.largeMetadata != nil {
 		m.largeMetadata[inserted.id] = inserted.largeMetadata
 	}
 	inserted.database.entries.Set(handle)
@@ -221,8 +221,8 @@ func (m *machine) countEntry(counted *entry, sign int64) {
 
 // unlinkEntry reverses insertEntry. Neither changes the configuration's reference count.
 func (m *machine) unlinkEntry(unlinked *entry) {
-	handle := m.entries[unlinked.id]
-	delete(m.entries, unlinked.id)
+	handle, _ := m.entries.FindValue(unlinked.id)
+	m.entries.DeleteKey(unlinked.id)
 	delete(m.largeMetadata, unlinked.id)
 	unlinked.database.entries.Delete(handle)
 	m.records.RemoveBytes(handle)

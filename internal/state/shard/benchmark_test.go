@@ -197,7 +197,7 @@ func TestIdleCollectionFitsMemoryBudget(t *testing.T) {
 // BenchmarkIdleCollections reports the memory and the load time of a shard.
 func BenchmarkIdleCollections(b *testing.B) {
 	const collectionCount = 3_000_000
-	for _, collectionsPerTenant := range []int{3, 75} {
+	for _, collectionsPerTenant := range []int{1, 3, 75} {
 		b.Run(fmt.Sprint("per_tenant=", collectionsPerTenant), func(b *testing.B) {
 			for b.Loop() {
 				driver, _ := createIdleCollections(collectionCount, collectionsPerTenant)
@@ -207,7 +207,9 @@ func BenchmarkIdleCollections(b *testing.B) {
 				for _, key := range slices.Sorted(maps.Keys(keys)) {
 					stream = wire.AppendBytes(wire.AppendString(stream, key), keys[key])
 				}
-				withMachine := measureHeapBytes()
+				withMachine, gcStartTime := measureHeapBytes(), time.Now()
+				runtime.GC()
+				b.ReportMetric(time.Since(gcStartTime).Seconds()*1000, "gc-ms")
 				runtime.KeepAlive(driver)
 				b.ReportMetric((withMachine-measureHeapBytes())/collectionCount, "bytes/collection")
 				startTime := time.Now()

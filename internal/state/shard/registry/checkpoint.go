@@ -75,7 +75,7 @@ func (r *Registry) WriteChanges(writer statemachine.ChangeWriter) {
 				checkpoint.EncodeRecord(shardproto.Empty{}),
 			)
 		}
-		if database := r.databases[id]; database != nil {
+		if database := r.databases.FindValue(id); database != nil {
 			writer.SetKey(
 				checkpoint.MakeKey(checkpoint.KeyDatabase, id[:]),
 				checkpoint.EncodeRecord(database.createRecord()),
@@ -194,7 +194,7 @@ func (r *Registry) loadDatabase(identifier, value []byte) error {
 // LoadCollection restores a collection with its tail, and also returns its manifest entries.
 func (r *Registry) LoadCollection(id collection.ID, value []byte) (*Collection, []manifest.Entry, error) {
 	reader := wire.NewReader(value)
-	database := r.databases[collection.DatabaseID(shardproto.ReadID(&reader))]
+	database := r.databases.FindValue(collection.DatabaseID(shardproto.ReadID(&reader)))
 	if database == nil {
 		return nil, nil, checkpoint.ErrInconsistentKey
 	}
@@ -245,14 +245,16 @@ func (r *Registry) LoadCollection(id collection.ID, value []byte) (*Collection, 
 // MarkAllKeysChanged makes the next WriteChanges write every key.
 func (r *Registry) MarkAllKeysChanged() {
 	r.Locks.MarkChanged()
-	for _, tenant := range r.tenants {
+	for tenant := range r.tenants.IterateValues() {
 		r.markTenant(tenant)
 	}
-	for _, index := range r.collections.byID {
+	for index := range r.collections.byID.IterateValues() {
 		r.MarkCollection(r.GetSlot(index))
 	}
 	changes := &r.changes
-	changes.databases = slices.AppendSeq(changes.databases, maps.Keys(r.databases))
+	for database := range r.databases.IterateValues() {
+		changes.databases = append(changes.databases, database.ID)
+	}
 	changes.databases = slices.AppendSeq(changes.databases, maps.Keys(r.deletedDatabases))
 	changes.removedCollections = slices.AppendSeq(changes.removedCollections, maps.Keys(r.tombstones.positions))
 	changes.catalogs = slices.AppendSeq(changes.catalogs, maps.Keys(r.tombstones.finishedBefore))

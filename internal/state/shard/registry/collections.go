@@ -33,7 +33,7 @@ type Database struct {
 	firstSlot           Slot
 	collectionCount     uint32
 	isDeleted, isHidden bool
-	// index is the position in collectionTable.databases.
+	// index is the position in Registry.databases.
 	index uint32
 	// hideTime is when the user deleted a hidden database.
 	hideTime statemachine.Time
@@ -107,7 +107,7 @@ func (c *Collection) IsVisible() bool {
 }
 
 func (c *Collection) GetDatabase() *Database {
-	return c.table.databases[c.Stored.databaseIndex]
+	return c.table.databases.GetValue(c.Stored.databaseIndex)
 }
 
 // GetSpec returns the immutable part of c, without Position.
@@ -131,30 +131,30 @@ func (c *Collection) GetBacklog() collection.LogSize {
 	return c.GetTailSize(c.Stored.CompactedOffset).AddSize(c.Derived.DeltaSize)
 }
 
-const slotsPerChunk = 256
+// slotsPerChunk collections fill whole pages of the Go heap.
+const slotsPerChunk = 512
 
 // collectionTable stores collections in chunks, so that the garbage collector marks one object per
 // slotsPerChunk collections, and both indexes are free of pointers.
 type collectionTable struct {
 	// chunks holds slices, because the nil check of an array pointer would miss the cache at the start of the chunk.
-	chunks              [][]Collection
-	slotCount           Slot
-	freeSlots           []Slot
-	byID                map[collection.ID]Slot
-	byHash              hashIndex
-	active              activeIndex
-	ordered             *btree.BTreeG[collection.ID]
-	entries             slab.Store
-	databases           []*Database
-	freeDatabaseIndexes []uint32
+	chunks    [][]Collection
+	slotCount Slot
+	freeSlots []Slot
+	byID      slab.Index[collection.ID, Slot]
+	byHash    hashIndex
+	active    activeIndex
+	ordered   *btree.BTreeG[collection.ID]
+	entries   slab.Store
+	databases *slab.Table[collection.DatabaseID, Database]
 	// drainingDatabases are deleted, and still have collections to remove.
 	drainingDatabases map[collection.DatabaseID]*Database
 }
 
-func (t *collectionTable) initialize() {
-	t.slotCount = 1
+func (t *collectionTable) initialize(databases *slab.Table[collection.DatabaseID, Database]) {
+	t.slotCount, t.databases = 1, databases
 	t.drainingDatabases = map[collection.DatabaseID]*Database{}
-	t.byID = map[collection.ID]Slot{}
+	t.byID = slab.NewIndex(func(index Slot) collection.ID { return t.getSlot(index).ID })
 	t.ordered = btree.NewG(
 		BtreeDegree,
 		func(left, right collection.ID) bool { return bytes.Compare(left[:], right[:]) < 0 },
@@ -170,7 +170,7 @@ func (t *collectionTable) findCollection(id collection.ID) *Collection {
 	if c := t.active.byID[id]; c != nil {
 		return c
 	}
-	if index, exists := t.byID[id]; exists {
+	if index, exists := t.byID.FindValue(id); exists {
 		return t.getSlot(index)
 	}
 	return nil
@@ -190,7 +190,7 @@ func (t *collectionTable) insertCollection(id collection.ID, database *Database)
 	*c = Collection{ID: id, Slot: index, table: t}
 	c.Stored.Version = 1
 	t.linkCollection(c, database)
-	t.byID[id] = index
+	t.byID.StoreValue(index)
 	t.byHash.addCollection(id, index)
 	t.ordered.ReplaceOrInsert(id)
 	return c
@@ -227,7 +227,7 @@ func (t *collectionTable) unlinkCollection(c *Collection) {
 
 func (t *collectionTable) removeCollection(c *Collection) {
 	t.unlinkCollection(c)
-	delete(t.byID, c.ID)
+	t.byID.DeleteKey(c.ID)
 	t.byHash.removeCollection(c)
 	t.active.removeCollection(c.ID)
 	t.ordered.Delete(c.ID)

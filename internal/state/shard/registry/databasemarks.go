@@ -76,7 +76,7 @@ func (r *Registry) ImportDatabaseMarks(marks *shardproto.DatabaseMarks, shift sh
 
 func (r *Registry) importHiddenDatabase(hidden shardproto.HiddenDatabase, shift shardproto.TimeShift) {
 	_, _ = r.HideDatabase(hidden.DatabaseSpec, shift.ConvertTime(hidden.HideTime)) // It cannot fail.
-	if database := r.databases[hidden.ID]; database != nil && hidden.Tenant == deletedTenantName &&
+	if database := r.databases.FindValue(hidden.ID); database != nil && hidden.Tenant == deletedTenantName &&
 		database.Tenant.Name != deletedTenantName {
 		r.MoveToDeletedTenant(hidden.ID)
 	}

@@ -41,8 +41,8 @@ func (h *hashIndex) removeCollection(c *Collection) {
 
 func (t *collectionTable) buildHashIndex() {
 	t.byHash.buckets = map[collection.HashSlot][]Slot{}
-	for id, index := range t.byID {
-		t.byHash.addCollection(id, index)
+	for index := range t.byID.IterateValues() {
+		t.byHash.addCollection(t.getSlot(index).ID, index)
 	}
 }
 

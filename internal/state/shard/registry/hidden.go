@@ -26,7 +26,7 @@ func (c *Collection) GetDeleteTime(now statemachine.Time) statemachine.Time {
 
 // IsDatabaseHidden also takes the ID of a collection that was hidden by itself.
 func (r *Registry) IsDatabaseHidden(id collection.DatabaseID) bool {
-	return r.databases[id] != nil && r.databases[id].isHidden
+	return r.databases.FindValue(id) != nil && r.databases.FindValue(id).isHidden
 }
 
 func (r *Registry) markHidden(d *Database, hideTime statemachine.Time) {

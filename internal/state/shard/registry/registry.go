@@ -17,8 +17,8 @@ import (
 // Registry holds a shard's tenants, databases and collections, and what has been deleted. It knows no job and no blob.
 type Registry struct {
 	collections collectionTable
-	tenants     map[string]*Tenant
-	databases   map[collection.DatabaseID]*Database
+	tenants     *slab.Table[string, Tenant]
+	databases   *slab.Table[collection.DatabaseID, Database]
 	tombstones  tombstoneTable
 	// The tombstones of databases never expire, because a create may be delayed for any time.
 	deletedDatabases map[collection.DatabaseID]struct{}
@@ -41,10 +41,11 @@ type Registry struct {
 func New(ownedSlots *slots.Table) *Registry {
 	r := &Registry{
 		slots: ownedSlots, hiddenDatabases: map[collection.DatabaseID]*Database{},
-		tenants: map[string]*Tenant{}, databases: map[collection.DatabaseID]*Database{},
+		tenants:    slab.NewTable(func(tenant *Tenant) string { return tenant.Name }),
+		databases:  slab.NewTable(func(database *Database) collection.DatabaseID { return database.ID }),
 		tombstones: newTombstoneTable(), deletedDatabases: map[collection.DatabaseID]struct{}{},
 	}
-	r.collections.initialize()
+	r.collections.initialize(r.databases)
 	return r
 }
 
@@ -55,7 +56,7 @@ func (r *Registry) newDatabase(id collection.DatabaseID, tenantName, name string
 }
 
 func (r *Registry) ensureDatabase(spec shardproto.DatabaseSpec) *Database {
-	database := r.databases[spec.ID]
+	database := r.databases.FindValue(spec.ID)
 	if database == nil {
 		database = r.newDatabase(spec.ID, spec.Tenant, spec.Name)
 		r.insertDatabase(database)
@@ -65,19 +66,11 @@ func (r *Registry) ensureDatabase(spec shardproto.DatabaseSpec) *Database {
 }
 
 func (r *Registry) insertDatabase(database *Database) {
-	t := &r.collections
-	if last := len(t.freeDatabaseIndexes) - 1; last >= 0 {
-		database.index, t.freeDatabaseIndexes = t.freeDatabaseIndexes[last], t.freeDatabaseIndexes[:last]
-	} else {
-		database.index, t.databases = uint32(len(t.databases)), append(t.databases, nil)
-	}
-	t.databases[database.index], r.databases[database.ID] = database, database
+	database.index = r.databases.AddValue(database)
 }
 
 func (r *Registry) removeDatabase(database *Database) {
-	t := &r.collections
-	t.databases[database.index], t.freeDatabaseIndexes = nil, append(t.freeDatabaseIndexes, database.index)
-	delete(r.databases, database.ID)
+	r.databases.DeleteKey(database.ID)
 	delete(r.hiddenDatabases, database.ID)
 	delete(database.Tenant.hiddenDatabases, database.ID)
 }
@@ -91,7 +84,7 @@ func (r *Registry) FindCollection(id collection.ID) *Collection {
 func (r *Registry) GetSlot(index Slot) *Collection { return r.collections.getSlot(index) }
 
 // GetCollectionCount includes the collections of deleted databases.
-func (r *Registry) GetCollectionCount() int { return len(r.collections.byID) }
+func (r *Registry) GetCollectionCount() int { return r.collections.byID.GetLength() }
 
 // GetLogBytes returns the size of all tails.
 func (r *Registry) GetLogBytes() uint64 { return r.logBytes }
@@ -132,11 +125,11 @@ func (r *Registry) iterateDatabase(database *Database) iter.Seq[*Collection] {
 // IterateTenant yields the collections of a tenant, also those of deleted databases, in an unspecified order.
 func (r *Registry) IterateTenant(tenantName string) iter.Seq[*Collection] {
 	return func(yield func(*Collection) bool) {
-		tenant := r.tenants[tenantName]
+		tenant := r.tenants.FindValue(tenantName)
 		if tenant == nil {
 			return
 		}
-		for _, database := range r.databases {
+		for database := range r.databases.IterateValues() {
 			if database.Tenant != tenant {
 				continue
 			}
@@ -197,11 +190,11 @@ func (r *Registry) ResolveWritable(reference *shardproto.EncodedReference) (*Col
 }
 
 func (r *Registry) ensureTenant(name string) *Tenant {
-	tenant := r.tenants[name]
+	tenant := r.tenants.FindValue(name)
 	if tenant == nil {
 		tenant = r.tenantBlocks.AllocateValue()
 		tenant.Name = r.tenantNames.CopyString(name)
-		r.tenants[tenant.Name] = tenant
+		r.tenants.AddValue(tenant)
 	}
 	return tenant
 }
@@ -217,7 +210,7 @@ func (r *Registry) CreateCollection(spec shardproto.CollectionSpec, _ statemachi
 	if r.IsDatabaseDeleted(spec.DatabaseID) || r.IsDatabaseHidden(spec.DatabaseID) {
 		return shardproto.Empty{}, errcode.Errorf(errcode.NotFound, "Database [%s] does not exist", reference.Database)
 	}
-	database := r.databases[spec.DatabaseID]
+	database := r.databases.FindValue(spec.DatabaseID)
 	if database != nil && (database.name != reference.Database || database.Tenant.Name != reference.Tenant) {
 		return shardproto.Empty{}, errcode.Errorf(
 			errcode.InvalidArgument,
@@ -244,7 +237,7 @@ func (r *Registry) deleteDatabase(id collection.DatabaseID, _ statemachine.Time)
 	r.deletedDatabases[id] = struct{}{}
 	r.Locks.RemoveLock(deletelock.Target{ID: id})
 	r.changes.databases = append(r.changes.databases, id)
-	if database := r.databases[id]; database != nil {
+	if database := r.databases.FindValue(id); database != nil {
 		database.isDeleted = true
 		r.collections.drainingDatabases[id] = database
 		r.releaseDatabase(database)
@@ -289,7 +282,7 @@ func (r *Registry) describeCollections(
 }
 
 func (r *Registry) GetUsage(tenantName string, _ *statemachine.Query) (shardproto.Usage, error) {
-	if tenant := r.tenants[tenantName]; tenant != nil {
+	if tenant := r.tenants.FindValue(tenantName); tenant != nil {
 		return tenant.usage, nil
 	}
 	return shardproto.Usage{}, nil

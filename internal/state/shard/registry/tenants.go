@@ -29,11 +29,11 @@ func (r *Registry) applyUnlock(command *statemachine.Command) error {
 // removeTenant frees the name of a tenant whose databases are all deleted or hidden. Their remaining collections no
 // longer count for that name.
 func (r *Registry) removeTenant(name string) {
-	removed := r.tenants[name]
+	removed := r.tenants.FindValue(name)
 	if removed == nil {
 		return
 	}
-	delete(r.tenants, name)
+	r.tenants.DeleteKey(name)
 	removed.Name, removed.usage.RecordsWritten = deletedTenantName, 0
 	r.markTenant(&Tenant{Name: name})
 	r.changes.databases = slices.AppendSeq(r.changes.databases, maps.Keys(removed.hiddenDatabases))
@@ -49,7 +49,7 @@ func (r *Registry) MoveToDeletedTenant(id collection.DatabaseID) {
 	if !r.IsDatabaseHidden(id) {
 		return
 	}
-	database := r.databases[id]
+	database := r.databases.FindValue(id)
 	countBytes := func(sign int64) {
 		for c := range r.iterateDatabase(database) {
 			r.addLogBytes(c, sign*int64(c.GetTailSize(c.Stored.CompactedOffset).Bytes))
@@ -64,7 +64,7 @@ func (r *Registry) MoveToDeletedTenant(id collection.DatabaseID) {
 }
 
 func (r *Registry) resetUsage(request shardproto.UsageReset, _ statemachine.Time) (shardproto.Empty, error) {
-	if tenant := r.tenants[request.Tenant]; tenant != nil && tenant.usage.RecordsWritten == request.RecordsWritten {
+	if tenant := r.tenants.FindValue(request.Tenant); tenant != nil && tenant.usage.RecordsWritten == request.RecordsWritten {
 		tenant.usage.RecordsWritten = 0
 		r.markTenant(tenant)
 	}
@@ -73,8 +73,8 @@ func (r *Registry) resetUsage(request shardproto.UsageReset, _ statemachine.Time
 
 // RetainUsage resets the count of written records of every tenant that is not in tenantNames.
 func (r *Registry) RetainUsage(tenantNames map[string]bool) {
-	for name, tenant := range r.tenants {
-		if !tenantNames[name] {
+	for tenant := range r.tenants.IterateValues() {
+		if !tenantNames[tenant.Name] {
 			tenant.usage.RecordsWritten = 0
 			r.markTenant(tenant)
 		}

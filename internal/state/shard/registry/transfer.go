@@ -121,9 +121,9 @@ func (r *Registry) RemoveDeletions(isMoved func(collection.ID) bool) {
 // ExportRecordsWritten returns the count of each tenant that has one.
 func (r *Registry) ExportRecordsWritten() map[string]uint64 {
 	counts := map[string]uint64{}
-	for name, tenant := range r.tenants {
+	for tenant := range r.tenants.IterateValues() {
 		if tenant.usage.RecordsWritten > 0 {
-			counts[name] = tenant.usage.RecordsWritten
+			counts[tenant.Name] = tenant.usage.RecordsWritten
 		}
 	}
 	return counts
