@@ -6,12 +6,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
 
 // measureConcurrently compares callCount concurrent calls of GetStoredBytesByShard with GetShardUsage.
@@ -39,6 +41,30 @@ func (f *fixture) measureConcurrently(callCount int) {
 	calls.Wait()
 	if duration := time.Since(startTime); duration > shardclient.UsageBatchInterval {
 		f.Errorf("duration=%v, expected at most %v", duration, shardclient.UsageBatchInterval)
+	}
+}
+
+func TestMeasurementReadRateDoesNotGrowFrom120To720Shards(t *testing.T) {
+	for _, shardCount := range []int{120, 720} {
+		synctest.Test(t, func(t *testing.T) {
+			const secondCount, maxReadRate = 3, 2400
+			cluster := statemachinetest.NewCluster(shardCount)
+			defer cluster.Close()
+			var readCount atomic.Int64
+			cluster.SetInterceptor(func(context.Context, statemachine.Address, bool, func() ([]byte, error)) ([]byte, error) {
+				readCount.Add(1)
+				return nil, context.DeadlineExceeded
+			})
+			client := shardclient.NewClient(cluster)
+			for range secondCount * 100 {
+				go client.GetStoredBytesByShard(t.Context(), "tenant")
+				time.Sleep(10 * time.Millisecond)
+			}
+			time.Sleep(time.Second)
+			if expected := int64(secondCount*maxReadRate + shardCount); readCount.Load() != expected {
+				t.Errorf("shard_count=%d: read_count=%d, expected %d", shardCount, readCount.Load(), expected)
+			}
+		})
 	}
 }
 

@@ -19,6 +19,10 @@ import (
 const (
 	// UsageBatchInterval limits a client to 20 reads per shard and second, unless batches are full.
 	UsageBatchInterval = 50 * time.Millisecond
+	// With many shards the interval grows, so that a client sends maxUsageReadRate reads per second in all.
+	// maxUsageBatchInterval is below the time for which a tenant's first write waits for its measurement.
+	maxUsageReadRate      = 2400
+	maxUsageBatchInterval = 300 * time.Millisecond
 	// MaxUsageBatchLength bounds a request at about 128 KiB of tenant names.
 	MaxUsageBatchLength = 256
 )
@@ -43,7 +47,7 @@ type usageBatch struct {
 // GetStoredBytesByShard returns a tenant's stored bytes by shard ID - 1, with nil for a shard that did not answer. Each
 // value is linearizable. Concurrent calls share one read per shard, and all end with the ctx of the first of them.
 func (c *Client) GetStoredBytesByShard(ctx context.Context, tenantName string) []*uint64 {
-	batch, tenantIndex := c.usageBatcher.joinBatch(tenantName)
+	batch, tenantIndex := c.usageBatcher.joinBatch(tenantName, c.GetSlotTable())
 	if tenantIndex == 0 {
 		clock.SleepFor(ctx, time.Until(batch.sendTime))
 		c.usageBatcher.closeBatch(batch)
@@ -60,13 +64,14 @@ func (c *Client) GetStoredBytesByShard(ctx context.Context, tenantName string) [
 	return results
 }
 
-func (b *usageBatcher) joinBatch(tenantName string) (batch *usageBatch, tenantIndex int) {
+func (b *usageBatcher) joinBatch(tenantName string, table slottable.Table) (batch *usageBatch, tenantIndex int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.openBatch == nil {
-		// The successor of a full batch shares its sendTime, so that no call waits longer than UsageBatchInterval.
+		// The successor of a full batch shares its sendTime, so that no call waits longer than one interval.
 		if age := time.Since(b.sendTime); age >= 0 {
-			b.sendTime = time.Now().Add(max(0, UsageBatchInterval-age))
+			interval := time.Duration(len(table.ListOwners())) * time.Second / maxUsageReadRate
+			b.sendTime = time.Now().Add(max(0, min(max(interval, UsageBatchInterval), maxUsageBatchInterval)-age))
 		}
 		b.openBatch = &usageBatch{sendTime: b.sendTime, done: make(chan struct{})}
 	}
