@@ -86,3 +86,19 @@ These are the ratios of the time at 3 million to that at 30,000, on a quiet mach
 | **With the index**, alternating with the last three | 1.07, 1.55, 1.10 |
 
 The median time at 3 million fell from 11.9 to 8.8 µs, but the ranges overlap.
+
+## Indexes without keys
+
+Four Go maps held a second copy of each key: collections by ID in the shard and in the catalog, and the shard's tenants and databases. `slab.Index` stores 32 bits of the hash,
+and reads the key from the record. A chunk of 256 collections also wasted half a page; 512 fill 13 pages. `BenchmarkIdleCollections` at 500,000, for the shard without the catalog:
+
+| Collections per tenant and shard | Bytes per collection before | After |
+|---|---|---|
+| 1 | 630 | 499 |
+| 3 | 430 | 365 |
+| 75 | 348 | 297 |
+
+By calculation, 16 bytes of each gain are the chunk's. With 3 per tenant, a garbage collection on one busy core took 96, 95 and 105 ms before, and 73, 140 and 84 ms after, alternately, which shows no gain.
+
+At 10 million, 42% of a log node's heap is the 208-byte `Collection`, of which 72 are for scheduling. It still has two pointers, so the collector scans it, and the heap may grow by 60% between cycles.
+Removing them means passing the registry to each of its methods, which was not built.

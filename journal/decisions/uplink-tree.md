@@ -46,3 +46,10 @@ After 2 s of random network delay, the test failed 3 of 3 runs, with 158 against
 
 A batch is now sent at the next multiple of `BatchInterval` on the wall clock, which is never later than before. The wait is still monotonic. The test now includes the random delay,
 within the same 20 s before it measures, and its limits are unchanged. Twelve runs with that delay gave 94 to 107 against 96 to 108.
+
+## Work that still grew with the cluster
+
+| Work | Before, at 4,000 shards | Change |
+|---|---|---|
+| A new map: 16 ms on the leader and 2.3 ms in each role of every node (`BenchmarkGrownCluster`) | Up to 50 per second | Changes are batched for 0.1 ms per shard, which gives 2.5 per second. Pacing in the members was rejected: they would hold different versions, and no longer share a request or a delta |
+| Usage reads for `max_stored_bytes` | 80,000 per second and query node | The batch interval grows to 300 ms, which gives 13,300. It cannot grow further, because a first write waits only 500 ms. A constant rate needs shards that push their changes to the tenant's catalog, which was not built |

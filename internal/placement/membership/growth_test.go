@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -155,6 +156,32 @@ func TestNewShardIsNotReadyUntilEachVoterHasAReplica(t *testing.T) {
 		if expected := c.laggingNode == ""; growth.IsShardReady[31] != expected || (c.state.Growth.Founders[31] == nil) != expected {
 			t.Errorf("lagging_node=%q: is_ready=%v with founders=%v", c.laggingNode, growth.IsShardReady[31], c.state.Growth.Founders)
 		}
+	}
+}
+
+func TestMapUpdateRateFallsWithTheShardCount(t *testing.T) {
+	const changeCount, changeInterval = 50, 41 * time.Millisecond
+	for shardCount, expectedCount := range map[int]int{30: changeCount, 1000: 22, 4000: 7} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newGrownCluster(t, 3)
+			added := slices.Repeat([]placement.Assignment{{Replicas: c.state.Targets[1]}}, shardCount-30)
+			c.applyCommand(commandAddShards, ShardChange{FirstShard: 31, Added: added})
+			go func() {
+				for range changeCount - 1 {
+					time.Sleep(changeInterval)
+					c.applyCommand(commandRecordSlots, slottable.Table{})
+				}
+			}()
+			var update mapUpdate
+			updateCount := 0
+			for wire.Unmarshal(c.waitForUpdate(t.Context(), mapRequest{Checksum: update.Checksum}), &update) == nil {
+				updateCount++
+			}
+			if updateCount != expectedCount || update.Delta.Version != c.state.MapVersion {
+				t.Errorf("shard_count=%d: update_count=%d version=%d, expected %d and %d",
+					shardCount, updateCount, update.Delta.Version, expectedCount, c.state.MapVersion)
+			}
+		})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -17,6 +18,9 @@ const (
 	watchTimeout = 5 * time.Second
 	// maxPublicationCount bounds the versions from which a member is updated with a delta instead of the whole map.
 	maxPublicationCount = 16
+	// Each version costs every node time in proportion to the shard count, so the interval between two grows with that.
+	// It is 400 ms at 4,000 shards, and has no effect up to minRequestInterval.
+	publicationIntervalPerShard = 100 * time.Microsecond
 )
 
 // publication is a version of the map that this replica has served.
@@ -33,7 +37,8 @@ type publisher struct {
 	// changed is closed by the next command.
 	changed chan struct{}
 	// updates caches the encoded mapUpdates by the checksum that they start from, so that each is encoded once for all members.
-	updates map[uint64][]byte
+	updates         map[uint64][]byte
+	publicationTime time.Time
 }
 
 // invalidateLocked wakes every waiting readMap.
@@ -80,6 +85,7 @@ func (m *machine) publishLocked() publication {
 		p.publications = slices.Delete(p.publications, 0, max(0, len(p.publications)+1-maxPublicationCount))
 		p.publications = append(p.publications, publication{state: state, checksum: xxhash.Sum64(wire.Marshal(&state))})
 		p.changed, p.updates = make(chan struct{}), map[uint64][]byte{}
+		p.publicationTime = time.Now()
 	}
 	return p.publications[len(p.publications)-1]
 }
@@ -102,9 +108,23 @@ func (m *machine) encodeUpdate(request mapRequest) ([]byte, <-chan struct{}) {
 	return p.updates[base.checksum], nil
 }
 
-// waitForUpdate returns the encoded mapUpdate as soon as there is one, or nil after watchTimeout.
+// getPublicationDelay returns the time for which unpublished changes still wait for further ones.
+func (m *machine) getPublicationDelay() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	interval := time.Duration(len(m.state.Targets)) * publicationIntervalPerShard
+	if m.publisher.changed != nil || interval <= minRequestInterval {
+		return 0
+	}
+	return interval - time.Since(m.publisher.publicationTime)
+}
+
+// waitForUpdate returns the encoded mapUpdate as soon as one is due, or nil after watchTimeout.
 func (m *machine) waitForUpdate(ctx context.Context, request mapRequest) []byte {
 	for timeout := time.After(watchTimeout); ; {
+		if delay := m.getPublicationDelay(); delay > 0 && !clock.SleepFor(ctx, delay) {
+			return nil
+		}
 		body, changed := m.encodeUpdate(request)
 		if body != nil {
 			return body

@@ -99,7 +99,7 @@ func BenchmarkSystemLeader(b *testing.B) {
 				m.state.MapVersion++
 				m.publisher.invalidateLocked()
 				for range len(m.state.Nodes) {
-					m.waitForUpdate(b.Context(), request)
+					m.encodeUpdate(request)
 				}
 			}
 		})
