@@ -18,3 +18,13 @@ A node trusts its cache only after a refresh at the cluster version `QuotaCopies
 
 **Cost.** `GET` and `PUT` of a quota need the catalog's shard. If a node crashes between the two commits of a change, nodes that are cut off from the system shard
 follow the old limit until a `GET`, or a creation on another node, makes the copy.
+
+**Result.** The same change removed a second lookup of the name from `get_or_create`; the two were not timed separately. These are creations per second of 150,000 collections,
+with three servers and the generator on 10 cores and tmpfs, alternately:
+
+| Code | Run 1 to 3, sorted |
+|---|---|
+| `52382ff` | 19,100; 19,500; 19,900 |
+| Before | 15,300; 16,800; 17,600 |
+| With the copy | 21,500; 22,200; 24,900 |
+| Also with [`slab.Index`](many-collections-memory.md#indexes-without-keys) | 22,100; 22,500; 23,000 |
