@@ -35,19 +35,19 @@ var errDiskFull = errcode.Errorf(errcode.Unavailable, "the disk of a query node 
 
 // executor answers operations from this node's views, and coordinates those of partitioned collections.
 type executor struct {
-	config                      *Config
-	router                      *routing.Router
-	views                       *view.Cache
-	poolAgent                   *poolagent.Agent
-	forwarder                   *forwarder
-	prefetcher                  *prefetcher
-	scheduler                   *overload.Scheduler
-	scanLimiter, scatterLimiter *overload.Limiter
-	earlierTableLimiter         *overload.Limiter
-	searchWorkerSlots           *semaphore.Weighted
-	recall                      recallSampler
-	distances                   distanceHistory
-	metrics                     *metrics
+	config                              *Config
+	router                              *routing.Router
+	views                               *view.Cache
+	poolAgent                           *poolagent.Agent
+	forwarder                           *forwarder
+	prefetcher                          *prefetcher
+	scheduler                           *overload.Scheduler
+	scanLimiter, scatterLimiter         *overload.Limiter
+	earlierTableLimiter, excerptLimiter *overload.Limiter
+	searchWorkerSlots                   *semaphore.Weighted
+	recall                              recallSampler
+	distances                           distanceHistory
+	metrics                             *metrics
 }
 
 // needsNewBarrier reports whether err is errcode.Truncated, or errcode.Fenced from a partition that was split.

@@ -18,6 +18,7 @@ type metrics struct {
 
 	overloadedCount, unavailableCount                     prometheus.Counter
 	hedgeCount, failoverCount, resolveCount, refreshCount prometheus.Counter
+	excerptSearchCount                                    prometheus.Counter
 	scatterCount, roundCount, partitionCallCount          prometheus.Counter
 }
 
@@ -36,6 +37,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		hedgeCount:         newCounter("logvec_query_hedges_total", "Slow calls that were also sent to the next owner."),
 		failoverCount:      newCounter("logvec_query_failovers_total", "Failed calls that were sent to the next owner."),
 		resolveCount:       newCounter("logvec_query_resolves_total", "Reads repeated after a missing object, a bad checksum or a split."),
+		excerptSearchCount: newCounter("logvec_query_excerpt_searches_total", "Filtered searches that the node answered for partitions that were not loaded."),
 		scatterCount:       newCounter("logvec_query_scatters_total", "Reads of partitioned collections that this node coordinated."),
 		roundCount:         newCounter("logvec_query_scatter_rounds_total", "Rounds of calls in those reads."),
 		partitionCallCount: newCounter("logvec_query_scatter_calls_total", "Calls in those rounds."),

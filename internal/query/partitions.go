@@ -45,6 +45,11 @@ func (e *executor) executePartitions(ctx context.Context, op *operation, now tim
 		views[index], _ = e.views.AcquireQueriedView(key, now)
 		defer views[index].Release()
 	}
+	if shouldSearchExcerpts(views, op) {
+		if answered, isAnswered, err := e.searchExcerpts(ctx, views, op); isAnswered || err != nil {
+			return answered, err
+		}
+	}
 	var logReads errgroup.Group
 	var localErr error
 	for index, partition := range views {

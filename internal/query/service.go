@@ -145,7 +145,7 @@ func NewService(config Config) *Service {
 		config: &s.config, router: s.router, views: s.views, poolAgent: s.poolAgent, forwarder: s.forwarder, prefetcher: s.prefetcher,
 		scheduler: s.scheduler, searchWorkerSlots: semaphore.NewWeighted(searchWorkerSlotCount),
 		scanLimiter: newScanLimiter(scheduler), scatterLimiter: newScatterLimiter(scheduler), metrics: s.metrics,
-		earlierTableLimiter: newEarlierTableLimiter(scheduler),
+		earlierTableLimiter: newEarlierTableLimiter(scheduler), excerptLimiter: newExcerptLimiter(scheduler),
 	}
 	s.forwarder.executeLocally, s.forwarder.isLocallyStalled = s.executor.executeOperation, s.executor.isStalled
 	s.prefetcher.startTasks(cmp.Or(config.PrefetchRate, 2000), max(1, config.MaxLoadCount/2))

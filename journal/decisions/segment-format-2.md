@@ -59,6 +59,8 @@ The order by time gives the dead rows as a prefix, and exact counts. The order b
 
 ### Row order (5)
 
+**[A covering index](covering-index.md) was built instead, as section 6.** The design was:
+
 Row numbers then follow (sort key, insertion offset), and rows without the key come last. Every column, the dead sets and the postings use those numbers, so one user's vectors, documents and codes are each one range.
 In a model of 50 million rows, that took a filtered query from 2,000 reads to 32. Insertion offsets stay indexed by row, but no longer ascend: cursors walk the permutation, and
 `IsInInsertionOrder` becomes false, which keeps ties in order.

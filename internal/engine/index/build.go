@@ -49,6 +49,8 @@ type BuildInput struct {
 	UsesFirstFormat bool
 	// The CRC-32C of a record continues from ChecksumSeed plus the record's offset in the output.
 	ChecksumSeed uint32
+	// FlatCodes, if not nil, is set by a Build without UsesFirstFormat. With lists, that fetches all rows once more.
+	FlatCodes *FlatCodes
 }
 
 // builder holds the state of one Build.
@@ -99,6 +101,9 @@ func Build(ctx context.Context, input BuildInput, output io.Writer) (sizeBytes i
 		}
 	}
 	writer.writePagedIndex(header, x, b.twoBitScales, b.ChecksumSeed)
+	if b.FlatCodes != nil && writer.err == nil {
+		writer.err = b.fillFlatCodes(ctx, x)
+	}
 	return writer.sizeBytes, writer.err
 }
 

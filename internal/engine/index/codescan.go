@@ -48,6 +48,8 @@ const (
 	gatherAllowedRows
 	// refineAllowedRows reads the resident records of the allowed rows of an Index, without a scan.
 	refineAllowedRows
+	// refineFlatRecords reads Part.FlatRecords instead.
+	refineFlatRecords
 )
 
 // codeScan is the work of one search on one part that has 1-bit and 4-bit codes.
@@ -57,6 +59,8 @@ type codeScan struct {
 	query codeQuery
 	// terms belong to the only list of an Index. With lists, they have the widest margins of any, and no base.
 	terms centroidTerms
+	// flatTerms belong to the zero centroid of flat records.
+	flatTerms centroidTerms
 	// listScores holds, for a full scan, a lower bound on the score of each list's centroid, or +Inf if the list is done.
 	listScores []float32
 	// bitmap is the storage for a filter that was converted to a bitmap of positions.
@@ -81,6 +85,10 @@ type scanTarget struct {
 // chooseMethod selects the cheapest method, and sets its cost.
 func (c *codeScan) chooseMethod() {
 	filter, cost, gatherCost := &c.filter, c.filter.rowCount, gatherCostRatio*c.filter.allowedCount
+	if c.search.parts[c.partIndex].FlatRecords.File != nil && filter.rows != nil && filter.isExcluded == nil && c.search.allowedCount <= maxFlatRowCount {
+		c.method, c.cost = refineFlatRecords, setupCost
+		return
+	}
 	if c.index != nil && gatherCost <= cost && gatherCostRatio*c.search.allowedCount <= maxUnsharedCost && c.index.hasResidentRecords() {
 		c.method, c.cost = refineAllowedRows, setupCost
 		return
@@ -170,7 +178,7 @@ func runWholeScan(scans []*codeScan, scratch *scanScratch) {
 		for unit := range c.getUnitCount() {
 			scanUnit(scans, unit, scratch)
 		}
-	case c.method == refineAllowedRows: // planPart has read the records.
+	case c.method == refineAllowedRows || c.method == refineFlatRecords: // collectCandidates has read the records.
 	case c.index == nil:
 		c.gatherSetRows(scratch)
 	default:

@@ -28,6 +28,8 @@ type Part struct {
 	// AllowedRows lists the allowed rows, ascending and distinct. It is cheaper than a bitmap below
 	// about 1/64 of the rows. In both forms, rows at or above the row count are ignored.
 	AllowedRows []uint32
+	// FlatRecords is optional, and needs Index and AllowedRows.
+	FlatRecords FlatRecords
 	// IsExcluded, if not nil, removes rows from the allowed ones. A scan calls it only for its best rows, so it
 	// is cheaper than a bitmap if it excludes a small share. It is called concurrently.
 	IsExcluded func(row uint32) bool

@@ -143,7 +143,7 @@ func (q *quantizer) transformVector(destination, scratch, values []float32, scal
 }
 
 func (q *quantizer) getBlockSize() int  { return vector.GetSignBlockSize(q.paddedDimension) }
-func (q *quantizer) getRecordSize() int { return q.paddedDimension/2 + recordFactorBytes }
+func (q *quantizer) getRecordSize() int { return GetFlatRecordSize(q.dimension) }
 
 func (q *quantizer) getMemorySize() int { return 4 * (q.dimension + q.paddedDimension) }
 

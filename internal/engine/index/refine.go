@@ -31,6 +31,9 @@ type refinement struct {
 	records         []byte
 	recordPositions []uint32
 	recordScan      *codeScan
+	// hasFlatRecords is set if those are flat records. recordPositions then holds rows.
+	hasFlatRecords bool
+	zeroCentroid   []float32
 }
 
 // refinePendingRows turns the pending rows whose lower bound is within nearest.limit into candidates, the lowest bounds
@@ -135,13 +138,18 @@ func (s *search) readRecords(ctx context.Context, rows []scoredRow) error {
 			s.fileRows, s.locations = append(s.fileRows, row), append(s.locations, RecordLocation{file, row.row})
 		}
 	}
-	s.recordScan = nil
+	s.recordScan, s.hasFlatRecords = nil, false
 	for index, row := range heapRows {
 		next := heapRows[min(index+prefetchedRecordCount, len(heapRows)-1)]
 		nextIndex := s.parts[next.partIndex].Index
 		vector.Prefetch(nextIndex.records[int(next.row)*nextIndex.recordStride:][:nextIndex.recordStride])
 		s.parts[row.partIndex].Index.copyRecords(s.addRecord(row), int(row.row))
 	}
+	return s.scoreFileRecords(ctx)
+}
+
+// scoreFileRecords reads the records at s.locations, and scores them and all other added ones.
+func (s *search) scoreFileRecords(ctx context.Context) error {
 	if len(s.locations) > 0 {
 		defer clear(s.locations)
 		if err := s.locations[0].File.ReadRecords(ctx, s.locations, func(index int, record []byte) {
@@ -167,6 +175,11 @@ func (s *search) addRecord(row scoredRow) []byte {
 	return s.records[start:]
 }
 
+// estimateDistance returns one standard deviation above the middle of 4-bit bounds, or NaN if they are infinite.
+func estimateDistance(lower, upper float64) float64 {
+	return (lower+upper)/2 + (upper-lower)/(2*marginDeviationCount)
+}
+
 var recordIndexes = appendSetBits(nil, getLowBits(scoredRecordCount), 0)
 
 // scoreRecords offers the rows of s.records to the candidates, and empties it.
@@ -178,8 +191,12 @@ func (s *search) scoreRecords() {
 	x, recordSize := c.index, c.quantizer.getRecordSize()
 	vector.ComputeNibbleProducts(products, c.query.bytes, s.records, recordSize, recordIndexes[:len(products)])
 	terms, widestTerms, termsListIndex := c.terms, c.terms, -1
+	hasLists := x.HasLists() && !s.hasFlatRecords
+	if s.hasFlatRecords {
+		terms = c.flatTerms
+	}
 	listIndexes, listScores := s.scratch.positions[:len(products)], s.scratch.products[scoredRecordCount:][:len(products)]
-	if x.HasLists() {
+	if hasLists {
 		for index, position := range s.recordPositions {
 			listIndexes[index] = uint32(x.findList(position))
 		}
@@ -187,7 +204,7 @@ func (s *search) scoreRecords() {
 	}
 	for index, position := range s.recordPositions {
 		factors := getRecordFactors(s.records, recordSize, uint32(index))
-		if x.HasLists() && int(listIndexes[index]) != termsListIndex {
+		if hasLists && int(listIndexes[index]) != termsListIndex {
 			// The 4-bit code of the centroid rejects most rows, and is an eighth of its size.
 			widestTerms.base = float64(listScores[index])
 			if lower, _ := c.query.boundDistance(&widestTerms, factors, products[index]); lower > s.candidates.getThreshold() {
@@ -198,9 +215,12 @@ func (s *search) scoreRecords() {
 		}
 		lower, upper := c.query.boundDistance(&terms, factors, products[index])
 		if lower <= s.candidates.getThreshold() {
-			s.candidates.addRowLocked(c.partIndex, boundedRow{lower, upper, x.getRow(position)})
-			// This is one standard deviation above the estimate, or NaN, which addRow disregards.
-			s.estimates.addRow(scoredRow{distance: (lower+upper)/2 + (upper-lower)/(2*marginDeviationCount)})
+			row := position
+			if hasLists {
+				row = x.getRow(position)
+			}
+			s.candidates.addRowLocked(c.partIndex, boundedRow{lower, upper, row})
+			s.estimates.addRow(scoredRow{distance: estimateDistance(lower, upper)}) // It disregards NaN.
 		}
 	}
 	s.records, s.recordPositions = s.records[:0], s.recordPositions[:0]

@@ -251,6 +251,9 @@ func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, quer
 			return err
 		}
 	}
+	if err := s.refineFlatRecords(ctx); err != nil {
+		return err
+	}
 	if err := s.runScans(ctx, searcher); err != nil {
 		return err // Pruning can take milliseconds, and a failed search has no processor slot.
 	}

@@ -44,6 +44,7 @@ type directory struct {
 	checksumSalt             uint32
 	writeOffsets             writeOffsetSection
 	optionalSections         []*optionalSection
+	covering                 coveringSection
 	// unsupportedSection is 0, or the type of a required section that this release does not know.
 	unsupportedSection sectionType
 }
@@ -70,6 +71,9 @@ func appendTypedSections(destination []byte, d *directory) []byte {
 	if d.writeOffsets.elementSize > 0 {
 		appendSection(sectionWriteOffsets, d.writeOffsets.extent, []byte{byte(d.writeOffsets.elementSize)})
 	}
+	if d.covering.entryCount > 0 {
+		appendSection(sectionCoveringIndex, d.covering.extent, []byte(d.covering.fieldName))
+	}
 	for _, section := range d.optionalSections {
 		appendSection(section.kind, section.extent, section.parameters)
 	}
@@ -89,6 +93,8 @@ func (d *directory) readTypedSections(reader *wire.Reader, bodySize int) {
 			d.hasValueChecksums, d.checksumSalt = true, parameters.ReadUint32()
 		case kind == sectionWriteOffsets:
 			d.writeOffsets = writeOffsetSection{location, int(parameters.ReadUint8())}
+		case kind == sectionCoveringIndex:
+			d.covering = coveringSection{extent: location, fieldName: string(parameters.PeekRemaining())}
 		case kind == sectionOverflowPostings:
 			d.fields = append(d.fields, fieldSection{overflowFieldName, location, parameters.ReadBool()})
 		case kind == sectionTextPostings || kind == sectionSparsePostings || kind == sectionDocumentSignatures:
@@ -186,7 +192,20 @@ func (d *directory) decodeDirectory(data []byte, bodySize int, format byte) bool
 	return reader.Err() == nil && reader.Len() == 0 && (d.dimension > 0 || d.rowCount == 0) &&
 		d.columns[ColumnVector].values.length == d.getVectorStride()*d.rowCount &&
 		(!d.hasValueChecksums || d.vectorIndex.length > 0) && d.writeOffsets.isValid(d.countValues(ColumnID)) &&
+		(d.covering.fieldName == "" || d.resolveCoveringSection() == d.covering.length) &&
 		d.insertionOffsets.length == 8*d.rowCount && d.idIndex.length == 8*d.countValues(ColumnID)
+}
+
+// listLookupSections returns the sections that opening a segment loads.
+func (d *directory) listLookupSections() []extent {
+	ids := &d.columns[ColumnID]
+	return []extent{ids.values, ids.ends, d.insertionOffsets, d.writeOffsets.extent, d.idIndex}
+}
+
+// listSearchSections returns the sections that opening its vector index fetches. With the positions of the values, a
+// result of a segment that is not on the disk takes one round of fetches.
+func (d *directory) listSearchSections() []extent {
+	return []extent{d.vectorIndex, d.columns[ColumnDocument].ends, d.columns[ColumnMetadata].ends}
 }
 
 func (d *directory) countValues(column Column) int {

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/nerola/logvec/internal/platform/wire"
 )
@@ -27,6 +28,7 @@ type fieldIndex struct {
 	lastKeys []uint64
 
 	rankOnce sync.Once
+	hasRanks atomic.Bool
 	ranks    *rankColumn
 }
 
@@ -46,6 +48,16 @@ func (s *Indexed) fetchField(ctx context.Context, fieldNumber int) (*fieldIndex,
 	if field := s.fields[fieldNumber].Load(); field != nil {
 		return field, nil
 	}
+	if s.file.source != nil {
+		release, err := acquireSlot(ctx, s.fieldLoaderSlots[fieldNumber])
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		if field := s.fields[fieldNumber].Load(); field != nil {
+			return field, nil
+		}
+	}
 	section := &s.directory.fields[fieldNumber]
 	field := &fieldIndex{
 		segment: s, hasCollisions: section.hasCollisions, isScalar: fieldClass(section.name[0]) < classElement,
@@ -62,6 +74,29 @@ func (s *Indexed) fetchField(ctx context.Context, fieldNumber int) (*fieldIndex,
 		s.fieldMemoryBytes.Add(int64(heapBytes + field.measureSpans()))
 	}
 	return s.fields[fieldNumber].Load(), nil
+}
+
+// PreloadFields loads the postings and the rank columns that filters have used in earlier, a segment of the same collection.
+// A query would otherwise wait for that.
+func (s *Indexed) PreloadFields(ctx context.Context, earlier *Indexed) error {
+	for earlierNumber, section := range earlier.directory.fields {
+		used := earlier.fields[earlierNumber].Load()
+		if used == nil {
+			continue
+		}
+		fieldNumber, isFound := s.findField(fieldClass(section.name[0]), []byte(section.name[1:]))
+		if !isFound || !s.file.hasExtent(s.directory.fields[fieldNumber].postings) {
+			continue
+		}
+		field, err := s.fetchField(ctx, fieldNumber)
+		if err != nil {
+			return err
+		}
+		if used.hasRanks.Load() {
+			field.getRanks()
+		}
+	}
+	return nil
 }
 
 // loadPostings sets sortKeys and rows. They take heapBytes if the disk cache is full.

@@ -19,12 +19,16 @@ type Indexed struct {
 	// fields is parallel to directory.fields. An element is nil until it is fetched.
 	fields           []atomic.Pointer[fieldIndex]
 	fieldMemoryBytes atomic.Int64
+	// fieldLoaderSlots makes concurrent first uses of a field load it once. It is nil for a segment on the heap.
+	fieldLoaderSlots []chan struct{}
 	// scanBytes is the size of the codes that OpenVectors has loaded.
 	scanBytes        atomic.Int64
 	rankColumnCount  atomic.Int32
 	stringOrders     stringOrders
 	insertionOffsets numberArray[collection.Offset]
 	ids              idIndex
+	// coveringEntries is nil without sectionCoveringIndex.
+	coveringEntries *recordFile
 }
 
 // OpenBytes opens an indexed segment whose bytes passed Verify. The result aliases data.
@@ -43,38 +47,52 @@ func OpenBytes(entry *collection.Segment, data []byte) (*Indexed, error) {
 // OpenSource opens an indexed segment that is fetched on demand. source must outlive the result.
 func OpenSource(ctx context.Context, entry *collection.Segment, source Source) (_ *Indexed, err error) {
 	defer pagefault.Recover(pagefault.Enable(), &err)
-	body, trailer, err := splitEnvelope(entry, source.GetBytes())
+	s, err := openEnvelope(ctx, entry, source, 0)
 	if err != nil {
 		return nil, err
 	}
-	s := &Indexed{file: blockFile{entry: *entry, body: body, source: source, isMapped: pagefault.IsRegistered(body)}}
-	if s.file.isMapped {
-		s.file.derivedChecksums = make([]atomic.Pointer[chunkChecksums], countBlocks(len(body)))
-	}
-	if stream, isStream := source.(StreamSource); isStream {
-		s.file.isStreamed = stream.IsStreamed()
-	}
-	if err := s.file.fetchVerified(ctx, extent{len(body), len(trailer)}, func() error {
-		s.file.trailer = bytes.Clone(trailer)
-		return verifyTrailer(entry, s.file.trailer)
-	}); err != nil {
-		return nil, err
+	if s.file.isMapped = pagefault.IsRegistered(s.file.body); s.file.isMapped {
+		s.file.derivedChecksums = make([]atomic.Pointer[chunkChecksums], countBlocks(len(s.file.body)))
 	}
 	if err := s.openBody(ctx, ColumnID.GetMask()); err != nil {
 		return nil, err
 	}
+	for range s.fields {
+		s.fieldLoaderSlots = append(s.fieldLoaderSlots, make(chan struct{}, 1))
+	}
 	return s, nil
+}
+
+// openEnvelope verifies the trailer. The same request fetches the last readaheadBytes of the body.
+func openEnvelope(ctx context.Context, entry *collection.Segment, source Source, readaheadBytes int) (*Indexed, error) {
+	body, trailer, err := splitEnvelope(entry, source.GetBytes())
+	if err != nil {
+		return nil, err
+	}
+	s := &Indexed{file: blockFile{entry: *entry, body: body, source: source}}
+	if stream, isStream := source.(StreamSource); isStream {
+		s.file.isStreamed = stream.IsStreamed()
+	}
+	readaheadBytes = min(readaheadBytes, len(body))
+	return s, s.file.fetchVerified(ctx, extent{len(body) - readaheadBytes, readaheadBytes + len(trailer)}, func() error {
+		s.file.trailer = bytes.Clone(trailer)
+		return verifyTrailer(entry, s.file.trailer)
+	})
 }
 
 // openBody validates the ends of columns, which must be loaded with the IDs.
 func (s *Indexed) openBody(ctx context.Context, columns Columns) error {
-	if err := s.readDirectory(ctx); err != nil {
+	if err := s.readDirectory(func(e extent) ([]byte, error) {
+		if err := s.file.loadSections(ctx, e); err != nil {
+			return nil, err
+		}
+		return s.file.readLoaded(nil, e), nil
+	}); err != nil {
 		return err
 	}
 	d := &s.directory
 	s.fields = make([]atomic.Pointer[fieldIndex], len(d.fields))
-	ids := &d.columns[ColumnID]
-	err := s.file.loadSections(ctx, ids.values, ids.ends, d.insertionOffsets, d.writeOffsets.extent, d.idIndex)
+	err := s.file.loadSections(ctx, d.listLookupSections()...)
 	if err != nil {
 		return err
 	}
@@ -96,23 +114,25 @@ func (s *Indexed) openBody(ctx context.Context, columns Columns) error {
 	return nil
 }
 
-func (s *Indexed) readDirectory(ctx context.Context) error {
+// readDirectory takes a function that returns verified bytes of the body.
+func (s *Indexed) readDirectory(readExtent func(extent) ([]byte, error)) error {
 	file, d := &s.file, &s.directory
 	end := len(file.body) - directorySizeBytes
 	if end < 0 {
 		return newCorruptionError(&file.entry, "indexed body_size=%d", len(file.body))
 	}
-	if err := file.loadSections(ctx, extent{end, directorySizeBytes}); err != nil {
+	data, err := readExtent(extent{end, directorySizeBytes})
+	if err != nil {
 		return err
 	}
-	size := int(binary.LittleEndian.Uint32(file.readLoaded(nil, extent{end, directorySizeBytes})))
+	size := int(binary.LittleEndian.Uint32(data))
 	if size > end {
 		return newCorruptionError(&file.entry, "directory_size=%d exceeds the body", size)
 	}
-	if err := file.loadSections(ctx, extent{end - size, size}); err != nil {
+	if data, err = readExtent(extent{end - size, size}); err != nil {
 		return err
 	}
-	isValid := d.decodeDirectory(file.readLoaded(nil, extent{end - size, size}), end-size, getFormat(file.trailer))
+	isValid := d.decodeDirectory(data, end-size, getFormat(file.trailer))
 	if d.unsupportedSection != 0 {
 		return errcode.Errorf(errcode.NewerFormat, "segment of object=%s needs section_type=%d; use a newer release",
 			file.entry.Object.FormatKey(), d.unsupportedSection)
@@ -122,6 +142,9 @@ func (s *Indexed) readDirectory(ctx context.Context) error {
 	}
 	if d.offsets != file.entry.Offsets {
 		return newCorruptionError(&file.entry, "offsets=%v, expected %v", d.offsets, file.entry.Offsets)
+	}
+	if c := &d.covering; c.entryCount > 0 {
+		s.coveringEntries = &recordFile{segment: s, position: c.position, stride: c.entrySize, column: columnChecksummedRecord}
 	}
 	return nil
 }

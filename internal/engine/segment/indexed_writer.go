@@ -59,13 +59,15 @@ type indexedWriter struct {
 	valueChecksum uint32
 	// sparseKeys is set by writePostings.
 	sparseKeys []string
+	// covering may be nil.
+	covering *coveringBuilder
 }
 
 // WriteIndexed streams an indexed segment to output, one column at a time. It holds the vector index
 // and a few integers per row, and no values. The caller sets Object, Position and Hashes of the
 // returned entry.
 func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (collection.Segment, error) {
-	w := indexedWriter{output: acquireEnvelopeWriter(output), contents: contents, directory: directory{
+	w := indexedWriter{output: acquireEnvelopeWriter(output), contents: contents, covering: newCoveringBuilder(contents), directory: directory{
 		space: contents.Space, dimension: contents.Dimension, offsets: contents.Offsets,
 		rowCount: contents.Rows.GetRowCount(), tombstoneCount: len(contents.Tombstones),
 	}}
@@ -101,6 +103,11 @@ func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (co
 	w.writeInsertionOffsets()
 	w.writeWriteOffsets()
 	w.writeIDIndex()
+	if w.covering.hasField() {
+		if err := w.writeCoveringIndex(ctx); err != nil {
+			return collection.Segment{}, err
+		}
+	}
 	var directoryBuffer [128]byte
 	w.output.writeBytes(appendDirectory(directoryBuffer[:0], d, w.output.format))
 	return w.output.finishSegment(collection.Segment{
@@ -173,6 +180,9 @@ func (w *indexedWriter) writeColumn(column Column) {
 	for _, end := range ends {
 		w.output.writeBytes(binary.LittleEndian.AppendUint64(encoded[:0], end)[:endSize])
 	}
+	if w.covering != nil {
+		w.covering.setColumnEnds(column, ends, endSize)
+	}
 }
 
 func (w *indexedWriter) writeIntegers(integers []uint64) extent {
@@ -188,6 +198,9 @@ func (w *indexedWriter) writeInsertionOffsets() {
 		offsets[row] = uint64(w.contents.Rows.GetInsertionOffset(uint32(row)))
 	}
 	w.directory.insertionOffsets = w.writeIntegers(offsets)
+	if w.covering.hasField() {
+		w.covering.insertionOffsets = slices.Clone(offsets)
+	}
 }
 
 func (w *indexedWriter) writeIDIndex() {
@@ -201,8 +214,13 @@ func (w *indexedWriter) writeIDIndex() {
 func (w *indexedWriter) writeVectorIndex(ctx context.Context) error {
 	w.output.alignBody(maxSectionPadBytes)
 	position, reader := w.output.bodySize, w.contents.Rows
+	var flatCodes *index.FlatCodes
+	if w.covering.hasField() {
+		flatCodes = &w.covering.codes
+	}
 	_, err := index.Build(ctx, index.BuildInput{
-		Space: w.directory.space, Dimension: w.directory.dimension, RowCount: w.directory.rowCount, Trials: w.contents.Trials,
+		FlatCodes: flatCodes,
+		Space:     w.directory.space, Dimension: w.directory.dimension, RowCount: w.directory.rowCount, Trials: w.contents.Trials,
 		UsesFirstFormat: w.contents.ClusterVersion < version.PagedIndexes,
 		ChecksumSeed:    getInitialChecksum(w.directory.checksumSalt, position),
 		Fetch: func(_ context.Context, rows []uint32, destination []float32) error {

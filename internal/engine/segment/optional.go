@@ -102,16 +102,25 @@ func (f *blockFile) loadBytes(ctx context.Context, section extent) (_ sectionByt
 	return loaded, 0, f.loadSections(ctx, section)
 }
 
+// acquireSlot locks slot, a channel with a capacity of 1.
+func acquireSlot(ctx context.Context, slot chan struct{}) (release func(), _ error) {
+	select {
+	case slot <- struct{}{}:
+		return func() { <-slot }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
 func (s *Indexed) loadOptionalSection(ctx context.Context, section *optionalSection) (*sectionBytes, error) {
 	if loaded := section.loaded.Load(); loaded != nil {
 		return loaded, nil
 	}
-	select {
-	case section.loaderSlot <- struct{}{}:
-		defer func() { <-section.loaderSlot }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	release, err := acquireSlot(ctx, section.loaderSlot)
+	if err != nil {
+		return nil, err
 	}
+	defer release()
 	if section.loaded.Load() == nil {
 		loaded, heapBytes, err := s.file.loadBytes(ctx, section.extent)
 		if err != nil {

@@ -148,6 +148,7 @@ func (w *indexedWriter) visitFieldValues(visit func(name []byte, row uint32, val
 }
 
 func (w *indexedWriter) writeField(name string, postings []posting) {
+	w.covering.offerField(name, postings, w.directory.rowCount)
 	w.output.alignBody(8)
 	field := fieldSection{name: name, postings: extent{w.output.bodySize, postingSize * len(postings)}}
 	var encoded [8]byte

@@ -41,6 +41,7 @@ func (f *fieldIndex) getRanks() *rankColumn {
 			}
 		}
 		f.ranks = column
+		f.hasRanks.Store(true)
 		s.fieldMemoryBytes.Add(2 * int64(len(column.ranks)))
 	})
 	return f.ranks

@@ -35,6 +35,8 @@ type recordFile struct {
 	// position is that of the first record.
 	position, stride int
 	column           Column
+	// residency is nil if the records are never kept in spare memory.
+	residency residentSource
 	// readCount counts the records that were read since residencyTime, which is in Unix nanoseconds.
 	readCount, residencyTime atomic.Int64
 }
@@ -43,6 +45,7 @@ func (s *Indexed) newRecordFile(layout index.Layout) *recordFile {
 	file := &recordFile{
 		segment: s, position: s.directory.vectorIndex.position + layout.RecordsOffset, stride: layout.RecordStride, column: columnPlainRecord,
 	}
+	file.residency, _ = s.file.source.(residentSource)
 	if layout.HasChecksums {
 		file.column = columnChecksummedRecord
 	}
@@ -51,12 +54,15 @@ func (s *Indexed) newRecordFile(layout index.Layout) *recordFile {
 
 // IsResident implements index.RecordFile. Records without their own checksums cost more to verify than to avoid.
 func (f *recordFile) IsResident() bool {
-	source, isResidentSource := f.segment.file.source.(residentSource)
-	return isResidentSource && f.column == columnChecksummedRecord && source.IsResident()
+	return f.residency != nil && f.column == columnChecksummedRecord && f.residency.IsResident()
 }
 
 func (f *recordFile) locateRecord(position uint32) extent {
 	return extent{f.position + int(position)*f.stride, f.stride}
+}
+
+func (f *recordFile) requestRecord(position uint32) ValueRequest {
+	return ValueRequest{Segment: f.segment, Column: f.column, location: f.locateRecord(position)}
 }
 
 // ReadRecords implements index.RecordFile.
@@ -74,8 +80,7 @@ func (*recordFile) ReadRecords(ctx context.Context, locations []index.RecordLoca
 			start = file.copyResidentRecords(r.window, locations[:end], start, visit)
 		}
 		for ; start < end; start++ {
-			request := ValueRequest{Segment: file.segment, Column: file.column, location: file.locateRecord(locations[start].Position)}
-			r.requests, r.indexes = append(r.requests, request), append(r.indexes, start)
+			r.requests, r.indexes = append(r.requests, file.requestRecord(locations[start].Position)), append(r.indexes, start)
 		}
 	}
 	return r.VisitValues(ctx, r.requests, func(requestIndex int, record []byte) { visit(r.indexes[requestIndex], record) })
@@ -111,13 +116,12 @@ func (f *recordFile) copyResidentRecords(buffer []byte, locations []index.Record
 // addReads requests all records once their random reads may have cost as much as that.
 func (f *recordFile) addReads(readCount int) {
 	length := int64(f.stride * f.segment.directory.rowCount)
-	source, isResidentSource := f.segment.file.source.(residentSource)
-	if !isResidentSource || f.readCount.Add(int64(readCount))*bytesPerRandomRead < length {
+	if f.residency == nil || f.readCount.Add(int64(readCount))*bytesPerRandomRead < length {
 		return
 	}
 	now, previous := time.Now().UnixNano(), f.residencyTime.Load()
 	if time.Duration(now-previous).Abs() >= residencyInterval && f.residencyTime.CompareAndSwap(previous, now) {
 		f.readCount.Store(0)
-		source.MakeResident(int64(f.position), length)
+		f.residency.MakeResident(int64(f.position), length)
 	}
 }

@@ -178,13 +178,14 @@ func isLocalEntry(fetcher Fetcher, entry *collection.Segment) bool {
 	return isLocalFetcher && entry.Length <= maxInlineSize && local.ContainsRange(entry.Object, int64(entry.Position), int64(entry.Length))
 }
 
-func readSmallSegment(ctx context.Context, fetcher Fetcher, entry *collection.Segment) ([]byte, error) {
+// ReadSmallSegment returns the verified bytes of an entry for which segment.IsSmall is true.
+func ReadSmallSegment(ctx context.Context, fetcher Fetcher, entry *collection.Segment) ([]byte, error) {
 	return fetcher.ReadRange(ctx, entry.Object, int64(entry.Position), int64(entry.Length),
 		func(data []byte) error { return segment.Verify(entry, data) })
 }
 
 func readDelta(ctx context.Context, fetcher Fetcher, entry *collection.Segment) ([]byte, error) {
-	data, err := readSmallSegment(ctx, fetcher, entry)
+	data, err := ReadSmallSegment(ctx, fetcher, entry)
 	if err != nil {
 		return nil, err
 	}
@@ -198,7 +199,7 @@ func openIndexed(ctx context.Context, config *Config, entry *collection.Segment,
 	var err error
 	if config.isReadWhole(entry) && (!isLookupOnly || entry.Length <= maxWholeLookupBytes) {
 		var data []byte
-		if data, err = readSmallSegment(ctx, config.Fetcher, entry); err == nil {
+		if data, err = ReadSmallSegment(ctx, config.Fetcher, entry); err == nil {
 			s.Indexed, err = segment.OpenBytes(entry, data)
 		}
 	} else {

@@ -46,6 +46,11 @@ func (c *manifestChange) prepareChange(ctx context.Context, shouldPrefetch bool)
 		if err == nil && !isCopied && !c.config.IsLookupOnly && s.GetRowCount() > 0 {
 			s.vectors, s.vectorMemoryBytes, err = s.OpenVectors(ctx)
 		}
+		for _, earlier := range c.base.getSegmentParts() {
+			if err == nil && s.file != nil {
+				err = s.PreloadFields(ctx, earlier.segment.Indexed)
+			}
+		}
 		return err
 	})
 	if err != nil {

@@ -39,7 +39,7 @@ func (t *Table) MeasureRecall(ctx context.Context, node *filter.Filter, vector [
 			})
 		}
 	}
-	v.prepareSearchParts(s, selections)
+	v.prepareSearchParts(s, selections, selector.Filter)
 	query := index.Query{Space: t.config.Space, Vector: vector, Count: resultCount}
 	approximate, err := t.config.Searcher.Search(ctx, query, s.searchParts, nil)
 	if err != nil {

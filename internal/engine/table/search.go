@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -59,7 +60,7 @@ func (v *version) searchSelection(ctx context.Context, config *Config, request *
 	if err != nil {
 		return nil, err
 	}
-	partIndexes := v.prepareSearchParts(s, selections)
+	partIndexes := v.prepareSearchParts(s, selections, request.Filter)
 	if len(partIndexes) == 0 {
 		return make([]Rows, len(request.Vectors)), nil
 	}
@@ -126,7 +127,8 @@ func (s *scratch) getResultRow(result index.Result) uint32 {
 }
 
 // prepareSearchParts fills s.searchParts with the parts that have selected rows, and returns their indexes in v.
-func (v *version) prepareSearchParts(s *scratch, selections []rowSet) []uint32 {
+// node is the filter of selections.
+func (v *version) prepareSearchParts(s *scratch, selections []rowSet, node *filter.Filter) []uint32 {
 	partIndexes := s.rows.allocateSlice(len(selections))[:0]
 	for partIndex := range selections {
 		if m := v.parts[partIndex].memtable; m != nil {
@@ -136,20 +138,20 @@ func (v *version) prepareSearchParts(s *scratch, selections []rowSet) []uint32 {
 				}
 				deferred := deferredSearchPart{&group.source, m, selections[partIndex].rowCount}
 				s.deferredSearchParts[len(s.searchParts)] = deferred
-				searchPart := group.source.makeSearchPart(s, &group.sourceRows, len(group.valueIndexes))
+				searchPart := group.source.makeSearchPart(s, &group.sourceRows, len(group.valueIndexes), nil)
 				s.searchParts = append(s.searchParts, searchPart)
 				partIndexes = append(partIndexes, uint32(partIndex))
 			}
 		}
 		if selectedCount := selections[partIndex].countRows(); selectedCount > 0 {
-			s.searchParts = append(s.searchParts, v.parts[partIndex].makeSearchPart(s, &selections[partIndex], selectedCount))
+			s.searchParts = append(s.searchParts, v.parts[partIndex].makeSearchPart(s, &selections[partIndex], selectedCount, node))
 			partIndexes = append(partIndexes, uint32(partIndex))
 		}
 	}
 	return partIndexes
 }
 
-func (p *part) makeSearchPart(s *scratch, selection *rowSet, selectedCount int) index.Part {
+func (p *part) makeSearchPart(s *scratch, selection *rowSet, selectedCount int, node *filter.Filter) index.Part {
 	var searchPart index.Part
 	if p.memtable != nil {
 		searchPart = index.Part{Set: p.memtable.vectors, RowCount: selection.rowCount, Insertions: p.memtable}
@@ -161,6 +163,11 @@ func (p *part) makeSearchPart(s *scratch, selection *rowSet, selectedCount int) 
 	}
 	if selectedCount < selection.rowCount {
 		searchPart.AllowedRows, searchPart.AllowedBitmap = selection.list, selection.bitmap
+	}
+	if rows := searchPart.AllowedRows; rows != nil && searchPart.Index != nil {
+		if term := p.segment.FindCoveredTerm(node); term != nil {
+			searchPart.FlatRecords = p.segment.LocateFlatRecords(term, rows, s.rows.allocateSlice(len(rows)))
+		}
 	}
 	searchPart.IsExcluded = selection.isDead
 	return searchPart

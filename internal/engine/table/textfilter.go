@@ -103,7 +103,7 @@ func (v *version) probeNearestRows(ctx context.Context, config *Config, request 
 	if request.ResultCount*textProbeGrowth/2 > maxProbeCount {
 		return nil, nil
 	}
-	partIndexes := v.prepareSearchParts(s, selections)
+	partIndexes := v.prepareSearchParts(s, selections, superset.Filter)
 	return v.searchLists(ctx, config, s, request, partIndexes, func(ctx context.Context, s *scratch, vector []float32) (_ []index.Result, err error) {
 		var matches []index.Result
 		for probeCount := request.ResultCount * textProbeGrowth / 2; len(matches) < request.ResultCount; probeCount *= textProbeGrowth {

@@ -48,6 +48,8 @@ const (
 	QuotaCopies
 	// ChangeFeed adds the holds of feed cursors, tombstones in segments that start at offset 0, and reads of changes between query nodes.
 	ChangeFeed
+	// CoveringIndexes makes compactors store a copy of the 4-bit codes in the order of one metadata key.
+	CoveringIndexes
 
 	endOfList
 )

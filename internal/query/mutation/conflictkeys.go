@@ -69,13 +69,11 @@ func listConflictKeys(
 }
 
 func appendImpliedEqualities(equalities []*filter.Filter, f *filter.Filter) []*filter.Filter {
-	if f.Kind == filter.KindEquals && !f.IsNegated && len(f.Values) <= maxDependentRecordCount {
-		return append(equalities, f)
-	}
-	if f.Kind == filter.KindAnd {
-		for _, child := range f.Children {
-			equalities = appendImpliedEqualities(equalities, child)
+	f.VisitImpliedEqualities(func(leaf *filter.Filter) bool {
+		if len(leaf.Values) <= maxDependentRecordCount {
+			equalities = append(equalities, leaf)
 		}
-	}
+		return true
+	})
 	return equalities
 }

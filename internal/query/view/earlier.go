@@ -3,43 +3,26 @@ package view
 import (
 	"context"
 
+	"github.com/nerola/logvec/internal/engine/excerpt"
+	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
+// maxExcerptCount is the number of searches of excerpts after which a view loads. Fewer do not pay for the download.
+const maxExcerptCount = 4
+
 // LoadEarlierTable returns a new table with the view's rows before offset, for lookups, filters and changes. The caller closes it.
 // It returns errcode.StaleRead once an indexed or delta segment has a later write.
-func (v *View) LoadEarlierTable(ctx context.Context, offset collection.Offset) (_ *table.Table, err error) {
-	request := shardproto.TailRequest{
-		Reference: v.key.Collection, Hashes: v.key.Hashes, StartAtManifest: true, OmitManifest: true,
-		EndOffset: offset, MinHeadOffset: offset, IsHint: true, IsBulk: true, OmitBatches: offset == 0,
-	}
+func (v *View) LoadEarlierTable(ctx context.Context, offset collection.Offset) (*table.Table, error) {
 	var rows *table.Table
-	defer func() {
-		if err != nil && rows != nil {
-			rows.Close()
-		}
-	}()
-	for rows == nil || rows.GetOffset() < offset {
-		tail, err := v.cache.config.Shards.ReadTail(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		if tail.IsReset && tail.CompactedOffset > offset {
-			return nil, errcode.Errorf(errcode.StaleRead,
-				"the read token has expired: its offset=%d is below compacted_offset=%d", offset, tail.CompactedOffset)
-		}
-		if tail.Offsets.End > offset {
-			return nil, errcode.Errorf(errcode.InvalidArgument, "read_token=%d is not from this collection", offset+1)
-		}
+	err := v.visitLogPages(ctx, offset, func(tail *shardproto.Tail) (err error) {
 		if rows == nil {
-			rows = table.New(table.Config{
-				Space: tail.Space, Dimension: tail.Dimension, Hashes: v.key.Hashes, IsLookupOnly: true, KeepsDeletions: true,
-				Fetcher:   table.CacheFetcher{Cache: v.cache.config.Blobs, IsSecondary: v.isSecondary},
-				Scheduler: v.cache.config.Scheduler, Tenant: v.key.Collection.Tenant,
-			})
+			config := v.makeTemporaryConfig(tail)
+			config.IsLookupOnly, config.KeepsDeletions = true, true
+			rows = table.New(config)
 		}
 		if tail.IsReset {
 			err = rows.ApplyManifest(ctx, tail.Manifest)
@@ -47,10 +30,68 @@ func (v *View) LoadEarlierTable(ctx context.Context, offset collection.Offset) (
 		if err == nil {
 			err = rows.ApplyBatches(ctx, tail.Offsets.Start, tail.Batches)
 		}
+		return v.ConvertTableError(err)
+	})
+	if err != nil && rows != nil {
+		rows.Close()
+		return nil, err
+	}
+	return rows, err
+}
+
+// ReadExcerptSource returns the manifest and the log of the view before offset, and does not load it. It fails like
+// LoadEarlierTable, and with segment.ErrNoExcerpt if that log is too long.
+func (v *View) ReadExcerptSource(ctx context.Context, offset collection.Offset) (source excerpt.Source, err error) {
+	err = v.visitLogPages(ctx, offset, func(tail *shardproto.Tail) error {
+		if tail.IsReset {
+			source = excerpt.Source{Config: v.makeTemporaryConfig(tail), Manifest: tail.Manifest}
+		}
+		if source.Manifest == nil || len(source.Batches)+len(tail.Batches) > excerpt.MaxUnindexedBytes {
+			return segment.ErrNoExcerpt
+		}
+		source.Batches = append(source.Batches, tail.Batches...)
+		return nil
+	})
+	return source, err
+}
+
+// RecordExcerptSearch follows a search of excerpts. From maxExcerptCount on, it loads the view in the background.
+func (v *View) RecordExcerptSearch() {
+	if v.excerptCount.Add(1) >= maxExcerptCount && !v.IsServing() && !v.isBarrierBusy() {
+		v.startPinnedTask(func(ctx context.Context) { _, _ = v.Synchronize(ctx) }) // A later query repeats it.
+	}
+}
+
+func (v *View) makeTemporaryConfig(tail *shardproto.Tail) table.Config {
+	return table.Config{
+		Space: tail.Space, Dimension: tail.Dimension, Hashes: v.key.Hashes,
+		Fetcher:   table.CacheFetcher{Cache: v.cache.config.Blobs, IsSecondary: v.isSecondary},
+		Scheduler: v.cache.config.Scheduler, Tenant: v.key.Collection.Tenant,
+	}
+}
+
+// visitLogPages passes the manifest, and the pages of the log from it up to offset, to visit.
+func (v *View) visitLogPages(ctx context.Context, offset collection.Offset, visit func(*shardproto.Tail) error) error {
+	request := shardproto.TailRequest{
+		Reference: v.key.Collection, Hashes: v.key.Hashes, StartAtManifest: true, OmitManifest: true,
+		EndOffset: offset, MinHeadOffset: offset, IsHint: true, IsBulk: true, OmitBatches: offset == 0,
+	}
+	for request.StartAtManifest || request.Cursor < offset {
+		tail, err := v.cache.config.Shards.ReadTail(ctx, request)
 		if err != nil {
-			return nil, v.ConvertTableError(err)
+			return err
+		}
+		if tail.IsReset && tail.CompactedOffset > offset {
+			return errcode.Errorf(errcode.StaleRead,
+				"the read token has expired: its offset=%d is below compacted_offset=%d", offset, tail.CompactedOffset)
+		}
+		if tail.Offsets.End > offset {
+			return errcode.Errorf(errcode.InvalidArgument, "read_token=%d is not from this collection", offset+1)
+		}
+		if err := visit(&tail); err != nil {
+			return err
 		}
 		request.StartAtManifest, request.Cursor = false, tail.Offsets.End
 	}
-	return rows, nil
+	return nil
 }

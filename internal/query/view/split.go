@@ -45,14 +45,15 @@ func (c *Cache) FindServingKey(key Key, minBits uint8) Key {
 	defer c.mutex.Unlock()
 	for bits := minBits; bits < key.Hashes.Bits; bits++ {
 		parent := Key{key.Collection, collection.HashRange{Prefix: key.Hashes.Prefix >> (key.Hashes.Bits - bits), Bits: bits}}
-		if view := c.views[parent]; view != nil && view.isServing() {
+		if view := c.views[parent]; view != nil && view.IsServing() {
 			return parent
 		}
 	}
 	return key
 }
 
-func (v *View) isServing() bool { return !v.isRetired.Load() && v.GetLastState().Table != nil }
+// IsServing reports whether the view has finished loading, and answers for its hash range.
+func (v *View) IsServing() bool { return !v.isRetired.Load() && v.GetLastState().Table != nil }
 
 // IsWarm reports whether loaded views cover the partitions of key.
 func (c *Cache) IsWarm(key Key, partitionBits uint8) bool {
@@ -61,7 +62,7 @@ func (c *Cache) IsWarm(key Key, partitionBits uint8) bool {
 		c.mutex.Lock()
 		view := c.views[partition]
 		c.mutex.Unlock()
-		if view == nil || !view.isServing() {
+		if view == nil || !view.IsServing() {
 			return false
 		}
 	}
