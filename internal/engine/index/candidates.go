@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sys/cpu"
 )
 
 const (
@@ -33,6 +35,8 @@ type candidateSet struct {
 	hasFixedThreshold bool
 	// isCopyLookup rejects the rows that are nearer than minDistance, which is then that of a copy.
 	isCopyLookup bool
+	// Every worker reads the fields above for each tile, so writes to the others must not evict them.
+	_ cpu.CacheLinePad
 
 	// mutex guards the fields below while workers scan. A search without workers owns them.
 	mutex       sync.Mutex
@@ -42,6 +46,7 @@ type candidateSet struct {
 	pruneLength, maxRowCount int
 	// deferred is indexed by part. It is nil until a row is deferred.
 	deferred []deferredRows
+	_        cpu.CacheLinePad
 }
 
 // reset empties the set. exactThreshold is the distance of the count-th of some allowed rows, or +Inf.

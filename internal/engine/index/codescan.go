@@ -30,13 +30,16 @@ const (
 type scanScratch struct {
 	pipeline         scanPipeline
 	members          []batchMember
-	sums             [vector.MaxScanCount][tileRowCount]uint16
+	passedRows       [tileRowCount + vector.SecondBitPadding]vector.PassedRow
 	rows             [batchRowCount]uint32
 	positions        [batchRowCount]uint32
 	products         [tileRowCount]float32
 	bounded          []boundedRow
 	allowedPositions []uint32
 	lists            listQueue
+	// bufferedRows is empty unless buffersRows is set.
+	bufferedRows []bufferedRow
+	buffersRows  bool
 }
 
 type scanMethod uint8

@@ -2,6 +2,7 @@ package index
 
 import (
 	"math"
+	"slices"
 
 	"github.com/nerola/logvec/internal/engine/vector"
 )
@@ -14,38 +15,72 @@ func (s *search) getScanThreshold() float64 {
 	return min(s.candidates.getThreshold(), s.pending.getThreshold())
 }
 
-// addPendingRows takes the positions firstPosition+offsets[i] of an Index that have passed a 1-bit scan, and their sign
-// products. It adds those that the codes in memory cannot reject to search.pending.
-func (c *codeScan) addPendingRows(terms *centroidTerms, firstPosition int, offsets []uint32, products []float32, scratch *scanScratch) {
+// addPendingRows takes the positions firstPosition+offsets[i] of an Index that have passed signs. It adds those that the
+// codes in memory cannot reject to search.pending.
+func (c *codeScan) addPendingRows(terms *centroidTerms, signs *vector.SignScan, firstPosition int, offsets []uint32, scratch *scanScratch) {
 	scratch.bounded = scratch.bounded[:0]
 	if c.index.HasLists() {
+		signs.GetProducts(scratch.products[:], offsets)
 		for index, offset := range offsets {
 			position := uint32(firstPosition) + offset
 			scale, bias := vector.GetSignFactors(c.index.locateSigns(int(position)))
-			c.boundPendingRow(terms, position, float64(scale), float64(bias), float64(products[index]), terms.signMargin, scratch)
+			c.boundPendingRow(terms, position, float64(scale), float64(bias), float64(scratch.products[index]), terms.signMargin, scratch)
 		}
 	} else {
-		c.testSecondBits(terms, firstPosition, offsets, products, scratch)
+		c.testSecondBits(terms, signs, firstPosition, offsets, scratch)
 	}
-	c.search.pending.addRows(c.partIndex, scratch.bounded)
+	pending := &c.search.pending
+	if !scratch.buffersRows || len(scratch.bounded) > maxBufferedRowCount ||
+		slices.ContainsFunc(scratch.bounded, func(row boundedRow) bool { return row.upper < pending.getThreshold() }) {
+		pending.addRows(c.partIndex, scratch.bounded)
+		return
+	}
+	for _, row := range scratch.bounded {
+		scratch.bufferedRows = append(scratch.bufferedRows, bufferedRow{c, row})
+	}
 }
 
-func (c *codeScan) testSecondBits(terms *centroidTerms, firstPosition int, offsets []uint32, products []float32, scratch *scanScratch) {
+// maxBufferedRowCount rows of one tile are worth their own addition.
+const maxBufferedRowCount = 16
+
+// bufferedRow is a pending row that cannot lower the threshold. A work unit adds those together, because each addition
+// moves the cache lines of the search to the worker's core.
+type bufferedRow struct {
+	scan *codeScan
+	boundedRow
+}
+
+func (s *scanScratch) flushBufferedRows() {
+	for rows := s.bufferedRows; len(rows) > 0; {
+		c, otherRows := rows[0].scan, rows[:0]
+		s.bounded = s.bounded[:0]
+		for _, row := range rows {
+			if row.scan == c {
+				s.bounded = append(s.bounded, row.boundedRow)
+			} else {
+				otherRows = append(otherRows, row)
+			}
+		}
+		c.search.pending.addRows(c.partIndex, s.bounded)
+		rows = otherRows
+	}
+	clear(s.bufferedRows)
+	s.bufferedRows, s.buffersRows = s.bufferedRows[:0], false
+}
+
+func (c *codeScan) testSecondBits(terms *centroidTerms, signs *vector.SignScan, firstPosition int, offsets []uint32, scratch *scanScratch) {
 	stride, query := vector.GetSecondBitSize(c.quantizer.paddedDimension), &c.query
-	records, sums := c.index.secondBits[firstPosition*stride:], scratch.products[:len(offsets)]
-	query.secondBits.SumSelectedCodes(sums, records, offsets)
+	records := c.index.secondBits[firstPosition*stride:]
 	// The product with the second signs is byteStep*(2*sum - byteSum).
 	sumWeight := float32(2 * vector.SecondBitLevel * query.byteStep)
-	productOffset, margin := -sumWeight/2*float32(query.byteSum), float32(terms.twoBitMargin)
-	limit := query.getScoreLimit(terms, c.search.getScanThreshold())
-	products = products[:len(offsets)]
-	for index, offset := range offsets {
+	test := vector.SecondBitTest{
+		SumWeight: sumWeight, Offset: -sumWeight / 2 * float32(query.byteSum),
+		Margin: float32(terms.twoBitMargin), Limit: query.getScoreLimit(terms, c.search.getScanThreshold()),
+	}
+	for _, passed := range query.secondBits.TestRows(scratch.passedRows[:], test, signs, records, offsets) {
+		offset := offsets[passed.Index]
 		factors := getRecordFactors(records, stride, offset)
-		scale, bias := readFloat32(factors), readFloat32(factors[4:])
-		product := vector.FirstBitLevel*products[index] + sumWeight*sums[index] + productOffset
-		if bias-scale*(product+margin) <= limit {
-			c.boundPendingRow(terms, uint32(firstPosition)+offset, float64(scale), float64(bias), float64(product), terms.twoBitMargin, scratch)
-		}
+		c.boundPendingRow(terms, uint32(firstPosition)+offset, readFloat(factors), readFloat(factors[4:]), float64(passed.Product), terms.twoBitMargin, scratch)
 	}
 	if c.index.hasMappedCodes {
 		for _, offset := range offsets {

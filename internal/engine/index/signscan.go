@@ -16,13 +16,14 @@ type signBatch struct {
 	members       []batchMember
 	// offsets lists the rows that passed, relative to firstPosition, for one member after another.
 	offsets []uint32
-	// products is parallel to offsets, for an Index.
-	products []float32
 	// allowedCount is the number of rows that the filter allowed, if there is one member.
 	allowedCount int
 
 	memberBuffer [vector.MaxScanCount]batchMember
-	masks        [vector.MaxScanCount][tileBlockCount]uint64
+	// scans is parallel to members, and uses masks and sums.
+	scans [vector.MaxScanCount]vector.SignScan
+	masks [vector.MaxScanCount][tileBlockCount]uint64
+	sums  *[vector.MaxScanCount][tileRowCount]uint16
 }
 
 type batchMember struct {
@@ -38,13 +39,16 @@ func (b *signBatch) addMember(member batchMember) {
 
 // scanBlocks lists the rows of b.list that pass for each member, in blockCount blocks from firstBlock on. It
 // prefetches nextBlocks and the listed records of pending.
-func (b *signBatch) scanBlocks(firstBlock, blockCount int, nextBlocks []byte, pending *signBatch, scratch *scanScratch) {
-	var scans [vector.MaxScanCount]vector.SignScan
+func (b *signBatch) scanBlocks(firstBlock, blockCount int, nextBlocks []byte, pending *signBatch) {
+	scans := &b.scans
+	if b.sums == nil {
+		b.sums = new([vector.MaxScanCount][tileRowCount]uint16) // Its own allocation is aligned to a cache line.
+	}
 	for index := range b.members {
 		c, terms, masks := b.members[index].scan, &b.members[index].terms, b.masks[index][:blockCount]
 		c.fillAllowedMasks(masks, &b.list, firstBlock)
 		scans[index] = vector.SignScan{
-			Tables: &c.query.tables, Masks: masks, Sums: scratch.sums[index][:blockCount*vector.BlockRowCount],
+			Tables: &c.query.tables, Masks: masks, Sums: b.sums[index][:blockCount*vector.BlockRowCount],
 			Margin: float32(terms.signMargin), Limit: c.query.getScoreLimit(terms, c.search.getScanThreshold()),
 		}
 	}
@@ -67,14 +71,10 @@ func (b *signBatch) scanBlocks(firstBlock, blockCount int, nextBlocks []byte, pe
 	x.verifyCodes(blocks)
 	b.firstPosition = firstBlock * vector.BlockRowCount
 	for index := range b.members {
-		b.offsets = slices.Grow(b.offsets, blockCount*vector.BlockRowCount)
+		b.offsets = slices.Grow(b.offsets, blockCount*vector.BlockRowCount+vector.SecondBitPadding)
 		startIndex := len(b.offsets)
 		endIndex := startIndex + len(vector.ListPositions(b.offsets[startIndex:], scans[index].Masks))
 		b.offsets, b.members[index].endIndex = b.offsets[:endIndex], endIndex
-		if x != nil {
-			b.products = slices.Grow(b.products[:startIndex], endIndex-startIndex)[:endIndex]
-			scans[index].GetProducts(b.products[startIndex:], b.offsets[startIndex:])
-		}
 	}
 }
 
@@ -88,7 +88,7 @@ func (b *signBatch) refineRows(scratch *scanScratch) {
 		case member.scan.index == nil:
 			member.scan.refinePositions(&b.list, &member.terms, b.firstPosition, offsets, scratch)
 		default:
-			member.scan.addPendingRows(&member.terms, b.firstPosition, offsets, b.products[startIndex:], scratch)
+			member.scan.addPendingRows(&member.terms, &b.scans[index], b.firstPosition, offsets, scratch)
 		}
 		startIndex, member.scan = member.endIndex, nil
 	}
@@ -110,7 +110,7 @@ type scanPipeline struct {
 func (p *scanPipeline) getNextBatch() *signBatch { return &p.batches[p.nextIndex] }
 
 func (p *scanPipeline) runNextBatch(firstBlock, blockCount int, nextBlocks []byte, scratch *scanScratch) {
-	p.getNextBatch().scanBlocks(firstBlock, blockCount, nextBlocks, &p.batches[1-p.nextIndex], scratch)
+	p.getNextBatch().scanBlocks(firstBlock, blockCount, nextBlocks, &p.batches[1-p.nextIndex])
 	p.refinePendingBatch(scratch)
 	p.nextIndex = 1 - p.nextIndex
 }
@@ -144,6 +144,8 @@ func (c *codeScan) scanList(list *codeList, scratch *scanScratch) (allowedCount 
 
 // scanUnit runs one work unit of full scans of one part. Units may run concurrently and in any order.
 func scanUnit(scans []*codeScan, unit int, scratch *scanScratch) {
+	scratch.buffersRows = true
+	defer scratch.flushBufferedRows()
 	if scans[0].hasLists() {
 		scanListUnit(scans, unit, scratch)
 		return

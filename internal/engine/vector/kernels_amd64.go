@@ -99,10 +99,10 @@ func encodeResidualAVX2(signs *byte, nibbles *byte, residual *float32, centroid 
 func computeNibbleProductsAVX2(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
 
 //go:noescape
-func sumMaskedBytesAVX512(sums *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+func testSecondBitsAVX512(passed *byte, parameters *byte, query *int8, bitBytes int, signSums *uint16, records *byte, stride int, rows *uint32, rowCount int) (passedCount int)
 
 //go:noescape
-func sumMaskedBytesAVX2(sums *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
+func testSecondBitsAVX2(passed *byte, parameters *byte, query *int8, bitBytes int, signSums *uint16, records *byte, stride int, rows *uint32, rowCount int) (passedCount int)
 
 //go:noescape
 func markInterval16AVX2(bitmap *uint64, values *uint16, wordCount int, offset uint64, limit uint64)

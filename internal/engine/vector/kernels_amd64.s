@@ -52,6 +52,36 @@ DATA nibbleMask<>+24(SB)/4, $0x0f0f0f0f
 DATA nibbleMask<>+28(SB)/4, $0x0f0f0f0f
 GLOBL nibbleMask<>(SB), RODATA|NOPTR, $32
 
+DATA blockStartMask<>+0(SB)/4, $0xffffffc0
+DATA blockStartMask<>+4(SB)/4, $0xffffffc0
+DATA blockStartMask<>+8(SB)/4, $0xffffffc0
+DATA blockStartMask<>+12(SB)/4, $0xffffffc0
+DATA blockStartMask<>+16(SB)/4, $0xffffffc0
+DATA blockStartMask<>+20(SB)/4, $0xffffffc0
+DATA blockStartMask<>+24(SB)/4, $0xffffffc0
+DATA blockStartMask<>+28(SB)/4, $0xffffffc0
+GLOBL blockStartMask<>(SB), RODATA|NOPTR, $32
+
+DATA lowColumnMask<>+0(SB)/4, $0x0000001f
+DATA lowColumnMask<>+4(SB)/4, $0x0000001f
+DATA lowColumnMask<>+8(SB)/4, $0x0000001f
+DATA lowColumnMask<>+12(SB)/4, $0x0000001f
+DATA lowColumnMask<>+16(SB)/4, $0x0000001f
+DATA lowColumnMask<>+20(SB)/4, $0x0000001f
+DATA lowColumnMask<>+24(SB)/4, $0x0000001f
+DATA lowColumnMask<>+28(SB)/4, $0x0000001f
+GLOBL lowColumnMask<>(SB), RODATA|NOPTR, $32
+
+DATA lowBitMask<>+0(SB)/4, $0x00000001
+DATA lowBitMask<>+4(SB)/4, $0x00000001
+DATA lowBitMask<>+8(SB)/4, $0x00000001
+DATA lowBitMask<>+12(SB)/4, $0x00000001
+DATA lowBitMask<>+16(SB)/4, $0x00000001
+DATA lowBitMask<>+20(SB)/4, $0x00000001
+DATA lowBitMask<>+24(SB)/4, $0x00000001
+DATA lowBitMask<>+28(SB)/4, $0x00000001
+GLOBL lowBitMask<>(SB), RODATA|NOPTR, $32
+
 // func computeDotProductAVX2(a *float32, b *float32, count int) (product float32)
 // Requires: AVX, FMA3
 TEXT ·computeDotProductAVX2(SB), NOSPLIT, $0-28
@@ -6059,83 +6089,128 @@ row_end:
 	VZEROUPPER
 	RET
 
-// func sumMaskedBytesAVX512(sums *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
-// Requires: AVX, AVX2, AVX512BW, AVX512DQ, AVX512F, AVX512VNNI
-TEXT ·sumMaskedBytesAVX512(SB), NOSPLIT, $0-56
-	MOVQ         sums+0(FP), AX
-	MOVQ         query+8(FP), CX
-	MOVQ         rows+40(FP), DX
-	MOVL         $0x01010101, BX
-	VMOVD        BX, X0
+// func testSecondBitsAVX512(passed *byte, parameters *byte, query *int8, bitBytes int, signSums *uint16, records *byte, stride int, rows *uint32, rowCount int) (passedCount int)
+// Requires: AVX, AVX2, AVX512BW, AVX512DQ, AVX512F, AVX512VNNI, FMA3
+TEXT ·testSecondBitsAVX512(SB), NOSPLIT, $48-80
+	MOVQ         parameters+8(FP), AX
+	MOVQ         query+16(FP), CX
+	MOVL         $0x01010101, DX
+	VMOVD        DX, X0
 	VPBROADCASTD X0, Z0
-	MOVQ         records+24(FP), BX
-	MOVQ         stride+32(FP), SI
-	MOVQ         dimension+16(FP), DI
-	SHRQ         $0x03, DI
-	MOVQ         rowCount+48(FP), R8
-	CMPQ         R8, $0x00000004
-	JL           group_end
+	XORQ         DX, DX
+	XORQ         SI, SI
 
 group:
-	VXORPS Z1, Z1, Z1
-	VXORPS Z2, Z2, Z2
-	VXORPS Z3, Z3, Z3
-	VXORPS Z4, Z4, Z4
-	MOVQ   DI, R9
-	MOVL   (DX), R10
-	IMULQ  SI, R10
-	ADDQ   BX, R10
-	ADDQ   $0x00000004, DX
-	MOVL   (DX), R11
-	IMULQ  SI, R11
-	ADDQ   BX, R11
-	ADDQ   $0x00000004, DX
-	MOVL   (DX), R12
-	IMULQ  SI, R12
-	ADDQ   BX, R12
-	ADDQ   $0x00000004, DX
-	MOVL   (DX), R13
-	IMULQ  SI, R13
-	ADDQ   BX, R13
-	ADDQ   $0x00000004, DX
+	VBROADCASTSS 20(AX), X1
+	MOVQ         rows+56(FP), DI
+	VPMINUD      (DI)(DX*4), X1, X1
+	VMOVDQU      X1, (SP)
+	VPAND        lowColumnMask<>+0(SB), X1, X2
+	VPADDD       X2, X2, X2
+	VPAND        blockStartMask<>+0(SB), X1, X3
+	VPOR         X3, X2, X2
+	VPSRLD       $0x05, X1, X3
+	VPAND        lowBitMask<>+0(SB), X3, X3
+	VPOR         X3, X2, X2
+	VMOVDQU      X2, 16(SP)
+	MOVL         (SP), DI
+	IMULQ        stride+48(FP), DI
+	ADDQ         records+40(FP), DI
+	MOVL         4(SP), R8
+	IMULQ        stride+48(FP), R8
+	ADDQ         records+40(FP), R8
+	MOVL         8(SP), R9
+	IMULQ        stride+48(FP), R9
+	ADDQ         records+40(FP), R9
+	MOVL         12(SP), R10
+	IMULQ        stride+48(FP), R10
+	ADDQ         records+40(FP), R10
+	VXORPS       Z1, Z1, Z1
+	VXORPS       Z2, Z2, Z2
+	VXORPS       Z3, Z3, Z3
+	VXORPS       Z4, Z4, Z4
+	MOVQ         bitBytes+24(FP), R11
 
 word:
-	VMOVUPS       -64(CX)(R9*8), Z5
-	KMOVQ         -8(R10)(R9*1), K1
+	VMOVUPS       -64(CX)(R11*8), Z5
+	KMOVQ         -8(DI)(R11*1), K1
 	VMOVDQU8.Z    Z0, K1, Z6
 	VPDPBUSD      Z5, Z6, Z1
-	KMOVQ         -8(R11)(R9*1), K1
+	KMOVQ         -8(R8)(R11*1), K1
 	VMOVDQU8.Z    Z0, K1, Z6
 	VPDPBUSD      Z5, Z6, Z2
-	KMOVQ         -8(R12)(R9*1), K1
+	KMOVQ         -8(R9)(R11*1), K1
 	VMOVDQU8.Z    Z0, K1, Z6
 	VPDPBUSD      Z5, Z6, Z3
-	KMOVQ         -8(R13)(R9*1), K1
+	KMOVQ         -8(R10)(R11*1), K1
 	VMOVDQU8.Z    Z0, K1, Z6
 	VPDPBUSD      Z5, Z6, Z4
-	SUBQ          $0x08, R9
+	SUBQ          $0x08, R11
 	JG            word
-	VEXTRACTI64X4 $0x01, Z1, Y5
-	VPADDD        Y5, Y1, Y1
-	VEXTRACTI64X4 $0x01, Z2, Y5
-	VPADDD        Y5, Y2, Y2
-	VEXTRACTI64X4 $0x01, Z3, Y5
-	VPADDD        Y5, Y3, Y3
-	VEXTRACTI64X4 $0x01, Z4, Y5
-	VPADDD        Y5, Y4, Y4
-	VPHADDD       Y2, Y1, Y1
-	VPHADDD       Y4, Y3, Y5
-	VPHADDD       Y5, Y1, Y1
-	VEXTRACTI128  $0x01, Y1, X5
-	VPADDD        X5, X1, X1
+	VPUNPCKHDQ    Z2, Z1, Z5
+	VPUNPCKLDQ    Z2, Z1, Z1
+	VPADDD        Z5, Z1, Z1
+	VPUNPCKHDQ    Z4, Z3, Z2
+	VPUNPCKLDQ    Z4, Z3, Z3
+	VPADDD        Z2, Z3, Z3
+	VPUNPCKHQDQ   Z3, Z1, Z2
+	VPUNPCKLQDQ   Z3, Z1, Z1
+	VPADDD        Z2, Z1, Z1
+	VEXTRACTI64X4 $0x01, Z1, Y2
+	VPADDD        Y2, Y1, Y1
+	VEXTRACTI128  $0x01, Y1, X2
+	VPADDD        X2, X1, X1
 	VCVTDQ2PS     X1, X1
-	VMOVUPS       X1, (AX)
-	ADDQ          $0x00000010, AX
-	SUBQ          $0x00000004, R8
-	CMPQ          R8, $0x00000004
-	JGE           group
+	VBROADCASTSS  8(AX), X2
+	VBROADCASTSS  4(AX), X3
+	VFMADD213PS   X2, X3, X1
+	MOVQ          signSums+32(FP), R11
+	VPXOR         X2, X2, X2
+	MOVL          16(SP), R12
+	VPINSRW       $0x00, (R11)(R12*2), X2, X2
+	MOVL          20(SP), R12
+	VPINSRW       $0x02, (R11)(R12*2), X2, X2
+	MOVL          24(SP), R12
+	VPINSRW       $0x04, (R11)(R12*2), X2, X2
+	MOVL          28(SP), R12
+	VPINSRW       $0x06, (R11)(R12*2), X2, X2
+	VCVTDQ2PS     X2, X2
+	VBROADCASTSS  (AX), X3
+	VFMADD231PS   X2, X3, X1
+	VMOVUPS       X1, 32(SP)
+	MOVQ          stride+48(FP), R11
+	VMOVSD        -8(DI)(R11*1), X2
+	VMOVHPS       -8(R8)(R11*1), X2, X2
+	VMOVSD        -8(R9)(R11*1), X3
+	VMOVHPS       -8(R10)(R11*1), X3, X3
+	VSHUFPS       $0x88, X3, X2, X4
+	VSHUFPS       $0xdd, X3, X2, X2
+	VBROADCASTSS  12(AX), X3
+	VADDPS        X3, X1, X1
+	VFNMADD231PS  X1, X4, X2
+	VBROADCASTSS  16(AX), X1
+	VCMPPS        $0x02, X1, X2, X2
+	VMOVMSKPS     X2, DI
+	TESTL         DI, DI
+	JZ            next_group
+	MOVQ          passed+0(FP), R9
 
-group_end:
+append:
+	BSFL  DI, BX
+	BTRL  BX, DI
+	MOVL  32(SP)(BX*4), R8
+	MOVL  R8, 4(R9)(SI*8)
+	ADDQ  DX, BX
+	MOVL  BX, (R9)(SI*8)
+	INCQ  SI
+	TESTL DI, DI
+	JNZ   append
+
+next_group:
+	ADDQ $0x04, DX
+	CMPQ DX, rowCount+64(FP)
+	JL   group
+	MOVQ SI, passedCount+72(FP)
 	VZEROUPPER
 	RET
 
@@ -6159,55 +6234,57 @@ DATA highBitShifts<>+24(SB)/4, $0x00000007
 DATA highBitShifts<>+28(SB)/4, $0x00000007
 GLOBL highBitShifts<>(SB), RODATA|NOPTR, $32
 
-// func sumMaskedBytesAVX2(sums *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
-// Requires: AVX, AVX2
-TEXT ·sumMaskedBytesAVX2(SB), NOSPLIT, $0-56
-	MOVQ         sums+0(FP), AX
-	MOVQ         query+8(FP), CX
-	MOVQ         rows+40(FP), DX
-	MOVL         $0x01010101, BX
-	VMOVD        BX, X0
+// func testSecondBitsAVX2(passed *byte, parameters *byte, query *int8, bitBytes int, signSums *uint16, records *byte, stride int, rows *uint32, rowCount int) (passedCount int)
+// Requires: AVX, AVX2, FMA3
+TEXT ·testSecondBitsAVX2(SB), NOSPLIT, $48-80
+	MOVQ         parameters+8(FP), AX
+	MOVQ         query+16(FP), CX
+	MOVL         $0x01010101, DX
+	VMOVD        DX, X0
 	VPBROADCASTD X0, Y0
-	MOVL         $0x00010001, BX
-	VMOVD        BX, X1
+	MOVL         $0x00010001, DX
+	VMOVD        DX, X1
 	VPBROADCASTD X1, Y1
 	VMOVDQU      lowBitShifts<>+0(SB), Y2
 	VMOVDQU      highBitShifts<>+0(SB), Y3
-	MOVQ         records+24(FP), BX
-	MOVQ         stride+32(FP), SI
-	MOVQ         dimension+16(FP), DI
-	SHRQ         $0x03, DI
-	MOVQ         rowCount+48(FP), R8
-	CMPQ         R8, $0x00000004
-	JL           group_end
+	XORQ         DX, DX
+	XORQ         SI, SI
 
 group:
-	VXORPS Y4, Y4, Y4
-	VXORPS Y5, Y5, Y5
-	VXORPS Y6, Y6, Y6
-	VXORPS Y7, Y7, Y7
-	MOVQ   DI, R9
-	MOVL   (DX), R10
-	IMULQ  SI, R10
-	ADDQ   BX, R10
-	ADDQ   $0x00000004, DX
-	MOVL   (DX), R11
-	IMULQ  SI, R11
-	ADDQ   BX, R11
-	ADDQ   $0x00000004, DX
-	MOVL   (DX), R12
-	IMULQ  SI, R12
-	ADDQ   BX, R12
-	ADDQ   $0x00000004, DX
-	MOVL   (DX), R13
-	IMULQ  SI, R13
-	ADDQ   BX, R13
-	ADDQ   $0x00000004, DX
+	VBROADCASTSS 20(AX), X4
+	MOVQ         rows+56(FP), DI
+	VPMINUD      (DI)(DX*4), X4, X4
+	VMOVDQU      X4, (SP)
+	VPAND        lowColumnMask<>+0(SB), X4, X5
+	VPADDD       X5, X5, X5
+	VPAND        blockStartMask<>+0(SB), X4, X6
+	VPOR         X6, X5, X5
+	VPSRLD       $0x05, X4, X6
+	VPAND        lowBitMask<>+0(SB), X6, X6
+	VPOR         X6, X5, X5
+	VMOVDQU      X5, 16(SP)
+	MOVL         (SP), DI
+	IMULQ        stride+48(FP), DI
+	ADDQ         records+40(FP), DI
+	MOVL         4(SP), R8
+	IMULQ        stride+48(FP), R8
+	ADDQ         records+40(FP), R8
+	MOVL         8(SP), R9
+	IMULQ        stride+48(FP), R9
+	ADDQ         records+40(FP), R9
+	MOVL         12(SP), R10
+	IMULQ        stride+48(FP), R10
+	ADDQ         records+40(FP), R10
+	VXORPS       Y4, Y4, Y4
+	VXORPS       Y5, Y5, Y5
+	VXORPS       Y6, Y6, Y6
+	VXORPS       Y7, Y7, Y7
+	MOVQ         bitBytes+24(FP), R11
 
 word:
-	VMOVUPS      -64(CX)(R9*8), Y8
-	VMOVUPS      -32(CX)(R9*8), Y9
-	VPBROADCASTQ -8(R10)(R9*1), Y10
+	VMOVUPS      -64(CX)(R11*8), Y8
+	VMOVUPS      -32(CX)(R11*8), Y9
+	VPBROADCASTQ -8(DI)(R11*1), Y10
 	VPSRLVD      Y2, Y10, Y11
 	VPAND        Y0, Y11, Y11
 	VPMADDUBSW   Y8, Y11, Y11
@@ -6217,7 +6294,7 @@ word:
 	VPADDW       Y10, Y11, Y11
 	VPMADDWD     Y1, Y11, Y11
 	VPADDD       Y11, Y4, Y4
-	VPBROADCASTQ -8(R11)(R9*1), Y10
+	VPBROADCASTQ -8(R8)(R11*1), Y10
 	VPSRLVD      Y2, Y10, Y11
 	VPAND        Y0, Y11, Y11
 	VPMADDUBSW   Y8, Y11, Y11
@@ -6227,7 +6304,7 @@ word:
 	VPADDW       Y10, Y11, Y11
 	VPMADDWD     Y1, Y11, Y11
 	VPADDD       Y11, Y5, Y5
-	VPBROADCASTQ -8(R12)(R9*1), Y10
+	VPBROADCASTQ -8(R9)(R11*1), Y10
 	VPSRLVD      Y2, Y10, Y11
 	VPAND        Y0, Y11, Y11
 	VPMADDUBSW   Y8, Y11, Y11
@@ -6237,7 +6314,7 @@ word:
 	VPADDW       Y10, Y11, Y11
 	VPMADDWD     Y1, Y11, Y11
 	VPADDD       Y11, Y6, Y6
-	VPBROADCASTQ -8(R13)(R9*1), Y10
+	VPBROADCASTQ -8(R10)(R11*1), Y10
 	VPSRLVD      Y2, Y10, Y11
 	VPAND        Y0, Y11, Y11
 	VPMADDUBSW   Y8, Y11, Y11
@@ -6247,21 +6324,70 @@ word:
 	VPADDW       Y8, Y11, Y11
 	VPMADDWD     Y1, Y11, Y11
 	VPADDD       Y11, Y7, Y7
-	SUBQ         $0x08, R9
+	SUBQ         $0x08, R11
 	JG           word
-	VPHADDD      Y5, Y4, Y4
-	VPHADDD      Y7, Y6, Y5
-	VPHADDD      Y5, Y4, Y4
+	VPUNPCKHDQ   Y5, Y4, Y8
+	VPUNPCKLDQ   Y5, Y4, Y4
+	VPADDD       Y8, Y4, Y4
+	VPUNPCKHDQ   Y7, Y6, Y5
+	VPUNPCKLDQ   Y7, Y6, Y6
+	VPADDD       Y5, Y6, Y6
+	VPUNPCKHQDQ  Y6, Y4, Y5
+	VPUNPCKLQDQ  Y6, Y4, Y4
+	VPADDD       Y5, Y4, Y4
 	VEXTRACTI128 $0x01, Y4, X5
 	VPADDD       X5, X4, X4
 	VCVTDQ2PS    X4, X4
-	VMOVUPS      X4, (AX)
-	ADDQ         $0x00000010, AX
-	SUBQ         $0x00000004, R8
-	CMPQ         R8, $0x00000004
-	JGE          group
+	VBROADCASTSS 8(AX), X5
+	VBROADCASTSS 4(AX), X6
+	VFMADD213PS  X5, X6, X4
+	MOVQ         signSums+32(FP), R11
+	VPXOR        X5, X5, X5
+	MOVL         16(SP), R12
+	VPINSRW      $0x00, (R11)(R12*2), X5, X5
+	MOVL         20(SP), R12
+	VPINSRW      $0x02, (R11)(R12*2), X5, X5
+	MOVL         24(SP), R12
+	VPINSRW      $0x04, (R11)(R12*2), X5, X5
+	MOVL         28(SP), R12
+	VPINSRW      $0x06, (R11)(R12*2), X5, X5
+	VCVTDQ2PS    X5, X5
+	VBROADCASTSS (AX), X6
+	VFMADD231PS  X5, X6, X4
+	VMOVUPS      X4, 32(SP)
+	MOVQ         stride+48(FP), R11
+	VMOVSD       -8(DI)(R11*1), X5
+	VMOVHPS      -8(R8)(R11*1), X5, X5
+	VMOVSD       -8(R9)(R11*1), X6
+	VMOVHPS      -8(R10)(R11*1), X6, X6
+	VSHUFPS      $0x88, X6, X5, X7
+	VSHUFPS      $0xdd, X6, X5, X5
+	VBROADCASTSS 12(AX), X6
+	VADDPS       X6, X4, X4
+	VFNMADD231PS X4, X7, X5
+	VBROADCASTSS 16(AX), X4
+	VCMPPS       $0x02, X4, X5, X5
+	VMOVMSKPS    X5, DI
+	TESTL        DI, DI
+	JZ           next_group
+	MOVQ         passed+0(FP), R9
 
-group_end:
+append:
+	BSFL  DI, BX
+	BTRL  BX, DI
+	MOVL  32(SP)(BX*4), R8
+	MOVL  R8, 4(R9)(SI*8)
+	ADDQ  DX, BX
+	MOVL  BX, (R9)(SI*8)
+	INCQ  SI
+	TESTL DI, DI
+	JNZ   append
+
+next_group:
+	ADDQ $0x04, DX
+	CMPQ DX, rowCount+64(FP)
+	JL   group
+	MOVQ SI, passedCount+72(FP)
 	VZEROUPPER
 	RET
 

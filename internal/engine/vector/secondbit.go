@@ -3,6 +3,7 @@ package vector
 import (
 	"encoding/binary"
 	"math"
+	"unsafe"
 
 	"github.com/nerola/logvec/internal/platform/wire"
 )
@@ -116,38 +117,70 @@ func (q *SecondBitQuery) SetCodes(codes []int8) {
 	}
 }
 
-// SumSelectedCodes sets sums[i] to the sum of the query's codes whose bit is set in the second-bit record rows[i].
-func (q *SecondBitQuery) SumSelectedCodes(sums []float32, records []byte, rows []uint32) {
-	stride := GetSecondBitSize(len(q.codes))
-	if !checkGather(sums, records, stride, stride, rows) {
-		return
-	}
-	if activeInstructionSet == portable {
-		for index, row := range rows {
-			record, sum := records[int(row)*stride:], int32(0)
-			for component, code := range q.codes {
-				sum += int32(code) * int32(record[component/8]>>(component%8)&1)
-			}
-			sums[index] = float32(sum)
-		}
-		return
-	}
-	const groupLength = 4
-	q.sumGroups(sums, records, rows)
-	if doneCount := len(rows) &^ (groupLength - 1); doneCount < len(rows) {
-		var lastSums [groupLength]float32
-		lastRows := [groupLength]uint32{rows[0], rows[0], rows[0], rows[0]}
-		copy(lastRows[:], rows[doneCount:])
-		q.sumGroups(lastSums[:], records, lastRows[:])
-		copy(sums[doneCount:], lastSums[:])
-	}
+// SecondBitTest passes a row if bias - scale*(product+Margin) <= Limit, with the factors of its second-bit record. Its
+// product is FirstBitLevel times that of its signs, plus Offset, plus SumWeight times the sum of the query's codes
+// whose bit is set in the record.
+type SecondBitTest struct{ SumWeight, Offset, Margin, Limit float32 }
+
+// secondBitParameters is the form of a SecondBitTest that the assembly reads. Its Offset includes that of the sign tables.
+type secondBitParameters struct {
+	signWeight float32
+	SecondBitTest
+	maxRow uint32
 }
 
-// sumGroups runs the assembly kernel, which processes whole groups of 4 rows.
-func (q *SecondBitQuery) sumGroups(sums []float32, records []byte, rows []uint32) {
-	if stride := GetSecondBitSize(len(q.codes)); activeInstructionSet == avx512 {
-		sumMaskedBytesAVX512(&sums[0], &q.codes[0], len(q.codes), &records[0], stride, &rows[0], len(rows))
-	} else {
-		sumMaskedBytesAVX2(&sums[0], &q.codes[0], len(q.codes), &records[0], stride, &rows[0], len(rows))
+// PassedRow is an index into the rows of TestRows, and the 2-bit product of that row.
+type PassedRow struct {
+	Index   uint32
+	Product float32
+}
+
+// SecondBitPadding is the capacity that the arguments rows and buffer of TestRows need beyond the length of rows.
+const SecondBitPadding = 3
+
+// TestRows returns those of rows that pass test, in their order. scan has kept rows. records starts with that of its row 0.
+// The result aliases buffer.
+func (q *SecondBitQuery) TestRows(buffer []PassedRow, test SecondBitTest, scan *SignScan, records []byte, rows []uint32) []PassedRow {
+	if len(rows) == 0 {
+		return nil
 	}
+	stride := GetSecondBitSize(len(q.codes))
+	rowCount := len(scan.Sums)
+	if len(records) < rowCount*stride {
+		rowCount = len(records) / stride
+	}
+	parameters := secondBitParameters{FirstBitLevel * scan.Tables.step, test, uint32(rowCount - 1)}
+	parameters.Offset += FirstBitLevel * scan.Tables.offset
+	if activeInstructionSet == portable {
+		return q.testRowsPortably(buffer[:0], &parameters, scan.Sums, records, rows)
+	}
+	// The kernels test whole groups of four rows, and replace a row above maxRow with that.
+	_, _, buffer = scan.Sums[rowCount-1], rows[:len(rows)+SecondBitPadding], buffer[:len(rows)+SecondBitPadding]
+	output, encoded := (*byte)(unsafe.Pointer(&buffer[0])), (*byte)(unsafe.Pointer(&parameters))
+	if activeInstructionSet == avx512 {
+		buffer = buffer[:testSecondBitsAVX512(output, encoded, &q.codes[0], len(q.codes)/8, &scan.Sums[0], &records[0], stride, &rows[0], len(rows))]
+	} else {
+		buffer = buffer[:testSecondBitsAVX2(output, encoded, &q.codes[0], len(q.codes)/8, &scan.Sums[0], &records[0], stride, &rows[0], len(rows))]
+	}
+	for len(buffer) > 0 && int(buffer[len(buffer)-1].Index) >= len(rows) {
+		buffer = buffer[:len(buffer)-1]
+	}
+	return buffer
+}
+
+func (q *SecondBitQuery) testRowsPortably(passed []PassedRow, test *secondBitParameters, signSums []uint16, records []byte, rows []uint32) []PassedRow {
+	stride := GetSecondBitSize(len(q.codes))
+	for index, row := range rows {
+		record, sum := records[int(row)*stride:][:stride], int32(0)
+		for component, code := range q.codes {
+			sum += int32(code) * int32(record[component/8]>>(component%8)&1)
+		}
+		factors := binary.LittleEndian.Uint64(record[stride-secondBitFactorBytes:])
+		scale, bias := math.Float32frombits(uint32(factors)), math.Float32frombits(uint32(factors>>32))
+		product := test.signWeight*float32(signSums[getSumIndex(row)]) + (test.SumWeight*float32(sum) + test.Offset)
+		if bias-scale*(product+test.Margin) <= test.Limit {
+			passed = append(passed, PassedRow{uint32(index), product})
+		}
+	}
+	return passed
 }

@@ -2,8 +2,10 @@ package vector
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -45,13 +47,12 @@ func TestDerivedCodesMatchThoseOfTheResidual(t *testing.T) {
 	}
 }
 
-func TestSumSelectedCodes(t *testing.T) {
+func TestSecondBitTestKeepsRowsBelowTheLimit(t *testing.T) {
 	runWithInstructionSets(func(name string) {
 		random := rand.New(rand.NewPCG(1, 10))
 		for _, dimension := range paddedDimensions {
-			stride, rows := GetSecondBitSize(dimension), []uint32{4, 0, 2}
-			codes, records, sums := make([]int8, dimension), make([]byte, 5*stride+1)[1:], make([]float32, len(rows))
-			expected := make([]float32, 5)
+			stride, rows := GetSecondBitSize(dimension), append(make([]uint32, 0, 10), 4, 0, 2, 33, 63, 64, 99, 1<<31)[:7]
+			codes, records, expected := make([]int8, dimension), make([]byte, 100*stride+1)[1:], make([]float32, 100)
 			for index := range codes {
 				codes[index] = int8(random.IntN(255) - 127)
 				for row := range expected {
@@ -63,10 +64,25 @@ func TestSumSelectedCodes(t *testing.T) {
 			}
 			var query SecondBitQuery
 			query.SetCodes(codes)
-			query.SumSelectedCodes(sums, records, rows)
-			for index, row := range rows {
-				if sums[index] != expected[row] {
-					t.Errorf("%s dimension=%d row=%d: sum=%g, expected %g", name, dimension, row, sums[index], expected[row])
+			// All terms are small integers, so no operation rounds.
+			scan := SignScan{Tables: &SignTables{step: 2 / FirstBitLevel}, Sums: make([]uint16, 2*BlockRowCount)}
+			test := SecondBitTest{SumWeight: 1, Offset: 5, Margin: 3, Limit: 7}
+			for rowCount := range len(rows) + 1 {
+				var expectedRows []PassedRow
+				for index, row := range rows[:rowCount] {
+					scan.Sums[getSumIndex(row)] = uint16(random.Uint32())
+					product, scale, excess := 2*float32(scan.Sums[getSumIndex(row)])+expected[row]+test.Offset, float32(1+row%3), random.IntN(3)-1
+					if rowCount == len(rows) {
+						excess = 0
+					}
+					binary.LittleEndian.PutUint32(records[int(row+1)*stride-8:], math.Float32bits(scale))
+					binary.LittleEndian.PutUint32(records[int(row+1)*stride-4:], math.Float32bits(scale*(product+test.Margin)+test.Limit+float32(excess)))
+					if excess <= 0 {
+						expectedRows = append(expectedRows, PassedRow{uint32(index), product})
+					}
+				}
+				if passed := query.TestRows(make([]PassedRow, cap(rows)), test, &scan, records, rows[:rowCount]); !slices.Equal(passed, expectedRows) {
+					t.Errorf("%s dimension=%d: passed=%v, expected %v", name, dimension, passed, expectedRows)
 				}
 			}
 		}
@@ -82,7 +98,8 @@ func BenchmarkSecondBitTest(b *testing.B) {
 	}
 	var query SecondBitQuery
 	query.SetCodes(make([]int8, dimension))
-	records, buffer, sums := make([]byte, rowCount*GetSecondBitSize(dimension)), make([]uint32, rowCount), make([]float32, rowCount)
+	scan := SignScan{Tables: new(SignTables), Sums: make([]uint16, rowCount)}
+	records, buffer, passed := make([]byte, rowCount*GetSecondBitSize(dimension)), make([]uint32, rowCount), make([]PassedRow, rowCount)
 	b.Run("list", func(b *testing.B) {
 		for start := 0; b.Loop(); start = (start + rowCount/64) % len(masks) {
 			ListPositions(buffer, masks[start:][:rowCount/64])
@@ -90,7 +107,7 @@ func BenchmarkSecondBitTest(b *testing.B) {
 	})
 	b.Run("sum", func(b *testing.B) {
 		for rows := ListPositions(buffer, masks[:rowCount/64]); b.Loop(); {
-			query.SumSelectedCodes(sums[:len(rows)], records, rows)
+			query.TestRows(passed, SecondBitTest{Limit: -1}, &scan, records, rows)
 		}
 	})
 }

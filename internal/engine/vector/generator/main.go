@@ -46,7 +46,7 @@ func main() {
 	generateByteQuantizer()
 	generateResidualEncoder()
 	generateNibbleProducts()
-	generateMaskedSums()
+	generateSecondBitTests()
 	generateIntervalMarker(16)
 	generateIntervalMarker(64)
 	generatePrefetch()
