@@ -139,11 +139,11 @@ func computeMargin(deviationCount, errorFactor, squaredDistance, queryDeviation 
 }
 
 // computeSecondBitTerms is computeCentroidTerms for an Index without lists, whose centroid is zero.
-func (c *codeQuery) computeSecondBitTerms(x *Index) centroidTerms {
+func (c *codeQuery) computeSecondBitTerms(x *Index, margins scanMargins) centroidTerms {
 	terms, norm, tableDeviation := c.computeCentroidTerms(x.getCentroid(0)), vector.ComputeNorm(c.transformed), c.tables.GetErrorDeviation()
 	queryDeviation := math.Hypot(vector.FirstBitLevel*tableDeviation, vector.SecondBitLevel*c.byteErrorDeviation/nibbleMagnitude)
-	terms.signMargin = computeMargin(x.margins.sign, signErrorFactor, norm*norm, tableDeviation)
-	terms.twoBitMargin = computeMargin(x.margins.twoBits, twoBitErrorFactor, norm*norm, queryDeviation)
+	terms.signMargin = computeMargin(margins.sign, signErrorFactor, norm*norm, tableDeviation)
+	terms.twoBitMargin = computeMargin(margins.twoBits, twoBitErrorFactor, norm*norm, queryDeviation)
 	return terms
 }
 

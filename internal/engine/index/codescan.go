@@ -158,7 +158,7 @@ func (c *codeScan) prepareQuery() bool {
 		c.centroidBounds = newCentroidBounds(&c.query, &c.index.listCentroids)
 		c.terms = c.query.deriveTerms(0, c.centroidBounds.maxSquaredDistance)
 	} else if c.index != nil {
-		c.terms = c.query.computeSecondBitTerms(c.index)
+		c.terms = c.query.computeSecondBitTerms(c.index, c.index.margins.selectForSearch(c.search.allowedCount))
 		if needsTables {
 			c.query.secondBits.SetCodes(c.query.bytes)
 		}

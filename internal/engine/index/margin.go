@@ -20,5 +20,17 @@ var (
 	distinctMargins = scanMargins{3, 2.5, 1.5 / 2.5}
 )
 
+// minLargeSearchRowCount is the size from which the 1-bit scan and the second bits are most of a search's cost.
+const minLargeSearchRowCount = 1 << 20
+
+// selectForSearch returns the margins for a search of rowCount rows. In a large one, the first bit of distinct rows has the
+// margin of the second. That halves the second bits that it reads (journal/decisions/scan-kernels.md).
+func (m scanMargins) selectForSearch(rowCount int) scanMargins {
+	if rowCount >= minLargeSearchRowCount {
+		m.sign = m.twoBits
+	}
+	return m
+}
+
 // SmallResultCount is the least number of rows from which a threshold is predicted. That of fewer rows varies too much.
 const SmallResultCount = 5

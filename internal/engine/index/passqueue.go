@@ -10,13 +10,26 @@ import (
 )
 
 const (
-	// The full scans of a search are due within maxCycle. The cycle halves with their cost below fullCycleCost rows,
-	// down to minCycle, and again for a search that shares no pass.
-	maxCycle, minCycle = 24 * time.Millisecond, 3 * time.Millisecond
-	fullCycleCost      = 3 << 19
+	minCycle = 3 * time.Millisecond
 	// A search that finds fewer other searches in its passes is eager: one worker runs until it ends.
 	minPacedMemberCount = 2
 )
+
+// selectCycle returns the time within which shared full scans of cost rows are due. Each cycle reads all codes from memory, at
+// about 4 ms of CPU per million rows, so these keep a busy pass below two cores up to 12 million rows.
+func selectCycle(cost int) time.Duration {
+	switch {
+	case cost < 3<<17:
+		return minCycle
+	case cost < 3<<18:
+		return 2 * minCycle
+	case cost < 4<<20:
+		return 12 * time.Millisecond
+	case cost < 8<<20:
+		return 16 * time.Millisecond
+	}
+	return 24 * time.Millisecond
+}
 
 // passQueue orders the work units of each tenant's searches by due time. Every operation is logarithmic in the number
 // of passes. Times are measured from an arbitrary origin. It is not safe for concurrent use.
@@ -106,14 +119,11 @@ func (u *workUnit) runScans(scratch *scanScratch) (err error) {
 
 // addSearch schedules at least one scan of state. The shared ones are full scans.
 func (q *passQueue) addSearch(state *search, shared, unshared []*codeScan, now time.Duration) {
-	memberCount, cycle := 0, maxCycle
+	memberCount, cycle := 0, selectCycle(sumCosts(shared))
 	for _, scan := range shared {
 		if current := q.sharedPasses[scan.quantizer]; current != nil {
 			memberCount = max(memberCount, len(current.members))
 		}
-	}
-	for cost := sumCosts(shared); cost < fullCycleCost && cycle > minCycle; cost *= 2 {
-		cycle /= 2
 	}
 	if memberCount == 0 {
 		cycle /= 2
