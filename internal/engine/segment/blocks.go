@@ -37,6 +37,8 @@ type StreamSource interface {
 type PageLoader interface {
 	// RequestPages starts reading a range from the disk, or returns false if it has not been fetched.
 	RequestPages(position, length int64) (isPresent bool)
+	// HasResidentPages reports whether a read of a range would not wait for the disk. It takes a system call.
+	HasResidentPages(position, length int64) bool
 	// LoadPages prepares a requested range for reading.
 	LoadPages(position, length int64)
 	// PinRange returns the bytes of a verified range in memory that suits scans, and is valid as long as the Source.

@@ -10,8 +10,9 @@ const (
 	// A memory access that takes minDiskReadTime has read its page from the disk. Timing one costs a twentieth of
 	// asking the kernel.
 	minDiskReadTime = 40 * time.Microsecond
-	// pagedOutDuration is how long the values of a file count as paged out after such an access: about one query.
-	pagedOutDuration = 5 * time.Millisecond
+	// For pagedOutDuration after a disk read, readers of the file ask the kernel instead. A page fault keeps its processor
+	// from all other goroutines, so a few of them stall the node for as long as its disk is busy.
+	pagedOutDuration = 10 * time.Second
 )
 
 // pageReader makes fetched values resident. Once one of them turns out to have left the page cache, it
@@ -38,8 +39,14 @@ func (r *pageReader) addExtent(file *blockFile, e extent) {
 	if r.accessTime.IsZero() {
 		r.accessTime = time.Now()
 	}
-	if diskReadTime := file.diskReadTime.Load(); r.isPagedOut || diskReadTime != nil && r.accessTime.Sub(*diskReadTime) < pagedOutDuration {
+	if diskReadTime := file.diskReadTime.Load(); !r.isPagedOut && diskReadTime != nil && r.accessTime.Sub(*diskReadTime) < pagedOutDuration {
+		if r.accessTime = time.Now(); loader.HasResidentPages(int64(e.position), int64(e.length)) {
+			return
+		}
 		r.isPagedOut = true
+		file.diskReadTime.Store(new(r.accessTime))
+	}
+	if r.isPagedOut {
 		r.requestExtent(file, fileExtent{loader, e})
 		return
 	}

@@ -13,8 +13,11 @@ import (
 type recordingLoader struct {
 	Source
 	PageLoader
-	calls []string
+	calls      []string
+	isResident bool
 }
+
+func (l *recordingLoader) HasResidentPages(int64, int64) bool { return l.isResident }
 
 func (l *recordingLoader) RequestPages(int64, int64) bool {
 	l.calls = append(l.calls, "request")
@@ -46,6 +49,13 @@ func TestPagesAreRequestedTogetherOnlyAfterASlowAccess(t *testing.T) {
 		checkRound(0, 4)
 		strideBytes = 3000 // Values in adjacent pages share a request.
 		checkRound(0, 1)
+		for range 3 { // While values are paged out, no access faults.
+			time.Sleep(4 * time.Second)
+			checkRound(0, 1)
+		}
+		loader.isResident = true
+		checkRound(0, 0)
+		loader.isResident = false
 		time.Sleep(pagedOutDuration)
 		checkRound(0, 0)
 	})

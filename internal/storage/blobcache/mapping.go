@@ -89,6 +89,12 @@ func (m *mapping) RequestPages(position, length int64) (isPresent bool) {
 	return true
 }
 
+// HasResidentPages reports whether a read of a fetched range would not wait for the disk.
+func (m *mapping) HasResidentPages(position, length int64) bool {
+	pages := m.getPages(position, length)
+	return pages == nil || areResident(pages)
+}
+
 // LoadPages maps a requested range into memory. A page fault would read 4 KiB at a time from the disk, and
 // keep the goroutine's processor from other goroutines meanwhile; a system call does neither.
 func (m *mapping) LoadPages(position, length int64) {

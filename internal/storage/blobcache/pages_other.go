@@ -8,3 +8,5 @@ func populatePages([]byte) {}
 func adviseHugePages([]byte) {}
 
 func deactivatePages([]byte) {}
+
+func areResident([]byte) bool { return false }
