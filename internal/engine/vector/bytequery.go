@@ -75,12 +75,16 @@ func (q *ByteQuery) computeUncheckedBounds(bounds []Bounds, records []byte, rows
 		computeByteBoundsAVX512(&bounds[0].Lower, &q.codes[0], &w.Product, len(q.codes), &records[0], q.getRecordSize(), &rows[0], len(rows))
 	case avx2:
 		computeByteBoundsAVX2(&bounds[0].Lower, &q.codes[0], &w.Product, len(q.codes), &records[0], q.getRecordSize(), &rows[0], len(rows))
-	case portable:
+	case portable, neon:
 		for index, row := range rows {
 			record := records[int(row)*q.getRecordSize():][:q.getRecordSize()]
 			var product int32
-			for component, code := range q.codes {
-				product += int32(code) * int32(int8(record[component]))
+			if usesNEON() {
+				product = computeByteProductNEON(&q.codes[0], &record[0], len(q.codes))
+			} else {
+				for component, code := range q.codes {
+					product += int32(code) * int32(int8(record[component]))
+				}
 			}
 			factors := wire.CastFromBytes[float32](record[len(q.codes):])
 			step, errorNorm, norm := factors[0], factors[1], factors[2]

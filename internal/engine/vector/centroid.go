@@ -66,7 +66,7 @@ func (m *CentroidMatrix) assignBatch(nearest []uint32, rows []float32) {
 				searchPanelAVX512(&scores[0], &panels[0], &group[0], &panel[0], m.dimension, float32(panelIndex))
 			case avx2:
 				searchPanelAVX2(&scores[0], &panels[0], &group[0], &panel[0], m.dimension, float32(panelIndex))
-			case portable:
+			case portable, neon:
 				searchPanel(scores, panels, group, panel, m.dimension, float32(panelIndex))
 			}
 		}
@@ -82,15 +82,23 @@ func (m *CentroidMatrix) assignBatch(nearest []uint32, rows []float32) {
 	}
 }
 
+func scorePanel(row, panel []float32) (scores [panelCentroidCount]float32) {
+	if usesNEON() {
+		scorePanelNEON(&scores[0], &row[0], &panel[0], len(row))
+		return scores
+	}
+	scores = [panelCentroidCount]float32(panel)
+	for component, value := range row {
+		for lane, centroidValue := range (*[panelCentroidCount]float32)(panel[(component+1)*panelCentroidCount:]) {
+			scores[lane] -= value * centroidValue
+		}
+	}
+	return scores
+}
+
 func searchPanel(bestScores, bestPanels, rows, panel []float32, dimension int, panelIndex float32) {
 	for row := range panelGroupRowCount {
-		scores := [panelCentroidCount]float32(panel)
-		for component, value := range rows[row*dimension:][:dimension] {
-			for lane, centroidValue := range (*[panelCentroidCount]float32)(panel[(component+1)*panelCentroidCount:]) {
-				scores[lane] -= value * centroidValue
-			}
-		}
-		for lane, score := range scores {
+		for lane, score := range scorePanel(rows[row*dimension:][:dimension], panel) {
 			if index := row*panelCentroidCount + lane; score < bestScores[index] {
 				bestScores[index], bestPanels[index] = score, panelIndex
 			}

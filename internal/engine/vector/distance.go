@@ -34,6 +34,9 @@ func ComputeDotProduct(a, b []float32) (product float32) {
 		product = computeDotProductAVX512(&a[0], &b[0], count)
 	} else if count > 0 {
 		product = computeDotProductAVX2(&a[0], &b[0], count)
+	} else if usesNEON() && len(a) >= laneCount {
+		count = len(a) &^ (laneCount - 1)
+		product = computeDotProductNEON(&a[0], &b[0], count)
 	}
 	var remainder float64
 	for index := count; index < len(a); index++ {
@@ -50,6 +53,9 @@ func ComputeSquaredDistance(a, b []float32) (distance float32) {
 		distance = computeSquaredDistanceAVX512(&a[0], &b[0], count)
 	} else if count > 0 {
 		distance = computeSquaredDistanceAVX2(&a[0], &b[0], count)
+	} else if usesNEON() && len(a) >= laneCount {
+		count = len(a) &^ (laneCount - 1)
+		distance = computeSquaredDistanceNEON(&a[0], &b[0], count)
 	}
 	var remainder float64
 	for index := count; index < len(a); index++ {

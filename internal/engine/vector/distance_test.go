@@ -17,8 +17,11 @@ func runWithInstructionSets(function func(name string)) {
 	detected := activeInstructionSet
 	defer func() { activeInstructionSet = detected }()
 	for set := range detected + 1 {
+		if set == neon && detected != neon {
+			continue
+		}
 		activeInstructionSet = set
-		function([]string{"portable", "avx2", "avx512"}[set])
+		function([]string{"portable", "neon", "avx2", "avx512"}[set])
 	}
 }
 

@@ -2,8 +2,6 @@
 
 package vector
 
-func detectInstructionSet() instructionSet { return portable }
-
 // The declarations below let the dispatch code compile on other architectures, where it never calls them.
 var (
 	computeDotProductAVX2        func(a *float32, b *float32, count int) (product float32)

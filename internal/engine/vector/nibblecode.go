@@ -26,7 +26,7 @@ func EncodeResidual(block []byte, blockRow int, nibbles []byte, residual, centro
 	checkLength(len(block), GetSignBlockSize(count))
 	signs := block[getSignColumn(blockRow):]
 	inverseStep := float32(math.Sqrt(float64(count))/nibbleStep) / max(residualNorm, minQuantizedMagnitude)
-	if activeInstructionSet != portable {
+	if activeInstructionSet >= avx2 {
 		products.SignResidual, products.SignCentroid, products.NibbleResidual, products.NibbleCentroid =
 			encodeResidualAVX2(&signs[0], &nibbles[0], &residual[0], &centroid[0], count, inverseStep)
 		return products
@@ -54,11 +54,15 @@ func ComputeNibbleProducts(products []float32, query []int8, records []byte, str
 	if !checkGather(products, records, len(query)/2, stride, rows) {
 		return
 	}
-	if activeInstructionSet != portable {
+	if activeInstructionSet >= avx2 {
 		computeNibbleProductsAVX2(&products[0], &query[0], len(query), &records[0], stride, &rows[0], len(rows))
 		return
 	}
 	for index, row := range rows {
+		if usesNEON() {
+			products[index] = float32(computeNibbleProductNEON(&query[0], &records[int(row)*stride], len(query)))
+			continue
+		}
 		var product int32
 		for byteIndex, codes := range records[int(row)*stride:][:len(query)/2] {
 			component := byteIndex/32*64 + byteIndex%32

@@ -39,7 +39,7 @@ func (r Rotation) Rotate(destination, values []float32) {
 	checkLength(len(destination), count)
 	checkLength(count, PadDimension(count))
 	for signs := r.signs; len(signs) > 0; signs = signs[count:] {
-		if roundSigns := signs[:count]; activeInstructionSet == portable {
+		if roundSigns := signs[:count]; activeInstructionSet < avx2 {
 			applyRotationRound(destination, values, roundSigns)
 		} else {
 			applyRotationRoundAVX2(&destination[0], &values[0], &roundSigns[0], count)

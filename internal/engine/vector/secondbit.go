@@ -151,8 +151,8 @@ func (q *SecondBitQuery) TestRows(buffer []PassedRow, test SecondBitTest, scan *
 	}
 	parameters := secondBitParameters{FirstBitLevel * scan.Tables.step, test, uint32(rowCount - 1)}
 	parameters.Offset += FirstBitLevel * scan.Tables.offset
-	if activeInstructionSet == portable {
-		return q.testRowsPortably(buffer[:0], &parameters, scan.Sums, records, rows)
+	if activeInstructionSet < avx2 {
+		return q.testEachRow(buffer[:0], &parameters, scan.Sums, records, rows)
 	}
 	// The kernels test whole groups of four rows, and replace a row above maxRow with that.
 	_, _, buffer = scan.Sums[rowCount-1], rows[:len(rows)+SecondBitPadding], buffer[:len(rows)+SecondBitPadding]
@@ -168,16 +168,23 @@ func (q *SecondBitQuery) TestRows(buffer []PassedRow, test SecondBitTest, scan *
 	return buffer
 }
 
-func (q *SecondBitQuery) testRowsPortably(passed []PassedRow, test *secondBitParameters, signSums []uint16, records []byte, rows []uint32) []PassedRow {
+func (q *SecondBitQuery) sumMaskedCodes(record []byte) (sum int32) {
+	if usesNEON() {
+		return sumMaskedBytesNEON(&q.codes[0], &record[0], len(q.codes))
+	}
+	for component, code := range q.codes {
+		sum += int32(code) * int32(record[component/8]>>(component%8)&1)
+	}
+	return sum
+}
+
+func (q *SecondBitQuery) testEachRow(passed []PassedRow, test *secondBitParameters, signSums []uint16, records []byte, rows []uint32) []PassedRow {
 	stride := GetSecondBitSize(len(q.codes))
 	for index, row := range rows {
-		record, sum := records[int(row)*stride:][:stride], int32(0)
-		for component, code := range q.codes {
-			sum += int32(code) * int32(record[component/8]>>(component%8)&1)
-		}
+		record := records[int(row)*stride:][:stride]
 		factors := binary.LittleEndian.Uint64(record[stride-secondBitFactorBytes:])
 		scale, bias := math.Float32frombits(uint32(factors)), math.Float32frombits(uint32(factors>>32))
-		product := test.signWeight*float32(signSums[getSumIndex(row)]) + (test.SumWeight*float32(sum) + test.Offset)
+		product := test.signWeight*float32(signSums[getSumIndex(row)]) + (test.SumWeight*float32(q.sumMaskedCodes(record)) + test.Offset)
 		if bias-scale*(product+test.Margin) <= test.Limit {
 			passed = append(passed, PassedRow{uint32(index), product})
 		}

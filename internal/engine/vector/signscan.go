@@ -69,7 +69,10 @@ func ScanBlocks(scans []SignScan, blocks []byte, prefetch *ScanPrefetch) {
 	records, stride, rows := unsafe.SliceData(prefetch.Records), prefetch.Stride, unsafe.SliceData(prefetch.Rows)
 	rowCount, rowsPerBlock := len(prefetch.Rows), (len(prefetch.Rows)+blockCount-1)/blockCount
 	switch first := (*byte)(unsafe.Pointer(&parameters)); {
-	case activeInstructionSet == portable:
+	case activeInstructionSet < avx2:
+		for _, row := range prefetch.Rows {
+			Prefetch(prefetch.Records[int(row)*stride:][:stride])
+		}
 		for index := range scans {
 			scans[index].testRows(blocks)
 		}
@@ -95,6 +98,11 @@ func ScanBlocks(scans []SignScan, blocks []byte, prefetch *ScanPrefetch) {
 func (s *SignScan) testRows(blocks []byte) {
 	blockSize := GetSignBlockSize(s.Tables.dimension)
 	for blockIndex, mask := range s.Masks {
+		if usesNEON() && mask != 0 {
+			sums, block := &s.Sums[blockIndex*BlockRowCount], &blocks[blockIndex*blockSize]
+			s.Masks[blockIndex] &^= scanSignBlockNEON(sums, &s.Tables.entries[0], block, s.Tables.dimension, s.Tables.step, s.Tables.offset+s.Margin, s.Limit)
+			continue
+		}
 		for ; mask != 0; mask &= mask - 1 {
 			block, row := blocks[blockIndex*blockSize:][:blockSize], bits.TrailingZeros64(mask)
 			sum := s.Tables.sumEntries(block, row)

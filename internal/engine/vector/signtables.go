@@ -74,7 +74,7 @@ func (t *SignTables) Build(query []float32) {
 		fillSignTablesAVX512(&t.entries[0], &t.terms[0], tableCount, 1/entryStep)
 	case avx2:
 		fillSignTablesAVX2(&t.entries[0], &t.terms[0], tableCount, 1/entryStep)
-	case portable:
+	case portable, neon:
 		for table := range tableCount {
 			terms := t.terms[table*termCount:][:termCount]
 			for signs := range 16 { // the portable scan reads only the first copy
