@@ -211,3 +211,20 @@ func BenchmarkOpenLoop(b *testing.B) {
 	})
 	b.ReportMetric(float64(foundCount.Load())/(10*recallQueryCount), "recall")
 }
+
+// BenchmarkFileSummary reports the figures of tools/faiss for -index.vectors, on one goroutine. Run it with -benchtime 1x.
+func BenchmarkFileSummary(b *testing.B) {
+	const space = collection.SpaceL2
+	data := loadBenchmarkDataset(b, "file", 200)
+	startCPUTime := getProcessCPUTime(b)
+	serialized := data.serializeIndex(b, space)
+	b.ReportMetric(float64((getProcessCPUTime(b)-startCPUTime).Microseconds())/float64(data.rowCount), "build-us/row")
+	part, records := data.openWithRecordFile(b, serialized)
+	b.ReportMetric(float64(int64(records.layout.ScanBytes)+part.Index.GetMemorySize())/float64(data.rowCount), "bytes/row")
+	startCPUTime = getProcessCPUTime(b)
+	for _, values := range data.queries {
+		searchParts(b, nil, Query{Space: space, Vector: values, Count: 10}, part)
+	}
+	b.ReportMetric((getProcessCPUTime(b)-startCPUTime).Seconds()*1000/float64(len(data.queries)), "cpu-ms/query")
+	b.ReportMetric(data.measureRecall(b, space, []recallScenario{{"k10", 10, data.chooseRows(1)}}, part)[0][0], "recall")
+}
