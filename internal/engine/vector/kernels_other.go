@@ -2,43 +2,71 @@
 
 package vector
 
-// The declarations below let the dispatch code compile on other architectures, where it never calls them.
-var (
-	computeDotProductAVX2        func(a *float32, b *float32, count int) (product float32)
-	computeSquaredDistanceAVX2   func(a *float32, b *float32, count int) (distance float32)
-	sumProductsAVX2              func(a *float32, b *float32, count int) (sum float64)
-	sumSquaredDifferencesAVX2    func(a *float32, b *float32, count int) (sum float64)
-	sumCosineTermsAVX2           func(a *float32, b *float32, count int) (ab float64, bb float64)
-	computeByteBoundsAVX2        func(bounds *float32, query *int16, weights *float32, dimension int, records *byte, stride int, rows *uint32, rowCount int)
-	searchPanelAVX2              func(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
-	computeDotProductAVX512      func(a *float32, b *float32, count int) (product float32)
-	computeSquaredDistanceAVX512 func(a *float32, b *float32, count int) (distance float32)
-	sumProductsAVX512            func(a *float32, b *float32, count int) (sum float64)
-	sumSquaredDifferencesAVX512  func(a *float32, b *float32, count int) (sum float64)
-	sumCosineTermsAVX512         func(a *float32, b *float32, count int) (ab float64, bb float64)
-	computeByteBoundsAVX512      func(bounds *float32, query *int16, weights *float32, dimension int, records *byte, stride int, rows *uint32, rowCount int)
-	searchPanelAVX512            func(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
-	testSecondBitsAVX2           func(passed *byte, parameters *byte, query *int8, bitBytes int, signSums *uint16, records *byte, stride int, rows *uint32, rowCount int) (passedCount int)
-	testSecondBitsAVX512         func(passed *byte, parameters *byte, query *int8, bitBytes int, signSums *uint16, records *byte, stride int, rows *uint32, rowCount int) (passedCount int)
-	fillSignTablesAVX2           func(tables *byte, terms *float32, tableCount int, inverseStep float32)
-	scanSignBlocksAVX2x1         func(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
-	scanSignBlocksAVX512x1       func(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
-	scanSignBlocksAVX2x2         func(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
-	scanSignBlocksAVX512x2       func(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
-	scanSignBlocksAVX2x3         func(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
-	scanSignBlocksAVX512x3       func(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
-	scanSignBlocksAVX2x4         func(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
-	scanSignBlocksAVX512x4       func(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
-	fillSignTablesAVX512         func(tables *byte, terms *float32, tableCount int, inverseStep float32)
-	listPositionsAVX2            func(positions *uint32, masks *uint64, wordCount int) (positionCount int)
-	listPositionsAVX512          func(positions *uint32, masks *uint64, wordCount int) (positionCount int)
-	scaleAndSubtractAVX2         func(destination *float32, values *float32, offsets *float32, count int, scale float32)
-	applyRotationRoundAVX2       func(destination *float32, values *float32, signs *float32, count int)
-	findMaxMagnitudeAVX2         func(values *float32, count int) float32
-	quantizeToBytesAVX2          func(codes *int8, values *float32, count int, inverseStep float32) (squaredError float32)
-	encodeResidualAVX2           func(signs *byte, nibbles *byte, residual *float32, centroid *float32, count int, inverseStep float32) (signResidual float32, signCentroid float32, nibbleResidual float32, nibbleCentroid float32)
-	computeNibbleProductsAVX2    func(products *float32, query *int8, dimension int, records *byte, stride int, rows *uint32, rowCount int)
-	markInterval16AVX2           func(bitmap *uint64, values *uint16, wordCount int, offset uint64, limit uint64)
-	markInterval64AVX2           func(bitmap *uint64, values *uint64, wordCount int, offset uint64, limit uint64)
-	prefetchMemory               func(data *byte, length int)
-)
+const errNoAVX = "vector: call of an AVX kernel on another architecture"
+
+// These let the dispatch code compile on other architectures, where it never calls them. Unlike variables, they keep their
+// arguments off the heap.
+
+func computeDotProductAVX2(*float32, *float32, int) float32         { panic(errNoAVX) }
+func computeSquaredDistanceAVX2(*float32, *float32, int) float32    { panic(errNoAVX) }
+func sumProductsAVX2(*float32, *float32, int) float64               { panic(errNoAVX) }
+func sumSquaredDifferencesAVX2(*float32, *float32, int) float64     { panic(errNoAVX) }
+func sumCosineTermsAVX2(*float32, *float32, int) (float64, float64) { panic(errNoAVX) }
+func computeByteBoundsAVX2(*float32, *int16, *float32, int, *byte, int, *uint32, int) {
+	panic(errNoAVX)
+}
+func searchPanelAVX2(*float32, *float32, *float32, *float32, int, float32) { panic(errNoAVX) }
+func computeDotProductAVX512(*float32, *float32, int) float32              { panic(errNoAVX) }
+func computeSquaredDistanceAVX512(*float32, *float32, int) float32         { panic(errNoAVX) }
+func sumProductsAVX512(*float32, *float32, int) float64                    { panic(errNoAVX) }
+func sumSquaredDifferencesAVX512(*float32, *float32, int) float64          { panic(errNoAVX) }
+func sumCosineTermsAVX512(*float32, *float32, int) (float64, float64)      { panic(errNoAVX) }
+func computeByteBoundsAVX512(*float32, *int16, *float32, int, *byte, int, *uint32, int) {
+	panic(errNoAVX)
+}
+func searchPanelAVX512(*float32, *float32, *float32, *float32, int, float32) { panic(errNoAVX) }
+func fillSignTablesAVX2(*byte, *float32, int, float32)                       { panic(errNoAVX) }
+func scanSignBlocksAVX2x1(*byte, *byte, int, int, uintptr, int, *byte, int, *uint32, int, int) {
+	panic(errNoAVX)
+}
+func scanSignBlocksAVX512x1(*byte, *byte, int, int, uintptr, int, *byte, int, *uint32, int, int) {
+	panic(errNoAVX)
+}
+func scanSignBlocksAVX2x2(*byte, *byte, int, int, uintptr, int, *byte, int, *uint32, int, int) {
+	panic(errNoAVX)
+}
+func scanSignBlocksAVX512x2(*byte, *byte, int, int, uintptr, int, *byte, int, *uint32, int, int) {
+	panic(errNoAVX)
+}
+func scanSignBlocksAVX2x3(*byte, *byte, int, int, uintptr, int, *byte, int, *uint32, int, int) {
+	panic(errNoAVX)
+}
+func scanSignBlocksAVX512x3(*byte, *byte, int, int, uintptr, int, *byte, int, *uint32, int, int) {
+	panic(errNoAVX)
+}
+func scanSignBlocksAVX2x4(*byte, *byte, int, int, uintptr, int, *byte, int, *uint32, int, int) {
+	panic(errNoAVX)
+}
+func scanSignBlocksAVX512x4(*byte, *byte, int, int, uintptr, int, *byte, int, *uint32, int, int) {
+	panic(errNoAVX)
+}
+func fillSignTablesAVX512(*byte, *float32, int, float32)              { panic(errNoAVX) }
+func listPositionsAVX512(*uint32, *uint64, int) int                   { panic(errNoAVX) }
+func listPositionsAVX2(*uint32, *uint64, int) int                     { panic(errNoAVX) }
+func scaleAndSubtractAVX2(*float32, *float32, *float32, int, float32) { panic(errNoAVX) }
+func applyRotationRoundAVX2(*float32, *float32, *float32, int)        { panic(errNoAVX) }
+func findMaxMagnitudeAVX2(*float32, int) float32                      { panic(errNoAVX) }
+func quantizeToBytesAVX2(*int8, *float32, int, float32) float32       { panic(errNoAVX) }
+func encodeResidualAVX2(*byte, *byte, *float32, *float32, int, float32) (float32, float32, float32, float32) {
+	panic(errNoAVX)
+}
+func computeNibbleProductsAVX2(*float32, *int8, int, *byte, int, *uint32, int) { panic(errNoAVX) }
+func testSecondBitsAVX512(*byte, *byte, *int8, int, *uint16, *byte, int, *uint32, int) int {
+	panic(errNoAVX)
+}
+func testSecondBitsAVX2(*byte, *byte, *int8, int, *uint16, *byte, int, *uint32, int) int {
+	panic(errNoAVX)
+}
+func markInterval16AVX2(*uint64, *uint16, int, uint64, uint64) { panic(errNoAVX) }
+func markInterval64AVX2(*uint64, *uint64, int, uint64, uint64) { panic(errNoAVX) }
+func prefetchMemory(*byte, int)                                { panic(errNoAVX) }
