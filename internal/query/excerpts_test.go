@@ -53,7 +53,7 @@ func TestFilteredSearchDoesNotWaitForALoad(t *testing.T) {
 			var result Result
 			startTime := time.Now()
 			requireNoError(t, node.Search(t.Context(), &requests[user], &result))
-			if roundCount := time.Since(startTime) / fetchDelay; roundCount > 6 || !reflect.DeepEqual(result.Lists, expected[user].Lists) {
+			if roundCount := time.Since(startTime) / fetchDelay; roundCount > 5 || !reflect.DeepEqual(result.Lists, expected[user].Lists) {
 				t.Errorf("user=%d: round_count=%d, or the result differs from that of the loaded collection", user, roundCount)
 			}
 			time.Sleep(time.Second)

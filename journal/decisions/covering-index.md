@@ -34,4 +34,5 @@ If the last result is farther than an unread candidate's lower bound, rounds 3 t
 
 ## Wrong guesses
 
+- Large segments without a covering index were first opened in the ordinary way. That took several more rounds, some of them one segment after another. They now get excerpts too, from their postings.
 - The low half of a sort key was to tell a value's entries from its neighbours'. It is zero for every small integer. Results stayed right, but a search read three times the rows.

@@ -1,10 +1,10 @@
 // Package excerpt answers a filtered search of partitions that are not loaded, with a few requests to the object store.
 //
-// It replaces each segment whose covering index serves the filter with an excerpt, and loads ordinary tables from those,
-// the other segments and the log. See journal/decisions/covering-index.md.
+// It replaces each large segment with an excerpt, and loads ordinary tables from those, the small segments and the log.
+// See journal/decisions/covering-index.md.
 //
 // Invariants:
-//  1. If an excerpt has a row, the excerpts of all newer segments have every row and tombstone with its ID.
+//  1. If a table has a row of a segment that matches the filter, all newer excerpts have every row and tombstone with its ID.
 //  2. All excerpts have every row and tombstone whose ID has an unindexed operation, unless that ID cannot match the filter.
 //  3. An omitted row that matches the filter has a lower bound above the distance of the last result.
 package excerpt
@@ -31,8 +31,8 @@ const (
 	MinRecordCount = index.MinIndexedRowCount
 	// MaxUnindexedBytes bounds the delta segments and the batches of one Source, which each search folds again.
 	MaxUnindexedBytes = 8 << 20
-	// maxUncoveredBytes bounds its indexed segments without a covering index for the filter, which each search opens again.
-	maxUncoveredBytes = 128 << 20
+	// maxUncoveredRowCount bounds the rows of its large segments without a covering index for the filter, whose IDs a search fetches.
+	maxUncoveredRowCount = 1 << 17
 	// maxCandidateCount bounds the 4-bit records that a search scores, and maxAddedRowCount the rows that it reads. Each row takes
 	// four requests, and one per newer segment.
 	maxCandidateCount, maxAddedRowCount = 1 << 17, 1024
@@ -59,7 +59,7 @@ type Query struct {
 // candidate is a row that no excerpt has yet.
 type candidate struct {
 	segment.Candidate
-	source *coveredSegment
+	source *largeSegment
 }
 
 // LoadTables returns a table for each of sources, on which query has the result that it has on the whole partitions.
@@ -77,14 +77,14 @@ func LoadTables(ctx context.Context, sources []Source, query *Query) (table.Grou
 	if err := runConcurrently(ctx, partitions, (*partition).findCandidates); err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(partitions, func(p *partition) bool { return len(p.covered) > 0 }) {
+	if !slices.ContainsFunc(partitions, func(p *partition) bool { return len(p.excerpts) > 0 }) {
 		return nil, segment.ErrNoExcerpt
 	}
 	var candidates []candidate
 	for _, p := range partitions {
-		for _, covered := range p.covered {
-			for _, found := range covered.candidates {
-				candidates = append(candidates, candidate{found, covered})
+		for _, large := range p.excerpts {
+			for _, found := range large.candidates {
+				candidates = append(candidates, candidate{found, large})
 			}
 		}
 	}

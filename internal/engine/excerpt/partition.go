@@ -1,6 +1,7 @@
 package excerpt
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -16,9 +17,11 @@ type partition struct {
 	Source
 	query             *Query
 	maxCandidateCount int
-	// inputs has the segments, the oldest first. covered has those that get an excerpt.
-	inputs  []*input
-	covered []*coveredSegment
+	// inputs has the segments, the oldest first. excerpts has the large ones.
+	inputs   []*input
+	excerpts []*largeSegment
+	// term is the equality that selects the candidates. It is nil without a large segment.
+	term *filter.Filter
 	// pendingPrefixes are those of the IDs that all excerpts must add. addedPrefixes includes them.
 	pendingPrefixes []segment.HashPrefix
 	addedPrefixes   map[segment.HashPrefix]bool
@@ -32,13 +35,12 @@ type input struct {
 	data    []byte
 	file    table.File
 	builder *segment.ExcerptBuilder
-	// covered is nil unless the covering index of the segment serves the filter.
-	covered *coveredSegment
 }
 
-type coveredSegment struct {
-	builder    *segment.ExcerptBuilder
-	term       *filter.Filter
+type largeSegment struct {
+	builder *segment.ExcerptBuilder
+	// isCovered is set if the covering index serves the term.
+	isCovered  bool
 	candidates []segment.Candidate
 	// These are the arguments of the next AddRows.
 	pendingRows     []segment.RowLocator
@@ -72,23 +74,23 @@ func (p *partition) findCandidates(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	if err := p.selectCoveredSegments(); err != nil {
+	if err := p.selectTerm(); err != nil {
 		return err
 	}
-	if err := runConcurrently(ctx, p.inputs, func(opened *input, ctx context.Context) (err error) {
-		if covered := opened.covered; covered != nil {
-			covered.candidates, err = covered.builder.FindCandidates(ctx, covered.term.Values[0], p.query.Vector)
-			covered.candidates = slices.DeleteFunc(covered.candidates, func(found segment.Candidate) bool {
-				return !p.Config.Hashes.ContainsHash(uint64(found.GetHashPrefix()) << 32)
-			})
-		} else if opened.builder != nil {
-			err = opened.builder.FetchLoadedSections(ctx, p.query.Filter)
+	if err := runConcurrently(ctx, p.excerpts, func(large *largeSegment, ctx context.Context) (err error) {
+		if large.isCovered {
+			large.candidates, err = large.builder.FindCandidates(ctx, p.term.Values[0], p.query.Vector)
+		} else {
+			large.candidates, err = large.builder.FindPostedCandidates(ctx, p.term)
 		}
+		large.candidates = slices.DeleteFunc(large.candidates, func(found segment.Candidate) bool {
+			return !p.Config.Hashes.ContainsHash(uint64(found.GetHashPrefix()) << 32)
+		})
 		return err
-	}); err != nil {
+	}); err != nil || p.term == nil {
 		return err
 	}
-	return p.addUnindexedIDs()
+	return cmp.Or(p.addUnindexedIDs(), p.addSmallSegmentIDs())
 }
 
 func (i *input) openSegment(ctx context.Context, fetcher table.Fetcher) (err error) {
@@ -104,45 +106,66 @@ func (i *input) openSegment(ctx context.Context, fetcher table.Fetcher) (err err
 	return err
 }
 
-// selectCoveredSegments sets p.covered.
-func (p *partition) selectCoveredSegments() error {
-	uncoveredBytes, candidateCount := uint64(0), 0
+// selectTerm sets p.term and p.excerpts.
+func (p *partition) selectTerm() error {
 	for _, opened := range p.inputs {
-		var term *filter.Filter
-		if opened.builder != nil {
-			term = opened.builder.FindCoveredTerm(p.query.Filter)
+		if p.term == nil && opened.builder != nil {
+			p.term = opened.builder.FindCoveredTerm(p.query.Filter)
 		}
-		if term == nil || len(term.Values) > 1 {
-			uncoveredBytes += opened.entry.Length
+	}
+	uncoveredRowCount, candidateCount := 0, 0
+	for _, opened := range p.inputs {
+		if opened.builder == nil {
 			continue
 		}
-		opened.covered = &coveredSegment{builder: opened.builder, term: term}
-		p.covered, candidateCount = append(p.covered, opened.covered), candidateCount+opened.builder.EstimateCandidateCount(term.Values[0])
+		if p.term == nil || len(p.term.Values) > 1 {
+			return segment.ErrNoExcerpt
+		}
+		large := &largeSegment{builder: opened.builder, isCovered: opened.builder.FindCoveredTerm(p.term) != nil}
+		if p.excerpts = append(p.excerpts, large); large.isCovered {
+			candidateCount += large.builder.EstimateCandidateCount(p.term.Values[0])
+		} else {
+			uncoveredRowCount += int(opened.entry.RowCount)
+		}
 	}
-	if uncoveredBytes > maxUncoveredBytes || candidateCount > p.maxCandidateCount {
+	if uncoveredRowCount > maxUncoveredRowCount || candidateCount > p.maxCandidateCount {
 		return segment.ErrNoExcerpt
 	}
 	return nil
 }
 
-// addUnindexedIDs establishes invariant 2. An ID can match if it has a candidate, or an operand has the value of a covered term.
+// addUnindexedIDs establishes invariant 2. An ID can match if it has a candidate, or if an operand matches p.term.
 func (p *partition) addUnindexedIDs() error {
 	isCandidate := map[segment.HashPrefix]bool{}
-	var terms []*filter.Filter
-	for _, covered := range p.covered {
-		if !slices.Contains(terms, covered.term) {
-			terms = append(terms, covered.term)
-		}
-		for _, found := range covered.candidates {
+	for _, large := range p.excerpts {
+		for _, found := range large.candidates {
 			isCandidate[found.GetHashPrefix()] = true
 		}
 	}
 	return p.visitUnindexedRecords(func(operand *record.Record) {
-		matchesTerm := func(term *filter.Filter) bool { return term.MatchRecord(operand.Metadata, nil) }
-		if isCandidate[segment.ComputeHashPrefix(operand.ID)] || slices.ContainsFunc(terms, matchesTerm) {
+		if isCandidate[segment.ComputeHashPrefix(operand.ID)] || p.term.MatchRecord(operand.Metadata, nil) {
 			p.addID(operand.ID)
 		}
 	})
+}
+
+// addSmallSegmentIDs establishes invariant 1 for the matches in small segments.
+func (p *partition) addSmallSegmentIDs() error {
+	for index, opened := range p.inputs {
+		if opened.builder != nil || !slices.ContainsFunc(p.inputs[index:], func(newer *input) bool { return newer.builder != nil }) {
+			continue
+		}
+		small, err := segment.OpenBytes(&opened.entry, opened.data)
+		if err != nil {
+			return err
+		}
+		for row := range uint32(small.GetRowCount()) {
+			if p.term.MatchRecord(small.GetValue(row, segment.ColumnMetadata), nil) {
+				p.addID(small.GetValue(row, segment.ColumnID))
+			}
+		}
+	}
+	return nil
 }
 
 func (p *partition) visitUnindexedRecords(visit func(*record.Record)) error {
@@ -180,47 +203,22 @@ func (p *partition) addID(id []byte) {
 
 // reloadTable adds the pending rows and IDs to the excerpts, and sets p.table.
 func (p *partition) reloadTable(ctx context.Context) error {
-	if p.table != nil && !slices.ContainsFunc(p.covered, func(covered *coveredSegment) bool { return len(covered.pendingRows) > 0 }) {
+	if p.table != nil && !slices.ContainsFunc(p.excerpts, func(large *largeSegment) bool { return len(large.pendingRows) > 0 }) {
 		return nil
 	}
-	isFirstLoad := p.table == nil
-	if err := p.extendExcerpts(ctx); err != nil || !isFirstLoad || !p.hasUncoveredBase() {
-		return err
-	}
-	// A row of an excerpt may replace a match in an older segment that has no excerpt.
-	matches, err := p.table.Get(ctx, &table.GetRequest{Selector: table.Selector{Filter: p.query.Filter}, Limit: maxAddedRowCount + 1})
-	if err != nil {
-		return err
-	}
-	if matches.CountRows() > maxAddedRowCount {
-		return segment.ErrNoExcerpt
-	}
-	for row := range matches.IterateRows() {
-		p.addID(row.ID)
-	}
-	return p.extendExcerpts(ctx)
-}
-
-// hasUncoveredBase reports whether a segment without an excerpt has rows, and precedes one with an excerpt.
-func (p *partition) hasUncoveredBase() bool {
-	first := slices.IndexFunc(p.inputs, func(opened *input) bool { return opened.covered == nil && opened.entry.RowCount > 0 })
-	return first >= 0 && slices.ContainsFunc(p.inputs[first:], func(opened *input) bool { return opened.covered != nil })
-}
-
-func (p *partition) extendExcerpts(ctx context.Context) error {
 	prefixes := p.pendingPrefixes
 	if p.pendingPrefixes = nil; len(prefixes) > maxAddedRowCount {
 		return segment.ErrNoExcerpt
 	}
-	for _, covered := range p.covered {
-		covered.pendingPrefixes = prefixes
-		for _, locator := range covered.pendingRows {
+	for _, large := range p.excerpts {
+		large.pendingPrefixes = prefixes
+		for _, locator := range large.pendingRows {
 			prefixes = append(prefixes, locator.GetHashPrefix())
 		}
 	}
-	if err := runConcurrently(ctx, p.covered, func(covered *coveredSegment, ctx context.Context) error {
-		defer func() { covered.pendingRows = nil }()
-		return covered.builder.AddRows(ctx, covered.pendingRows, covered.pendingPrefixes)
+	if err := runConcurrently(ctx, p.excerpts, func(large *largeSegment, ctx context.Context) error {
+		defer func() { large.pendingRows = nil }()
+		return large.builder.AddRows(ctx, large.pendingRows, large.pendingPrefixes)
 	}); err != nil {
 		return err
 	}
@@ -232,8 +230,8 @@ func (p *partition) replaceTable(ctx context.Context) (err error) {
 	config.Fetcher, manifest.Segments = fetcher, nil
 	for _, opened := range p.inputs {
 		entry, data := opened.entry, opened.data
-		if opened.covered != nil {
-			if entry, data, err = opened.covered.builder.EncodeExcerpt(ctx); err != nil {
+		if opened.builder != nil {
+			if entry, data, err = opened.builder.EncodeExcerpt(ctx); err != nil {
 				return err
 			}
 		}

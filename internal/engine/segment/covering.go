@@ -126,6 +126,7 @@ func (r PostingRange) locateRows(rows, positions []uint32) (locatedCount int) {
 func foldSortKey(sortKey uint64) uint32 { return uint32(sortKey * 0x9e3779b97f4a7c15 >> 32) }
 
 // RowLocator is the part of an entry of the covering index that follows the flat record, without the checksum.
+// One from FindPostedCandidates ends before the insertion offset.
 type RowLocator []byte
 
 func (l RowLocator) hasSortKey(sortKey uint64) bool {

@@ -140,10 +140,14 @@ func (w *indexedWriter) writeCoveringIndex(ctx context.Context) error {
 			w.output.writeBytes(entry)
 		}
 	}
-	for entries := range slices.Chunk(w.integers, idFenceInterval) {
+	w.output.writeBytes(b.codes.Quantizer)
+	w.output.writeBytes(wire.CastToBytes(appendIDFences(fences, w.integers)))
+	return nil
+}
+
+func appendIDFences(fences, idEntries []uint64) []uint64 {
+	for entries := range slices.Chunk(idEntries, idFenceInterval) {
 		fences = append(fences, entries[0])
 	}
-	w.output.writeBytes(b.codes.Quantizer)
-	w.output.writeBytes(wire.CastToBytes(fences))
-	return nil
+	return fences
 }

@@ -196,18 +196,6 @@ func (d *directory) decodeDirectory(data []byte, bodySize int, format byte) bool
 		d.insertionOffsets.length == 8*d.rowCount && d.idIndex.length == 8*d.countValues(ColumnID)
 }
 
-// listLookupSections returns the sections that opening a segment loads.
-func (d *directory) listLookupSections() []extent {
-	ids := &d.columns[ColumnID]
-	return []extent{ids.values, ids.ends, d.insertionOffsets, d.writeOffsets.extent, d.idIndex}
-}
-
-// listSearchSections returns the sections that opening its vector index fetches. With the positions of the values, a
-// result of a segment that is not on the disk takes one round of fetches.
-func (d *directory) listSearchSections() []extent {
-	return []extent{d.vectorIndex, d.columns[ColumnDocument].ends, d.columns[ColumnMetadata].ends}
-}
-
 func (d *directory) countValues(column Column) int {
 	if column == ColumnID {
 		return d.rowCount + d.tombstoneCount

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 
@@ -45,10 +46,7 @@ func OpenExcerptBuilder(ctx context.Context, entry *collection.Segment, source S
 		return nil, err
 	}
 	b := &ExcerptBuilder{segment: s, rows: map[uint32]*excerptRow{}}
-	readExtent := func(e extent) (data []byte, err error) {
-		err = b.visitValues(ctx, []ValueRequest{b.requestExtent(e)}, func(_ int, value []byte) { data = bytes.Clone(value) })
-		return data, err
-	}
+	readExtent := func(e extent) ([]byte, error) { return b.readExtent(ctx, e) }
 	if err := s.readDirectory(readExtent); err != nil || s.directory.covering.entryCount == 0 {
 		return b, err
 	}
@@ -67,6 +65,11 @@ func (b *ExcerptBuilder) requestExtent(e extent) ValueRequest {
 	return ValueRequest{Segment: b.segment, Column: columnPlainRecord, location: e}
 }
 
+func (b *ExcerptBuilder) readExtent(ctx context.Context, e extent) (data []byte, err error) {
+	err = b.visitValues(ctx, []ValueRequest{b.requestExtent(e)}, func(_ int, value []byte) { data = bytes.Clone(value) })
+	return data, err
+}
+
 func (b *ExcerptBuilder) visitValues(ctx context.Context, requests []ValueRequest, visit func(int, []byte)) error {
 	r := acquireColumnReader(false)
 	defer r.releaseReader()
@@ -78,18 +81,51 @@ func (b *ExcerptBuilder) FindCoveredTerm(node *filter.Filter) *filter.Filter {
 	return b.segment.FindCoveredTerm(node)
 }
 
-// FetchLoadedSections fetches in one round what OpenSource, OpenVectors and a filter by node would fetch in turn.
-func (b *ExcerptBuilder) FetchLoadedSections(ctx context.Context, node *filter.Filter) error {
-	d := &b.segment.directory
-	sections := append(d.listLookupSections(), d.listSearchSections()...)
-	if d.vectorIndex.length == 0 {
-		sections = append(sections, d.columns[ColumnVector].values)
+// FindPostedCandidates is FindCandidates for the only value of an equality without a covering index. It has no bounds on
+// the distances. It fetches the IDs and the positions of all values, so AddRows then takes one round.
+func (b *ExcerptBuilder) FindPostedCandidates(ctx context.Context, term *filter.Filter) (candidates []Candidate, _ error) {
+	s, d, class := b.segment, &b.segment.directory, classifyScalar(term.Values[0])
+	fieldNumber, isFound := s.findField(class, term.Key)
+	if !isFound && (d.hasAllFields || d.rowCount == 0) {
+		return nil, nil
+	} else if !isFound {
+		return nil, ErrNoExcerpt
 	}
-	b.segment.visitFields(node, func(fieldNumber int) bool {
-		sections = append(sections, d.fields[fieldNumber].postings)
-		return true
+	postings, idPosition := d.fields[fieldNumber].postings, d.columns[ColumnID].values.position
+	lookupSections := extent{idPosition, max(0, d.idIndex.getEnd()-idPosition)}
+	if err := s.file.fetchExtents(ctx, postings, lookupSections, d.columns[ColumnDocument].ends, d.columns[ColumnMetadata].ends); err != nil {
+		return nil, err
+	}
+	idEntries, err := b.readExtent(ctx, d.idIndex)
+	if err != nil {
+		return nil, err
+	}
+	b.idFences = appendIDFences(nil, wire.CastFromBytes[uint64](idEntries))
+	rows, err := b.readPostedRows(ctx, postings, computeSortKey(class, term.Values[0]))
+	if err != nil {
+		return nil, err
+	}
+	err = s.visitColumn(ctx, rows, ColumnID, func(index int, id []byte) {
+		locator := wire.AppendUint64(wire.AppendUint32(nil, 0), makeIDEntry(collection.HashRecordID(id), rows[index]))
+		candidates = append(candidates, Candidate{locator, math.Inf(-1), math.NaN()})
 	})
-	return b.segment.file.fetchExtents(ctx, sections...)
+	return candidates, err
+}
+
+func (b *ExcerptBuilder) readPostedRows(ctx context.Context, postings extent, sortKey uint64) ([]uint32, error) {
+	data, err := b.readExtent(ctx, postings)
+	if err != nil {
+		return nil, err
+	}
+	postingCount := len(data) / postingSize
+	sortKeys := wire.CastFromBytes[uint64](data[:8*postingCount])
+	start, _ := slices.BinarySearch(sortKeys, sortKey)
+	end := start + sort.Search(postingCount-start, func(offset int) bool { return sortKeys[start+offset] > sortKey })
+	rows := wire.CastFromBytes[uint32](data[8*postingCount:][:4*postingCount])[start:end]
+	if len(rows) > 0 && int(slices.Max(rows)) >= b.segment.directory.rowCount {
+		return nil, b.segment.newValueError(slices.Max(rows), ColumnID)
+	}
+	return rows, nil
 }
 
 // findFencedRange returns a range of the entryCount sorted entries that includes all from first to last.
@@ -144,7 +180,7 @@ func (b *ExcerptBuilder) FindCandidates(ctx context.Context, value record.Value,
 }
 
 // AddRows adds the rows of locators, and every row and tombstone whose ID has one of prefixes. That takes one round of
-// requests, and two more if a prefix finds a further row.
+// requests, and two more if a prefix finds a further row. It must follow FindCandidates or FindPostedCandidates.
 func (b *ExcerptBuilder) AddRows(ctx context.Context, locators []RowLocator, prefixes []HashPrefix) error {
 	d := &b.segment.directory
 	prefixes = slices.Compact(slices.Sorted(slices.Values(prefixes)))
@@ -157,13 +193,15 @@ func (b *ExcerptBuilder) AddRows(ctx context.Context, locators []RowLocator, pre
 		}
 		requests = append(requests, b.requestExtent(extent{d.idIndex.position + 8*start, 8 * (end - start)}))
 	}
+	var foundRows []uint32
 	for _, locator := range locators {
 		var err error
-		if requests, err = b.appendRowRequests(requests, locator); err != nil {
+		if len(locator) < entryKeyBytes {
+			foundRows = append(foundRows, locator.getRow())
+		} else if requests, err = b.appendRowRequests(requests, locator); err != nil {
 			return err
 		}
 	}
-	var foundRows []uint32
 	if err := b.readValues(ctx, requests, func(requestIndex int, entries []byte) {
 		for encoded := range slices.Chunk(entries, 8) {
 			if entry := binary.LittleEndian.Uint64(encoded); HashPrefix(entry>>32) == prefixes[requestIndex] {

@@ -92,7 +92,8 @@ func (s *Indexed) openBody(ctx context.Context, columns Columns) error {
 	}
 	d := &s.directory
 	s.fields = make([]atomic.Pointer[fieldIndex], len(d.fields))
-	err := s.file.loadSections(ctx, d.listLookupSections()...)
+	ids := &d.columns[ColumnID]
+	err := s.file.loadSections(ctx, ids.values, ids.ends, d.insertionOffsets, d.writeOffsets.extent, d.idIndex)
 	if err != nil {
 		return err
 	}

@@ -41,8 +41,9 @@ func (s *Indexed) OpenVectors(ctx context.Context) (part index.Part, memoryBytes
 // It loads only the sections that precede them.
 func (s *Indexed) openVectorIndex(ctx context.Context) (*index.Index, error) {
 	file, section := &s.file, s.directory.vectorIndex
+	// With the positions of the values, a result of a segment that is not on the disk takes one round of fetches.
 	documentEnds, metadataEnds := s.directory.columns[ColumnDocument].ends, s.directory.columns[ColumnMetadata].ends
-	if err := file.fetchExtents(ctx, s.directory.listSearchSections()...); err != nil {
+	if err := file.fetchExtents(ctx, section, documentEnds, metadataEnds); err != nil {
 		return nil, err
 	}
 	header := extent{section.position, min(section.length, index.HeaderSize)}
