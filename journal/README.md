@@ -49,6 +49,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [Record and segment format 2](decisions/segment-format-2.md)
 - Decision: [The disk tier: scan first, and refine afterwards](decisions/disk-tier.md)
 - Decision: [A covering index instead of a row order](decisions/covering-index.md)
+- Decision: [The cost of a full scan beside its sign kernel](decisions/scan-kernels.md)
 - Decision: [Copy, then verify: one reader for stored values](decisions/verified-reads.md)
 - Measurement: [Mixed traffic on partitioned collections](measurements/mixed-traffic.md)
 - Decision: [Immutable table versions](decisions/table-versions.md)
