@@ -18,6 +18,16 @@ positions of its values. Those 44 bytes save a cold query one round of requests.
 
 A compactor sees no queries. "Most values" would prefer a session ID to a user ID, and "longest runs" a category, so the key's name decides first.
 
+`BenchmarkPartitions` with 1.6 million uniform rows in 16 segments and 3,000 rows per user, alternately on a busy Zen 5 VM:
+
+| CPU ms per query | Without the index | With it |
+|---|---|---|
+| One user | 1.8, 1.4, 1.6 | 1.1, 1.2, 1.2 |
+| One user and two more terms | 1.3, 0.9, 1.1 | **1.6, 1.2, 1.4, worse** |
+| One user, with an empty page cache | 50, 45, 57, and 3,149 pages | 4.7, 5.3, 6.7, and 330 pages |
+
+These runs include the unnecessary [calls of `mincore`](scan-kernels.md#page-faults).
+
 ## Collections that are not loaded
 
 A lazily opened segment would have put a wait for the object store into every ID lookup. Instead, package `excerpt` copies the best rows of each segment into a small segment in memory, and loads an ordinary table from those.

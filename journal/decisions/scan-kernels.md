@@ -18,16 +18,16 @@ vCPU per million rows. The AVX2 kernel was measured at 1.3, so it was left alone
 |---|---|---|
 | Before | 9.5, 8.5, 8.7 | 0.9985 |
 | One kernel sums the second bits, gathers the sign sums and the factors, and compares. A work unit adds its pending rows once. The threshold has its own cache line | 6.9, 7.8, 7.8 | 0.9985 |
-| Also a 1-bit margin of 2.5 instead of 3, for a million distinct rows or more | 7.1, 6.8, THIRD | 0.9970 |
+| Also a 1-bit margin of 2.5 instead of 3, for a million distinct rows or more | 7.1, 6.8, 6.3 | 0.9970 |
 
 The three parts of the second row were not timed apart. In the profile before, the threshold's cache line and the mutex were 11% of the workers' time.
 
-Passes over 1.5 to 8 million rows are now due after 12 or 16 ms instead of 24. That shares each pass among fewer queries, so it trades CPU time for latency: CYCLE
+Passes over 1.5 to 8 million rows are now due after 12 or 16 ms instead of 24. That shares each pass among fewer queries, so it trades CPU time for latency: in three further pairs of runs, the median fell from 25.5 to 17.5 ms, and the CPU time rose from 6.7 to 7.0 ms to 6.7 to 7.6.
 
 ## Page faults
 
 Goroutine dumps of the pool had up to four queries of one node in the page fault with which a reader detects a paged-out file. A fault keeps its processor. For 10 s after a disk read, readers of that file
-now call `mincore` instead. Its effect on latency was not measured.
+now call `mincore` instead. Its effect on latency was not measured. At first any slow access started those 10 s, and `mincore` then took 18% of a resident one-user query. Now only its own result does.
 
 ## Not built
 

@@ -72,8 +72,8 @@ type blockFile struct {
 	// derivedChecksums has an element per block if isMapped is set. loadSections fills those of its blocks.
 	derivedChecksums  []atomic.Pointer[chunkChecksums]
 	derivedBlockCount atomic.Int64
-	// diskReadTime is when a pageReader last found a page outside the page cache, or nil.
-	diskReadTime atomic.Pointer[time.Time]
+	// pagedOutEndTime is nil, or the time until which a pageReader expects pages outside the page cache.
+	pagedOutEndTime atomic.Pointer[time.Time]
 }
 
 // getUnverifiedBytes returns a range of the body.

@@ -13,6 +13,8 @@ const (
 	// For pagedOutDuration after a disk read, readers of the file ask the kernel instead. A page fault keeps its processor
 	// from all other goroutines, so a few of them stall the node for as long as its disk is busy.
 	pagedOutDuration = 10 * time.Second
+	// suspectedDuration applies instead until the kernel confirms a disk read, because a preempted access is slow too.
+	suspectedDuration = 50 * time.Millisecond
 )
 
 // pageReader makes fetched values resident. Once one of them turns out to have left the page cache, it
@@ -39,12 +41,12 @@ func (r *pageReader) addExtent(file *blockFile, e extent) {
 	if r.accessTime.IsZero() {
 		r.accessTime = time.Now()
 	}
-	if diskReadTime := file.diskReadTime.Load(); !r.isPagedOut && diskReadTime != nil && r.accessTime.Sub(*diskReadTime) < pagedOutDuration {
+	if endTime := file.pagedOutEndTime.Load(); !r.isPagedOut && endTime != nil && r.accessTime.Before(*endTime) {
 		if r.accessTime = time.Now(); loader.HasResidentPages(int64(e.position), int64(e.length)) {
 			return
 		}
 		r.isPagedOut = true
-		file.diskReadTime.Store(new(r.accessTime))
+		file.pagedOutEndTime.Store(new(r.accessTime.Add(pagedOutDuration)))
 	}
 	if r.isPagedOut {
 		r.requestExtent(file, fileExtent{loader, e})
@@ -53,7 +55,7 @@ func (r *pageReader) addExtent(file *blockFile, e extent) {
 	runtime.KeepAlive(file.body[e.position] + file.body[e.position+e.length-1])
 	duration := time.Since(r.accessTime)
 	if r.accessTime, r.isPagedOut = r.accessTime.Add(duration), duration >= minDiskReadTime; r.isPagedOut {
-		file.diskReadTime.Store(new(r.accessTime))
+		file.pagedOutEndTime.Store(new(r.accessTime.Add(suspectedDuration)))
 	}
 }
 
