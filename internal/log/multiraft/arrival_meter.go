@@ -25,7 +25,10 @@ type arrivalMeter struct {
 
 // CountArrival adds a request to the rate that sets the duration of the node's batches. ReadIndex calls it. An application
 // omits the commands that run in a sequence, because each of them would wait for a batch.
-func (r *Replica) CountArrival() { r.session.batcher.arrivals.sampleCount.Add(1) }
+func (r *Replica) CountArrival() {
+	r.session.batcher.arrivals.sampleCount.Add(1)
+	r.session.batcher.probe.arrivalCount.Add(1)
+}
 
 func (m *arrivalMeter) startSample(now time.Time) {
 	m.sampleCount.Store(0)

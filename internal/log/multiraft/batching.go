@@ -34,6 +34,7 @@ type batcher struct {
 	// isPaced is set while each batch directly follows an aligned one.
 	isPaced  atomic.Bool
 	arrivals arrivalMeter
+	probe    extensionProbe
 
 	// The loopLock guards the rest.
 	roundTrip   time.Duration // to the nearest quorum
@@ -52,6 +53,9 @@ func (b *batcher) startBatch(requestCount int, isJoining bool) (isAligned bool) 
 	b.arrivals.startSample(b.startTime)
 	if (requestCount >= minBusyRequestCount || isJoining) && b.maxDuration > timerResolution {
 		b.minDuration = min(time.Duration(b.arrivals.getRate())*durationPerArrivalRate, b.maxDuration)
+	}
+	if b.minDuration > timerResolution && !b.probe.allowsExtension(b.startTime) {
+		b.minDuration = 0
 	}
 	if isJoining {
 		b.startTime = b.startTime.Add(-min(b.roundTrip/2, b.minDuration/4))
