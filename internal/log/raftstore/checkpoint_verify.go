@@ -58,7 +58,7 @@ func (c *CheckpointStore) verifyTable(path string) error {
 	if err != nil {
 		return err
 	}
-	wal.EvictCachedPages(file, 0)
+	wal.EvictCachedPages(file, 0, 0)
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
 		return errors.Join(err, file.Close())

@@ -5,4 +5,4 @@ package wal
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 // EvictCachedPages has an effect only on Linux.
-func EvictCachedPages(vfs.File, int64) {}
+func EvictCachedPages(vfs.File, int64, int64) {}

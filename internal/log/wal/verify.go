@@ -5,10 +5,32 @@ import (
 	"io"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
-const verificationReadBytes = 128 << 10
+const (
+	verificationReadBytes = 128 << 10
+	// evictionBytes is the largest folio of the page cache, which evicts only whole folios.
+	evictionBytes = 2 << 20
+)
+
+// evictingReader reads a file from the disk. It evicts only the part that it is about to read back, because flushes read the
+// rest long before a paced verification does, and a write to an evicted page of a recycled file may have to read it first.
+type evictingReader struct {
+	file                  vfs.File
+	offset, evictedOffset int64
+}
+
+func (r *evictingReader) Read(destination []byte) (int, error) {
+	for ; r.evictedOffset < r.offset+int64(len(destination)); r.evictedOffset += evictionBytes {
+		EvictCachedPages(r.file, r.evictedOffset, evictionBytes)
+	}
+	count, err := r.file.ReadAt(destination, r.offset)
+	r.offset += int64(count)
+	return count, err
+}
 
 // VerifyFile reads the synced batches of a file from the disk, and returns errcode.Corruption if one is damaged. After each batch
 // it passes the batch's size to pace, and stops if that returns false. A file that is deleted meanwhile is not an error.
@@ -21,8 +43,7 @@ func (l *Log) VerifyFile(number FileNumber, pace func(sizeBytes int) bool) error
 	l.mutex.Lock()
 	end := f.usedBytes
 	l.mutex.Unlock()
-	EvictCachedPages(f.handle, int64(end))
-	reader := bufio.NewReaderSize(io.NewSectionReader(f.handle, 0, int64(end)), min(end, verificationReadBytes))
+	reader := bufio.NewReaderSize(io.LimitReader(&evictingReader{file: f.handle}, int64(end)), min(end, verificationReadBytes))
 	var data []byte
 	var locations []Location
 	for offset := 0; offset < end; offset += len(data) {
