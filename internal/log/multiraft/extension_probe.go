@@ -8,6 +8,8 @@ import (
 const (
 	// A probe starts at each multiple of extensionProbePeriod of the wall clock, so that all nodes of a client probe together.
 	extensionProbePeriod = time.Second
+	// Each consecutive probe without a gain doubles the interval between probes, up to maxFailedProbeCount times.
+	maxFailedProbeCount = 3
 	// minProbeDuration is three of the longest default batches. Under open-loop load, it is the cost of a probe.
 	minProbeDuration = 24 * time.Millisecond
 	// baselineDuration at the end of each period has extended batches, and gives the next probe its baseline.
@@ -30,23 +32,30 @@ type extensionProbe struct {
 	isProbing                                    bool
 	// baselineRate is the number of requests per second between the previous probe and this one.
 	baselineRate float64
+	failedCount  int
 }
 
 // allowsExtension is called for each batch that the arrival rate would extend.
 func (p *extensionProbe) allowsExtension(now time.Time) bool {
 	if now.Sub(p.lastCallTime) >= maxLoadGap {
-		p.loadStartTime = now
+		p.loadStartTime, p.failedCount = now, 0
 		p.startSample(now, false)
 	}
 	periodStartTime, elapsed := now.Truncate(extensionProbePeriod), now.Sub(p.sampleStartTime)
 	isNewPeriod, isBaselineDue := p.lastCallTime.Before(periodStartTime), now.Sub(periodStartTime) >= extensionProbePeriod-baselineDuration
+	isProbeDue := p.lastCallTime.Before(now.Truncate(extensionProbePeriod << p.failedCount))
 	p.lastCallTime = now
 	// The rate is cumulative, so the backlog of a stall prolongs a probe only by four times that stall.
 	switch rate := float64(p.arrivalCount.Load()) / max(elapsed, timerResolution).Seconds(); {
-	case !p.isProbing && isNewPeriod && now.Sub(p.loadStartTime) >= minLoadDuration:
+	case !p.isProbing && isProbeDue && now.Sub(p.loadStartTime) >= minLoadDuration:
 		p.baselineRate = rate
 		p.startSample(now, true)
-	case p.isProbing && elapsed >= minProbeDuration && (rate <= minProbeGain*p.baselineRate || isBaselineDue || isNewPeriod):
+	case !p.isProbing || elapsed < minProbeDuration:
+	case rate <= minProbeGain*p.baselineRate:
+		p.failedCount = min(p.failedCount+1, maxFailedProbeCount)
+		p.startSample(now, false)
+	case isBaselineDue || isNewPeriod:
+		p.failedCount = 0
 		p.startSample(now, false)
 	}
 	return !p.isProbing

@@ -12,16 +12,16 @@ func TestProbeSuspendsExtensionOnlyWhileThroughputRises(t *testing.T) {
 		// These bound the share of the time without extension.
 		minShare, maxShare float64
 	}{
-		"open loop": {func(int, bool) int64 { return 6 }, 0.02, 0.03},
+		"open loop": {func(int, bool) int64 { return 6 }, 0.005, 0.01},
 		"closed loop": {func(_ int, isExtended bool) int64 {
 			return map[bool]int64{true: 3, false: 6}[isExtended]
 		}, 0.85, 0.9},
 		"open loop whose rate triples at a probe": {func(millisecond int, _ bool) int64 {
-			return map[bool]int64{true: 3, false: 9}[millisecond < 3000]
-		}, 0.02, 0.12},
+			return map[bool]int64{true: 3, false: 9}[millisecond < 4000]
+		}, 0.005, 0.11},
 		"open loop with a backlog of 20 ms at each probe": {func(millisecond int, _ bool) int64 {
 			return map[bool]int64{true: 6 * 21, false: 6}[millisecond%1000 == 1]
-		}, 0.02, 0.08},
+		}, 0.005, 0.04},
 	} {
 		var probe extensionProbe
 		suspendedCount := 0
