@@ -48,3 +48,11 @@ Without logvec, a round trip to two peers had a p99 of 6 to 46 ms at 10 MB/s (me
 - Two of the nine compactors took nearly all jobs. A transfer of the shard's leadership fenced merges that had run for minutes.
 - `--disk-cache-bytes` was first set above the disks' size, by mistake. The caches then filled the disks completely, although they should leave space. The pool was restarted with 22 GiB.
 - The limit on concurrent searches of partitioned collections refused queries at under half of the CPU.
+
+## Second run
+
+The faults of the first run were fixed against models of them on one machine. Those models lack a nine-way scatter over full disks, and processors that a hypervisor withholds for minutes.
+The same layout therefore answers two more questions:
+
+1. Do the owners of slices now keep their segments on disk, and what is the latency of large queries then?
+2. Do slow servers still alternate between states, and what sets the p99 once they do not?
