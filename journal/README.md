@@ -279,6 +279,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [Limits that span nodes: keys, request rate and connections](decisions/tenant-limits.md)
 - Decision: [Charging work to the tenant that causes it](decisions/tenant-scheduling.md)
 - Decision: [One controller for admission and background work](decisions/load-controller.md)
+- Decision: [The tail near and above capacity](decisions/overload-tail.md)
 - Decision: [One controller for background work](decisions/background-controller.md)
 - Bug: [A7: a deleted tenant's key reached the next tenant of that name](bugs/a7-tenant-incarnations.md)
 - Bug: [A25: a tenant appeared after its deletion got 404](bugs/a25-tenant-after-deletion.md)

@@ -21,6 +21,7 @@ const (
 // GOMEMLIMIT each override their part. A processorCount above 0 is the default of GOMAXPROCS.
 func ConfigureRuntime(growthPercent, processorCount int) {
 	setProcessTimerSlack()
+	growDescriptorTable()
 	runtime.MemProfileRate = heapSampleBytes
 	adviseHugePages(min(GetMemoryBytes()/2, maxHugePageBytes))
 	if os.Getenv("GOMAXPROCS") == "" && processorCount > 0 {
