@@ -19,7 +19,20 @@ The earlier explanation, that background transfers do not yield enough, missed t
 | Paced downloads of merged segments held the four slots that the downloads of cold views need | They have their own slots |
 | All standbys, moves and first splits started at once, without pacing | Four standbys at a time. During a congestion none, one move, and paced splits |
 
-The changes were measured only together.
+The changes were measured only together, at load averages of 15 to 90 on 22 cores. No run had a wrong answer. Each figure is one run.
+
+| Collections; store | Queries | Failed before | After |
+|---|---|---|---|
+| 24; 80 MiB/s | 50,000 | 16,993 | 12,401 |
+| 24, loaded four at a time; 160 MiB/s | 50,000 | 2,988 | 74 |
+| 300, with `--partition-rows 3000`; 80 MiB/s | 50,000 | 705 | 415 |
+| The same, of which about half split; unlimited | 100,000 | 0 | 128; none once views with 4 MiB of deltas counted as large |
+| 300, all split by `--large-collection-bytes 1MiB`; unlimited, the first 30 s | 30,000 | 0, 0, 3, 0 | 0, 0, 0, 0, 0 |
+
+**Probable cost.** The p99 of the last row was 117, 224, 807 and 146 ms before, and 200, 643, 528, 1,040 and 1,778 ms after. The cause was not isolated.
+Standbys now load later, and the loads of moves stay in the queue in front of those of queries.
+
+**Open.** In the first row, the cell's views were at their memory budget and were evicted, and the pool sent 45,000 small GETs of 0.3 s each for segments that were still downloading.
 
 ## Found on separate machines
 
