@@ -80,6 +80,7 @@ func (w *workload) accessExpiringRecord(collectionID string, key int, record *ex
 }
 
 func (w *workload) runExpiryClient(ctx context.Context, collectionID string) {
+	var consumer feedCopy[string]
 	for ctx.Err() == nil {
 		o := w.createOperation("expiry", "expiry", 0, "add", rand.IntN(len(w.endpoints)))
 		o.Key = int(o.ID)
@@ -89,6 +90,9 @@ func (w *workload) runExpiryClient(ctx context.Context, collectionID string) {
 		w.recordOperation(o)
 		record, endTime := &expiringRecord{expiryTime: expiryTime}, time.Now().Add(6*time.Second)
 		for time.Sleep(w.delay); isCertain && time.Now().Before(endTime); time.Sleep(rand.N(200 * time.Millisecond)) {
+			if rand.IntN(8) == 0 {
+				w.readExpiryChanges(collectionID, o.Key, record, &consumer)
+			}
 			isCertain = w.accessExpiringRecord(collectionID, o.Key, record)
 		}
 	}

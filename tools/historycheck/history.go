@@ -91,7 +91,7 @@ type Operation struct {
 func (o *Operation) isWrite() bool {
 	switch o.Kind {
 	case "get", "query", "count", "lookup", "lookup_id", "list", "list_bin", "list_databases", "usage", "page", "scan",
-		"get_versions", "get_ordered", "count_groups", "search",
+		"get_versions", "get_ordered", "count_groups", "search", "changes",
 		"use_key", "use_revoked_key", "use_foreign_key", "use_foreign_id", "use_rate_quota":
 		return false
 	}

@@ -19,6 +19,9 @@ var permanentDeletionHeaders = map[string]string{"x-logvec-permanent": "true"}
 type lineageCopy struct {
 	name, id string
 	rows     []Row
+	// consumer follows the feed of consumedID, which differs from id after a fork or a restore.
+	consumer   *feedCopy[Row]
+	consumedID string
 }
 
 type lineageClient struct {
@@ -155,7 +158,7 @@ func (l *lineageClient) verifyRows(target lineageCopy) {
 
 // forkCopy keeps at most three copies, so the sources of forks are removed.
 func (l *lineageClient) forkCopy(source lineageCopy) {
-	fork := lineageCopy{name: l.createName(), rows: source.rows}
+	fork := lineageCopy{name: l.createName(), rows: source.rows, consumer: source.consumer, consumedID: source.consumedID}
 	l.runRequest("fork", "POST", l.getCollectionPath(source.id)+"/fork", object{"new_name": fork.name}, nil)
 	if len(l.copies) == 3 {
 		index := rand.IntN(len(l.copies))
@@ -218,6 +221,9 @@ func (l *lineageClient) runStep() {
 	if l.verifyRows(verified); l.hasExtensions {
 		l.verifyOrderedPages(verified)
 		l.verifyKeywordSearch(verified)
+		for index := range l.copies {
+			l.verifyFeed(&l.copies[index])
+		}
 	}
 }
 

@@ -81,7 +81,7 @@ func main() {
 	flag.IntVar(&settings.lineageRowCount, "lineage-rows", 16000, "rows of the collection that is forked and restored")
 	flag.DurationVar(&settings.recycleAge, "recycle-age", 12*time.Hour, "the cluster's --recycle-age")
 	flag.BoolVar(&settings.hasKeyedWrites, "keyed", true, "send keyed writes; --idempotency-age must outlast every fault")
-	flag.BoolVar(&settings.hasExtensions, "extensions", true, "send filtered counts, ordered gets, searches, patches, conditional writes, transactions and expiry times")
+	flag.BoolVar(&settings.hasExtensions, "extensions", true, "send filtered counts, ordered gets, searches, patches, conditional writes, transactions and expiry times, and follow change feeds")
 	flag.Parse()
 
 	if *endpoints != "" {

@@ -47,6 +47,11 @@ def drop_nearest_rows(response: Any) -> None:
         del response[column][0][:1]
 
 
+def drop_first_change(response: Any) -> None:
+    for column in ("ids", "documents", "metadatas", "embeddings"):
+        del (response[column] or [])[:1]
+
+
 def change_request(change: Callable[[Any], Any]) -> Plant:
     return lambda forward: forward(change)
 
@@ -240,6 +245,48 @@ EXTENSION_PLANTS: dict[str, tuple[str, str, str, bytes, Plant]] = {
         "/search",
         b"$knn",
         change_response(raise_scores),
+    ),
+    "feed_gap": (
+        "lane_mismatch_changes",
+        "POST",
+        "/changes",
+        b'["documents"',
+        change_response(drop_first_change),
+    ),
+    "feed_without_deletions": (
+        "lane_mismatch_changes",
+        "POST",
+        "/changes",
+        b'["documents"',
+        change_response(lambda response: response.update(deleted_ids=[])),
+    ),
+    "feed_without_expiry": (
+        "expired_record_returned",
+        "POST",
+        "/changes",
+        b'"include":[]',
+        change_response(lambda response: response.update(deleted_ids=[])),
+    ),
+    "lineage_feed_gap": (
+        "lineage_feed_mismatch",
+        "POST",
+        "/changes",
+        b'["embeddings"',
+        change_response(drop_first_change),
+    ),
+    "feed_repeats_id": (
+        "invalid_feed_page",
+        "POST",
+        "/changes",
+        b"",
+        change_response(lambda response: response.update(deleted_ids=response["ids"])),
+    ),
+    "early_cursor_expiry": (
+        "early_cursor_expiry",
+        "POST",
+        "/changes",
+        b"cursor",
+        lambda forward: (410, b"{}"),
     ),
     "status_500": (
         "unexpected_status",
