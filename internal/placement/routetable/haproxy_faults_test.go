@@ -157,6 +157,30 @@ func TestHAProxyQueuesABurstAndRefusesAStandingQueue(t *testing.T) {
 	}
 }
 
+func TestHAProxySetsAQueueTimeoutOnlyAboveTheBurstLimit(t *testing.T) {
+	t.Parallel()
+	timeouts, released := make(chan string, 8), make(chan struct{})
+	defer close(released)
+	url := new(mockCluster).startOwnerAndStandby(t, func(request *http.Request) {
+		if request.URL.RawQuery == "blocked" {
+			timeouts <- request.Header.Get("X-Logvec-Queue-Timeout-Ms")
+			<-released
+		}
+	}, "LOGVEC_PROXY_BURST_REQUESTS=4")
+	var values []string
+	for range cap(timeouts) {
+		select {
+		case response := <-startRequest(t, http.MethodPost, url+recordsPath+"/add?blocked", 2):
+			t.Fatalf("response=%v, expected the owner to block the request", response)
+		case value := <-timeouts:
+			values = append(values, value)
+		}
+	}
+	if values[0] != "" || values[5] != "50" {
+		t.Errorf("timeouts=%q, expected none for the first request and 50 for the sixth", values)
+	}
+}
+
 func TestHAProxyVerifiesTheCertificatesOfNodes(t *testing.T) {
 	t.Parallel()
 	c := &mockCluster{}
