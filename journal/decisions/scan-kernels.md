@@ -24,6 +24,16 @@ The three parts of the second row were not timed apart. In the profile before, t
 
 Passes over 1.5 to 8 million rows are now due after 12 or 16 ms instead of 24. That shares each pass among fewer queries, so it trades CPU time for latency: in three further pairs of runs, the median fell from 25.5 to 17.5 ms, and the CPU time rose from 6.7 to 7.0 ms to 6.7 to 7.6.
 
+**With AVX2 only, the gain was small.** 20 million rows through HTTP on 16 vCPUs, one run each:
+
+| Queries/s | Before: p50; p99 ms; CPU ms | After |
+|---|---|---|
+| 200 | 39; 84; 67 | **208; 477, worse**; 55. The cause is unknown |
+| 300 | 146; 481; 51 | 77; 171; 51 |
+| 400 | 19% failed | 15% failed |
+
+At 300/s the sign kernel then had 62% of the CPU time, the second bits 14%, and int8 scans of small segments and memtables 6%.
+
 ## Page faults
 
 Goroutine dumps of the pool had up to four queries of one node in the page fault with which a reader detects a paged-out file. A fault keeps its processor. For 10 s after a disk read, readers of that file

@@ -87,10 +87,9 @@ type View struct {
 	isRoundPending atomic.Bool
 	// requiredOffset is the highest offset at which a coordinator has asked a partition to answer.
 	requiredOffset atomic.Uint64
-	// The next four fields belong to the goroutine that runs a barrier.
 	// excerptCount counts the calls of RecordExcerptSearch.
 	excerptCount atomic.Int32
-	// The next three fields belong to the goroutine that runs a barrier.
+	// The next four fields belong to the goroutine that runs a barrier.
 	snapshotRetryTime, lastLargePageTime time.Time
 	// hasUnfoldedRecords is set once the running barrier has found records that the table lacked.
 	hasUnfoldedRecords bool
