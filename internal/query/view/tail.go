@@ -128,12 +128,14 @@ func checkLargeTransfer(ctx context.Context) error {
 // and needs none of its own.
 func (v *View) readFirstPage(ctx context.Context, request shardproto.TailRequest, isStale bool, priority loadPriority) (tail shardproto.Tail, err error) {
 	isLoading := time.Since(v.lastLargePageTime) < largePageTimeout || v.receivesBatches()
-	// No query waits for a standby's refresh, so it can wait until its own machine's replica has applied the records.
+	// No query waits for a standby's refresh, so it can wait until its own machine's replica has applied the records. So does
+	// the load of a root view, whose page would delay the replication on the leader's link.
+	isRootLoad := request.Cursor == 0 && v.key.Hashes.Bits == 0
 	hasLocalFollower := v.cache.config.HasLocalFollower
-	isLocal := priority == priorityPrefetch && hasLocalFollower != nil && hasLocalFollower(v.key.Collection.ID)
+	isLocal := (priority == priorityPrefetch || isRootLoad) && hasLocalFollower != nil && hasLocalFollower(v.key.Collection.ID)
 	request.IsBulk, request.PrefersFollower, request.IsBackground = isLoading, isLoading || isLocal, priority == priorityAssigned
 	switch {
-	case request.Cursor == 0 || isStale || (v.key.Hashes.Bits == 0 && !request.PrefersFollower) || v.getLineage().needsQuorumRead:
+	case request.Cursor == 0 && (!isRootLoad || !isLocal), isStale, v.key.Hashes.Bits == 0 && !request.PrefersFollower, v.getLineage().needsQuorumRead:
 		request.IsRoundPending = &v.isRoundPending
 		tail, err = v.readTail(ctx, request)
 	case v.key.Hashes.Bits > 0 && priority != priorityQuery && v.receivesBatches():
@@ -145,7 +147,11 @@ func (v *View) readFirstPage(ctx context.Context, request shardproto.TailRequest
 		barrier := request
 		barrier.OmitBatches, barrier.IsBulk = true, false
 		if tail, err = v.readTail(ctx, barrier); err == nil && tail.HeadOffset > request.Cursor {
-			tail, err = v.readCommittedPage(ctx, tail.HeadOffset, request.KnownVersion, request)
+			minVersion := request.KnownVersion
+			if isRootLoad {
+				minVersion = tail.Version
+			}
+			tail, err = v.readCommittedPage(ctx, tail.HeadOffset, minVersion, request)
 		}
 	}
 	v.recordPageSize(&tail)
@@ -169,7 +175,7 @@ func (v *View) readCommittedPage(
 	if hasRecords && tail.Version >= minVersion {
 		return tail, nil
 	}
-	if hasRecords && request.PrefersFollower && !tail.IsReset {
+	if hasRecords && request.PrefersFollower && !tail.IsReset && request.Cursor > 0 {
 		// The follower has the records, and has yet to apply a later commit.
 		tail.Version, tail.Manifest = minVersion, nil
 		return tail, nil
