@@ -11,7 +11,7 @@ const (
 	preVoteRetryTicks = 2 * raftgroup.HeartbeatTicks
 	// maxVoterSyncTicks bounds what a slow or full disk adds to the timeout of an election.
 	maxVoterSyncTicks = 4 * raftgroup.ElectionTicks
-	// A silent leader has exited if the connection to it is closed or refused at minDisconnectedTickCount consecutive
+	// A silent leader is lost if its connection is closed, refused or stopped at minDisconnectedTickCount consecutive
 	// ticks. The first one starts a new connection, which succeeds after a mere reset.
 	minDisconnectedTickCount = 2
 	// slowSuccessionRank follows the ranks of all other followers in a group of five.

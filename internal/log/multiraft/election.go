@@ -50,7 +50,8 @@ func (r *Replica) hasQuorum(isCounted func(*remoteReplica) bool) bool {
 func (r *Replica) tickElection() {
 	s, leader := r.session, r.remotes[r.leaderID]
 	r.election.ObserveConnection(s.tickCount, func() bool {
-		return leader != nil && !s.host.client.IsReachable(leader.peer.getTarget())
+		return leader != nil &&
+			(leader.peer.silence.HasPeerStopped(s.tickCount) || !s.host.client.IsReachable(leader.peer.getTarget()))
 	})
 	if r.hasLiveLeader() {
 		return

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nerola/logvec/internal/log/leadership"
 	"github.com/nerola/logvec/internal/log/restart"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -37,6 +38,7 @@ type peer struct {
 	lastRefusalTick       int64  // when it last refused leadership, or returned from silence
 	lastVoteRefusalTick   int64  // when it last sent flagCannotStoreVote, or 0
 	latency               peerLatency
+	silence               leadership.SilenceDetector
 	diskUsage             float64
 	// largeFrame has its own connection, so that heartbeats and other groups do not wait behind megabytes of entries.
 	frame, largeFrame frameBuilder
@@ -211,6 +213,7 @@ func (t *transport) processFrame(frame []byte) {
 	if header.flags&flagCannotStoreVote != 0 {
 		p.lastVoteRefusalTick = s.tickCount
 	}
+	p.silence.ObserveFrame(s.tickCount)
 	p.latency.isSlow = header.flags&flagIsSlow != 0
 	p.lastHeardTick, p.diskUsage = s.tickCount, float64(header.diskUsage)/diskUsageScale
 	if header.flags&flagReplyRequested != 0 {
