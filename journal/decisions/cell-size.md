@@ -25,7 +25,7 @@ the load controller and other changes, so its row isolates none of them.
 | 3 | 27 44 47 34 35 35 51 | 92 72 49 67 48 45 54 46 | 75 50 84 60 80 |
 
 1. In cells of three, the survivors' mean barrier rose from 8-21 ms to 19-40 ms while they sent over 100 MB/s. In a cell of nine it stayed within 4 ms of its former value.
-   Retransmissions rose from under 14 per second to 98-172 with both sizes, so they do not explain the difference. That barriers wait behind entries remains likely, but was not isolated.
+   Retransmissions rose from under 14 per second to 98-172 with both sizes, so they do not explain the difference. That barriers wait behind entries remains likely, but was not isolated. [Later runs](spreading-a-loss.md#the-survivors-link) found log pages for standbys on that link.
 2. Six peers cost 13 to 21% more CPU, and 16 to 18% more TCP segments.
 3. No node reported its link or its disk. Beside the injected stalls, five of six runs had one report of stalls, four of them during the data load. The one that was examined came from a machine that was losing
    3 to 4.6 of its 8 cores to the hypervisor. Its load began to return after 7 s.

@@ -25,6 +25,30 @@ A single slow node moves no replica, because its cell still has a fast quorum. T
 Stalls now count from 10 ms instead of 20, and their confirmation shortens with the square of the excess. A fixed 1.25 s added no evidence: five high samples keep a median of nine high for that long anyway.
 Stalls of half of the time are found after 1.7 s of virtual time. After a relapse, a node needs 16 s, 64 s and then 2 minutes without stalls.
 
+## The survivors' link
+
+The guess was that barriers wait behind entries and snapshots. `tools/hosts/run_faults.sh` with six servers, 3,000 steps/s and links of 12.5 MB/s showed the delay before any snapshot began.
+By the counters of each TCP connection, replication took 5 MB/s of the remaining link, and replies to the other survivor up to 7 MB/s more. Standbys and hedges read the first page of each view, of up to 1 MiB,
+from the leader, although their own machine has a replica. The query cache of 600 MiB evicted many views, which exaggerates this.
+
+The leader now only confirms the head and the manifest's version. The page comes from the local replica, unless that is behind. Those replies fell to almost zero.
+
+| Query p99 in ms, one figure per alternating run | Before | After |
+|---|---|---|
+| That setup, 14 s from a kill; only the local page and the shorter timeout below, on a busy machine. The last run hit a time limit | 383; 88; 332 | 61; 38 |
+| [Nine servers at the full rate](../../docs/performance.md#cell-size-and-faults), worst 5 s after a kill; `e52e0a3e` against all changes since | 930; 88; 48 | 35; 29; 34 |
+| The same, the 5 s in which stalls began | 57; 65; 50 | 48; 137; 42 |
+
+The run with 930 ms was slow before its kill too, and its machine lacked CPU. Stalls now show for 2 s instead of 3, but one handover took the p99 of a second to 414 ms. Its cause was not found.
+
+## A paused leader
+
+A follower now gives up after 300 ms on a peer that has sent four frames in each of the last 20 ticks. A saturated or stalling node leaves gaps, and an idle one sends too few, so both keep the 600 ms.
+The cost is an election for a single pause of 300 to 600 ms. In virtual time the successor leads within 400 ms.
+
+Through HAProxy, on three servers of a busy machine at 3,000 steps/s, the slowest read took 1,049, 1,155 and 795 ms before, and 827, 713 and 963 ms after. These ranges overlap.
+A read that has reached the paused server still waits up to 600 ms for HAProxy's check, and then for its view. That check stays, because an overloaded server takes up to 300 ms to answer it.
+
 ## What failed
 
 | Attempt | Result | Change |
