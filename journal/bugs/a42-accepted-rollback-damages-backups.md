@@ -99,4 +99,16 @@ Now it created 3 shards, and `verify` named the same 9 collections, 5 of them in
 
 Stopped compactors are needed only beside a log node of `52382ff` that cannot reach the store. The command can write only to the bucket, which neither released process reads then, so their executions with and without it are equal.
 
-**Open.** A tenant deletion that only the system shard has lost is not repeated. The tenant is listed without databases until it is deleted again.
+## The system shard lost changes of tenants
+
+**Symptoms.** A deleted tenant was listed again, and its keys were valid. The repair needs an incarnation to identify one tenant, and checking that showed a second bug:
+an incarnation is the count of tenant changes, which a rollback lowers. A new tenant with the same catalog shard got the databases of a tenant whose creation was lost (P6).
+
+**Fix.** The controller asks each catalog which live incarnations it has deleted, and runs the ordinary deletion for those. Each restart of a majority raises the count to its term times 2^16. Creations and undeletes of tenants wait for that, for up to about a second.
+
+**Rejected.** The first version raised the count once per history. That needed a stored field and its reset in a restore, and missed the rollbacks that no record reveals (A24).
+
+**Tests.** `TestAcceptedLossRepeatsTheTenantDeletionsThatTheSystemShardHasLost` and `TestTenantOfANewHistoryInheritsNoDatabaseOfALostTenant` fail without the fix.
+
+**Open.** No other shard has evidence of a revoked key. The data of a tenant whose creation was lost is never purged. A lost purge or undelete leaves an empty tenant in the recycle bin until it expires.
+Below cluster version 2, a rollback still reissues incarnations.

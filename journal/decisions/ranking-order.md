@@ -64,4 +64,13 @@ The lookup is a negative `KeptShare`, and its rows carry a mark after the rankin
 That is not impossible to prevent: a copy lookup for every returned row would do it, for `n_results` more scans per query. But it is the approximation of the search, and not an order of ties.
 Change the found copy by one bit, so that nothing ties: the part with the missed copy has the same codes and misses it too, and pages shift in the same way. Only an exact search prevents both.
 
+An independent review compared that miss with the promises, by reading, and found none broken:
+
+| Promise | Why it holds |
+|---|---|
+| A query for a just-written vector returns it (P2) | The query is then the vector of every copy, so no part has the code error that the miss needs |
+| Recall (P4) | It is a mean. The returned copy has the distance of the missed one, and that distance is exact |
+| Exact below 4,096 rows; `min(n_results, matches)` rows | Small parts have strict bounds. A threshold rejects a row only after `n_results` others were found |
+| Equal distances are in insertion order | That orders the returned rows. Which rows are returned at the limit is promised only for an exact search, or when two copies were found |
+
 **Tests.** `TestSearchReturnsTheEarliestCopiesOfAVector` and `TestMergeOfNodesReturnsTheCopiesThatOneNodeMissed` fail without the lookups.

@@ -51,6 +51,7 @@ const (
 	readForkCount
 	readReplacementMark
 	readLostDeletions
+	readDeletedTenants
 )
 
 func getCommandVersion(kind statemachine.Kind) version.Version {
@@ -91,6 +92,8 @@ type request struct {
 	EndIntent   intentSequence `cbor:"13,keyasint,omitempty"`
 	// SelectedIDs, if not empty, limits readIntents to those collections. It has the databases of readLostDeletions.
 	SelectedIDs map[[16]byte]bool `cbor:"40,keyasint,omitempty"`
+	// Incarnations belongs to readDeletedTenants.
+	Incarnations []uint64 `cbor:"41,keyasint,omitempty"`
 	// LockedID is the collection or database that a deletion has locked with Epoch, or zero if it found none.
 	LockedID [16]byte         `cbor:"14,keyasint,omitzero"`
 	Epoch    deletelock.Epoch `cbor:"15,keyasint,omitempty"`
@@ -165,6 +168,8 @@ type reply struct {
 	ReplacementMark replacementMark `cbor:"23,keyasint,omitzero"`
 	// QuotaCopy belongs to readTenantCollectionCount.
 	QuotaCopy quotaCopy `cbor:"24,keyasint,omitzero"`
+	// IsRecycledByIncarnation has the deleted ones of request.Incarnations.
+	IsRecycledByIncarnation map[uint64]bool `cbor:"25,keyasint,omitempty"`
 }
 
 func (r *reply) setError(err error) {

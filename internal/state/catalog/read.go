@@ -70,6 +70,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		return m.readSourcePage(&arguments, result)
 	case readLostDeletions:
 		result.Intents = m.listLostDeletions(&arguments)
+	case readDeletedTenants:
+		result.IsRecycledByIncarnation = m.selectDeletedTenants(arguments.Incarnations)
 	case readIntents:
 		result.IsBinCommandDue = m.isBinCommandDue(query)
 		result.HasExpiredResults = m.hasExpiredResults(query.Time)

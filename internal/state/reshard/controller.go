@@ -18,6 +18,7 @@ import (
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -223,7 +224,7 @@ func (c *controller) finishSurvey(
 		_ = c.shards.AssignSlots(ctx, shardID, *repairs[shardID]) // The next survey repeats it.
 	})
 	if len(statuses) == shardCount && len(repairs) == 0 && c.repairedHistory < growth.History &&
-		repeatDatabaseDeletions(ctx, c.log, shardCount) == nil {
+		catalog.RepeatTenantDeletions(ctx, c.log) == nil && repeatDatabaseDeletions(ctx, c.log, shardCount) == nil {
 		c.repairedHistory = growth.History
 	}
 	// A lost shard must exist again, to answer PrepareHistory and to delete its blobs.

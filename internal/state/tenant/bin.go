@@ -50,6 +50,8 @@ type binWork struct {
 	Jobs []*BinEntry `cbor:"1,keyasint,omitempty"`
 	// IsCommandDue asks for commandExpireBinEntries, if only to log the leader's clock.
 	IsCommandDue bool `cbor:"2,keyasint,omitempty"`
+	// PendingVersion, if not 0, asks for commandSkipVersions.
+	PendingVersion uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 func (m *machine) insertBinEntry(inserted *BinEntry) {
@@ -149,6 +151,7 @@ func (m *machine) expireBinEntries(recycleAge time.Duration, now statemachine.Ti
 }
 
 func (m *machine) collectBinWork(query *statemachine.Query) (work binWork) {
+	work.PendingVersion = m.getPendingVersion(query.Log, query.Version)
 	work.IsCommandDue = len(m.bin) > 0 && query.IsClockEntryDue(m.recycleAge)
 	for _, candidate := range m.bin {
 		work.IsCommandDue = work.IsCommandDue || candidate.isExpired(m.recycleAge, query.Time)

@@ -50,7 +50,7 @@ func (c *Client) resolveBinID(ctx context.Context, id string) (incarnation uint6
 	return incarnation, c.requireBin(ctx)
 }
 
-// runBinJobs expires entries, and runs steps 2 and 3, until ctx ends. The next poll repeats whatever fails.
+// runBinJobs skips versions, expires entries, and runs steps 2 and 3, until ctx ends. The next poll repeats whatever fails.
 func (r *jobRunner) runBinJobs(ctx context.Context, recycleAge time.Duration) {
 	defer r.waitForJobs()
 	for clock.SleepUntilNextPoll(ctx, binPollInterval) {
@@ -59,6 +59,9 @@ func (r *jobRunner) runBinJobs(ctx context.Context, recycleAge time.Duration) {
 		body, err := r.client.ReadHint(ctx, getAddress(readBinWork), wire.Marshal(request{}))
 		if err != nil || wire.Unmarshal(body, &work) != nil {
 			continue
+		}
+		if work.PendingVersion != 0 {
+			_, _ = r.client.Propose(ctx, getAddress(commandSkipVersions), wire.Marshal(request{Version: work.PendingVersion}))
 		}
 		if work.IsCommandDue {
 			_, _ = r.client.Propose(ctx, getAddress(commandExpireBinEntries), wire.Marshal(request{RecycleAge: recycleAge}))

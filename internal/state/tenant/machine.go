@@ -50,6 +50,7 @@ func newMachine() *machine {
 	for kind := commandCreate; kind <= commandRevokeKey; kind++ {
 		m.AddCommand(kind, version.Base, m.applyCommand)
 	}
+	m.AddCommand(commandSkipVersions, version.Histories, m.skipVersions)
 	for kind := commandStartRestore; kind <= commandExpireBinEntries; kind++ {
 		m.AddCommand(kind, version.RecycleBin, m.applyCommand)
 	}
@@ -216,6 +217,9 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	var arguments request
 	if err := wire.Unmarshal(command.Body, &arguments); err != nil {
 		return statemachine.Admission{}, err
+	}
+	if m.mayReissueIncarnation(command, arguments.Name, log) {
+		return statemachine.Admission{Retry: true, Delay: pollInterval}, nil
 	}
 	if current, _ := m.live.Get(arguments.Name); current.isSuccessorOf(arguments.Incarnation) {
 		return statemachine.Admission{}, NewNotFoundError(arguments.Name)

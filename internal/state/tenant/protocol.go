@@ -27,6 +27,8 @@ const (
 	commandExpireBinEntries
 	// commandUpdateQuota needs version.QuotaUpdates. It returns the new Quota.
 	commandUpdateQuota
+	// commandSkipVersions needs version.Histories. It raises the machine's version above request.Version.
+	commandSkipVersions
 )
 
 // Reads. Each body is a CBOR request.
