@@ -4,7 +4,7 @@
 
 After [rounds](rounds.md), a step still took 88% of the CPU time of `52382ff`, 117 allocations and 40 KB of disk writes. The targets are 55%, 40 and 27 KB.
 
-**All three are still missed:** a step takes 74% of that CPU time, 52 allocations and 30 KB.
+**All three are still missed:** a step takes 74% of that CPU time, 52 allocations and 30 KB. A [second pass](#second-pass) reached 48 allocations, and saved no CPU time.
 
 ## Result
 
@@ -37,7 +37,7 @@ The median write took 2.0, 3.4 and 2.5 ms, against 1.9, 2.2 and 3.2. The differe
 | Upsert of 100 | 3,285, 35; 5,972, 51 | 3,230, 37; 5,215, 43 | 3,315, 36; 4,375, 41 |
 | Delete by ID | 312, 5.2; 359, 6.0 | 298, 4.9; 335, 5.4 | **440, 7.1**; 324, **6.5** |
 
-Closed loops gain almost nothing, and the bold cells were also worse in a second run. The delayed polls may explain the medians. The routed deletes overlap the flush of the upserts. Neither was isolated.
+Closed loops gain almost nothing, and the bold cells were also worse in a second run. The delayed polls may explain the medians. The routed deletes overlap the flush of the upserts. The cause was [the length of the batches](#closed-loops).
 
 ## What the traces showed
 
@@ -121,3 +121,67 @@ The roofline of the second row is too low: AES takes 7 µs, the kernel about 15 
 | No copy of a flush in the disk cache | Not measured. Its merge would download it, which a trial of 120 s ends too early to show |
 | `O_DIRECT` for the WAL | Each flush would then read one range per write from the disk |
 | A third replica without vectors | Not tried |
+
+## Second pass
+
+The method of [the first result](#result). No run had an error or a wrong answer. The version includes other work that was merged meanwhile.
+
+| Version | CPU µs | Allocations | KB allocated | KB written; sent | Query p50; p99 ms | Write p99 ms |
+|---|---|---|---|---|---|---|
+| `52382ff` | 496, 464, 473 | 190, 195, 182 | 102 to 103 | 30 to 31; 34 to 35 | 6 to 7; 40, 19, 21 | 91, 35, 72 |
+| **With these changes** | **371, 374, 335** | 49, 48, 46 | 56 to 58 | 29 to 30; 34 | 10 to 11; 39, 29, 26 | 113, 52, 27 |
+
+The medians give **78%, so there is no gain** over the first pass. The profile is still flat: the kernel's sends have 9.5%, the scheduler 11.5%,
+and no function of ours has 2%. The remaining allocations are one or two per layer, mostly contexts that detached work may retain.
+
+### Each change
+
+10,000 steps/s on 1,000 collections, `--flush-age 5s`, 5 s counted, on tmpfs and 8 reserved cores of a busy machine. The unchanged version took 353, 354 and 370 µs, so no CPU difference is established.
+
+| Change | CPU µs | Other effect | Kept |
+|---|---|---|---|
+| One pool by size class for the log pages of barriers and flushes | 375 | 64 KB allocated instead of 73 | Yes; it replaces three pools |
+| That, fewer small allocations, and a probe of short batches each second | 378 | 47 allocations instead of 50; 5.2 packets instead of 5.0 | Yes, after the probe got its backoff |
+| Only a chain of wake-ups: each request resumes the next one when it starts, so that one thread runs a batch | 373, 353 | 1.13 and 1.25 switches against 1.17. One query p99 of 135 ms | No |
+| Only two processors per server, at 8,000 steps/s | 342 against 386 | Query p99 81 ms against 24 | No |
+
+The chain was to give the gain of two processors without their tail. With it, the switches were divided almost evenly between idle threads,
+the network poller, the sleep before a steal, and the runtime's monitor thread. So the requests of a batch are not what wakes most threads.
+
+### Closed loops
+
+`--routes --collections 1000`, routed, one run each on that machine. A cell has thousands of requests per second, and p50 ms.
+
+| Version | `get_or_create` | Get by ID | Top 50 | Delete by ID | 1,000 creations, s |
+|---|---|---|---|---|---|
+| 6 cores, 8,000 requests: `52382ff` | 14; 4.3 | 13; 4.2 | 16; 3.5 | 19; 3.0 | 0.14 |
+| Before the probe | 7.8; 8.2 | 7.7; 8.2 | 8.9; 7.2 | 9.6; 5.8 | 0.18 |
+| The same with a timer slack of 50 µs | 9.3; 6.5 | 15; 3.9 | 9.1; 6.5 | 8.0; 7.5 | 0.17 |
+| The same without delayed polls in short batches | 7.3; 8.5 | 9.3; 6.6 | 8.6; 6.7 | 11; 5.2 | 0.20 |
+| The same with `--batch-interval 1ms` | 45; 1.1 | 60; 0.9 | 24; 2.1 | 43; 1.1 | 0.08 |
+| 8 cores, 40,000 requests: `52382ff` | 21; 3.1 | 29; 2.0 | 28; 2.2 | 25; 2.4 | 0.13 |
+| **With the probe** | 23; 1.2 | 24; 1.5 | 29; 1.6 | 27; 1.9 | 0.15 |
+
+The guesses, polls and timer slack, were wrong. A client that waits for its replies but uses three nodes arrives at any time in a node's batch, so the arrival meter
+counted it. With 21 such clients per node, a duration of 2 µs times the rate has its fixed point at 6.5 ms.
+
+A limit from the requests per batch was not built: 21 in this closed loop are too close to about 42 at 10,000 steps/s. `multiraft.extensionProbe` measures the effect instead.
+It reacts after 0.5 to 1.5 s, so a shorter burst gains nothing, and the **p99 of these short runs is still worse**: 9 to 14 ms against 4 to 6.
+
+### Shorter batches on a mostly idle cell
+
+A barrier took 8 ms on separate machines that were 85% idle. The scenario of `TestRaftFramesPerStepOnASlowNetwork` with 5,000 steps/s, a round trip of 2 ms and syncs of 1 ms, on virtual time:
+
+| Variant | Read p50; p99 ms | Frames; syncs per step |
+|---|---|---|
+| **Default** | 8.0; 11.7 | 0.42; 0.10 |
+| A follower answers a read round before its sync | 7.2; 10.6 | 0.58; 0.10 |
+| `--batch-interval 4ms` | 7.0; 9.0 | 0.64; 0.16 |
+| `--batch-interval 1ms` | 4.5; 5.0 | 3.16; 0.60 |
+
+A millisecond costs 40 to 50% more frames, and that cluster already exceeded its target of cores, so the default stays.
+
+### The scrub and the page cache
+
+A scrub evicted a whole WAL file and read it back at 4 MB/s. A busy log recycles its oldest file sooner, so by the code each file was evicted shortly before
+flushes read it. It now evicts 2 MiB at a time. A test shows the reads from the disk; the effect on a cluster was not measured.
