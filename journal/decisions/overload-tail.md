@@ -31,3 +31,35 @@ server touches 3 GiB of heap, WAL and cache. That this sets the capacity is infe
 
 Linux doubles that table on demand, and in a process with threads each doubling waits for an RCU grace period. A loop of `dup` took 16 to 44 ms at each power of two from 256 to 8,192, in three runs.
 A burst of connections thus stopped every `accept` and `open` several times. A node now grows the table when it starts.
+It did not measurably help `tools/isolation`. On a busy machine, `lookups` and `burst` each ranged from about 30 to over 70 ms, with or without it. The late requests of `burst` are mostly in its first 1.5 s.
+
+## The gate
+
+| Finding | Change | Evidence, one run each unless stated |
+|---|---|---|
+| Waiting requests held 380 of 1,540 MiB of a server's heap in pooled buffers | They return the buffers while they wait | Not timed by itself |
+| The limit on a hot tenant began after 1 s, and lapsed whenever the others had no request in progress. After each long cycle the standing queue refused them too | The limit starts within 0.2 s, and falls while others wait. They are refused only after 300 ms | Others' goodput 90% to 98%; their refusals 296 to 1 per second |
+| The first version applied that limit to any queue of 50 ms. It then sustained the queue of the largest ordinary tenant, and refused 356 requests/s at 59% of the CPU | It applies only to 1.25 times the node's admissions | `TestBurstOfALargeTenantBelowCapacityDrains` |
+| A full-size server that took over 14 shards refused 2,800 requests/s with 3.5 of 8 cores in use. Its barriers took 100 ms, so it exceeded the target of requests in progress, and probably admitted a sixth | That rule is off while most processors are idle | Only a test in virtual time |
+| The first second of an overload uses up HAProxy's connections | HAProxy sets a queue timeout | Below |
+
+One server of 2 cores ran behind HAProxy on 4 cores of a busy machine. Each cell has three runs, alternating with `e52e0a3`. Goodput is in requests/s.
+
+| Load | Figure | `e52e0a3` | `5e8c195` |
+|---|---|---|---|
+| 3,700 requests/s beside a hot tenant with 21,000, first 3 s | Others' goodput | 770; 204; 435 | 676; 2,135; 2,200 |
+| The next 4 s | | 2,180; 2,348; 1,068 | 3,538; 3,519; 3,654 |
+| | Their p99, ms | 303; 246; 493 | 61; 110; 83 |
+| 25,000 requests/s of all tenants, first 3 s | Goodput | 655; 102; 466 | 122; 781; 647 |
+| The next 6 s | | 9,308; 6,268; 6,640 | 4,360; 9,621; 7,419 |
+| | p99, ms | 109; 229; 248 | 214; 121; 250 |
+
+So the start of an even overload did not improve. In a further run HAProxy itself was saturated for those seconds, while it opened 5,000 connections. A second overload, with most of them
+still open, had a goodput of 4,650 in its first 3 s.
+
+## Not kept
+
+| Option | Result |
+|---|---|
+| 8 KiB of padding in an idle connection's frame, so that no collection shrinks its stack | Copying stacks took 1.0% and 2.2% of the CPU, against 1.8% under another load. No gain shown |
+| Half of the processors for a tenant's [large scans](../bugs/e22-cpu-outside-tenant-share.md) | Not built: one collection of 20 million rows needs more |
