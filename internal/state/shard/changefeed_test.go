@@ -1,11 +1,15 @@
 package shard
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func (f *fixture) startFeed(spec shardproto.CollectionSpec) shardproto.CursorHold {
@@ -53,4 +57,33 @@ func TestAcceptedLossInvalidatesCursorsPermanently(t *testing.T) {
 		f.expectHold(f.startFeed(makeSpec(1, "tenant")), errcode.OK)
 		f.expectHold(hold, errcode.StaleRead)
 	})
+}
+
+func TestShardIssuesNoCursorWhileAHistoryIsPending(t *testing.T) {
+	m := NewService(Config{
+		PrepareHistory: func(context.Context, statemachine.Client, statemachine.ShardID, statemachine.HistoryNumber) error {
+			return nil
+		},
+	}).NewMachine(1)
+	applyCommand := func(kind statemachine.Kind, request any) {
+		if _, err := m.Apply(&statemachine.Command{Kind: kind, Body: wire.Marshal(request), Version: version.Binary}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	spec := makeSpec(1, "tenant")
+	hold := shardproto.CursorHold{Reference: spec.Reference}
+	expectReadCode := func(history statemachine.HistoryNumber, expected errcode.Code) {
+		t.Helper()
+		_, err := m.Read(&statemachine.Query{
+			Kind: shardproto.ReadCursorHold, Body: wire.Marshal(hold), Version: version.Binary, Log: statemachine.LogStatus{History: history},
+		})
+		if errcode.GetCode(err) != expected {
+			t.Errorf("history=%d: error=%v, expected code=%d", history, err, expected)
+		}
+	}
+	applyCommand(shardproto.CommandCreateCollection, spec)
+	expectReadCode(0, errcode.OK)
+	expectReadCode(1, errcode.Moved)
+	applyCommand(shardproto.CommandStartHistory, 1)
+	expectReadCode(1, errcode.OK)
 }

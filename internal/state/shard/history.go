@@ -40,6 +40,15 @@ func mayPrecedeHistory(kind statemachine.Kind) bool {
 	return false
 }
 
+// requiresHistory is true for the reads whose answer to a client the start of a history can invalidate.
+func requiresHistory(kind statemachine.Kind) bool {
+	switch kind {
+	case shardproto.ReadTail, shardproto.ReadDescriptions, shardproto.ReadKeyStatus, shardproto.ReadCursorHold:
+		return true
+	}
+	return false
+}
+
 // startHistory follows an accepted loss. The lost entries may have committed the running jobs, issued further epochs
 // and opened holds, and a stored backup may depend on all of that. The planner starts no job before this command.
 func (m *Machine) startHistory(history statemachine.HistoryNumber, now statemachine.Time) (shardproto.Empty, error) {

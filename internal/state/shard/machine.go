@@ -177,8 +177,7 @@ func rejectConditionalAppend(command *statemachine.Command) ([]byte, error) {
 // Read implements statemachine.Machine.
 func (m *Machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	switch kind := query.Kind; {
-	case m.isHistoryPending(query.Log) &&
-		(kind == shardproto.ReadTail || kind == shardproto.ReadDescriptions || kind == shardproto.ReadKeyStatus):
+	case m.isHistoryPending(query.Log) && requiresHistory(kind):
 		return statemachine.Reply{}, errcode.Errorf(errcode.Moved, "shard=%d has not checked its slots since a loss", m.shardID)
 	case isShardWideRead(kind) && m.slots.HasTable():
 		return statemachine.Reply{}, m.newUnwrappedError(kind)
