@@ -103,10 +103,11 @@ def run_deployment() -> int:
             cluster.start_nodes(name)
     cluster.recorder.terminate()
     summary = cluster.wait_for_summary()
-    verification = cluster.run_command("verify")[-300:].strip()
-    log_event("verify: " + verification)
-    if " 0 damaged segments" not in verification:
-        error = error or f"logvec verify failed: {verification}"
+    verification = cluster.run_process(["verify"], 90)
+    output = (verification.stdout + verification.stderr)[-300:].strip()
+    log_event("verify: " + output)
+    if verification.returncode != 0 or " 0 damaged segments" not in output:
+        error = error or f"logvec verify failed: {output}"
     cluster.stop_cluster()
     analyze_faults.print_report(cluster.directory)
     for name in cluster.nodes if not error else []:
