@@ -264,6 +264,13 @@ func (c *clusterImage) HasCollection(id collection.ID) bool {
 
 func (c *clusterImage) FollowsAcceptedLoss() bool { return c.followsAcceptedLoss }
 
+func (c *clusterImage) GetFinishedBefore(catalogID statemachine.ShardID) (sequence uint64) {
+	for _, dataShard := range c.shards[1:] {
+		sequence = max(sequence, dataShard.collections.GetFinishedBefore(catalogID))
+	}
+	return sequence
+}
+
 func (c *clusterImage) selectShard(id collection.ID) *shardimage.Image {
 	return c.shards[c.slots.FindOwner(id)].collections
 }

@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
@@ -92,6 +94,55 @@ func TestTenantOfANewHistoryInheritsNoDatabaseOfALostTenant(t *testing.T) {
 		requireNoError(t, err)
 		if listed, err := catalog.NewClient(c.backups.Log).ListDatabases(ctx, owner, 0, -1); err != nil || len(listed) != 0 {
 			t.Errorf("incarnation=%d has databases=%v error=%v, expected none", owner.Incarnation, listed, err)
+		}
+	})
+}
+
+// finishSequences tells only the data shards that every catalog has finished its intents below end. That is the state
+// after a rollback of the catalogs, and that of a backup whose catalogs have the earliest checkpoints.
+func (c *testCluster) finishSequences(end uint64) {
+	const deletionsPerCatalog = 32 // Their IDs cover all shards.
+	shards := shardclient.NewClient(c.backups.Log)
+	for index := range deletionsPerCatalog * c.backups.Log.GetShardCount() {
+		position := shardproto.IntentPosition{Catalog: statemachine.ShardID(1 + index/deletionsPerCatalog), Sequence: end}
+		requireNoError(c.t, shards.ExecuteDeleteIntent(c.t.Context(), shardproto.DeleteIntent{
+			ID: collection.ID{1, byte(index)}, Position: position, FinishedBefore: end,
+		}))
+	}
+}
+
+// A restart of a majority during a backup raises the sequences by any amount.
+func TestRestoredCatalogContinuesAfterTheSequencesOfItsDataShards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, nil, backup.Policy{})
+		c.finishSequences(1 << 60)
+		c.restoreBackup(c.createBackup(time.Hour).ID).writeRecords("created", 0, 1, "after the restore")
+	})
+}
+
+func TestCreationAndUndeleteAfterARollbackReuseNoIntentSequence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, ctx := startRollbackCluster(t, nil, version.Binary), t.Context()
+		names, shards := catalog.NewClient(c.backups.Log), shardclient.NewClient(c.backups.Log)
+		owner := &tenant.Tenant{Name: tenant.DefaultName, Incarnation: tenant.DefaultIncarnation}
+		c.writeRecords("recycled", 0, 5, "before the rollback")
+		// This is the highest sequence that a catalog can have issued until now.
+		c.finishSequences(uint64(time.Now().UnixMilli()) << 16)
+		time.Sleep(time.Second)
+		c.acceptRollback(c.disks)
+
+		created, err := names.CreateCollection(ctx, owner, catalog.DefaultDatabaseName, catalog.CreateRequest{Name: "created"})
+		requireNoError(t, err)
+		if stored, err := shards.FindCollection(ctx, created.ID); stored == nil {
+			t.Errorf("the data shard lacks the created collection_id=%s: error=%v", created.ID, err)
+		}
+		recycled, err := names.GetCollection(ctx, owner, catalog.DefaultDatabaseName, "recycled")
+		requireNoError(t, err)
+		requireNoError(t, names.RecycleCollection(ctx, owner, catalog.DefaultDatabaseName, "recycled"))
+		restored, err := names.RestoreCollection(ctx, owner, catalog.DefaultDatabaseName, recycled.ID, "")
+		requireNoError(t, err)
+		if stored, err := shards.FindCollection(ctx, restored.ID); stored == nil || stored.HeadOffset == 0 {
+			t.Errorf("restored_collection=%v error=%v, expected one with records", stored, err)
 		}
 	})
 }

@@ -24,6 +24,9 @@ const (
 // Admit implements statemachine.Admitter. It stops the writes of a tenant whose deletion may be committed, and delays
 // those beyond the tenant's share of the WAL or beyond maxDirtyAttributeBytes.
 func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
+	if m.mayReissueSequence(command, log) {
+		return statemachine.Admission{Retry: true, Delay: skipPollInterval}, nil
+	}
 	maxDiskUsage := statemachine.MaxWriteDiskUsage
 	switch command.Kind {
 	case commandCreateDatabase, commandCreateCollection, commandUpdateCollection, commandForkCollection,
@@ -81,6 +84,7 @@ func (m *machine) registerCommands() {
 		commandExpireBinEntries:  m.expireBinEntries,
 		commandForkCollection:    m.forkCollection,
 		commandSwapCollections:   m.swapCollections,
+		commandSkipIntents:       m.skipIntents,
 	} {
 		m.AddCommand(kind, getCommandVersion(kind), func(command *statemachine.Command) ([]byte, error) {
 			return m.applyCommand(command, execute)

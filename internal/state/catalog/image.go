@@ -10,9 +10,6 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// skippedIntentCount exceeds the intents that a catalog records during one backup.
-const skippedIntentCount = 1 << 32
-
 // Image is a catalog checkpoint, loaded outside a cluster so that a restore can edit it.
 type Image struct {
 	// Machine loads the keys, and writes the edits.
@@ -51,6 +48,8 @@ type Deletions interface {
 	HasCollection(id collection.ID) bool
 	// FollowsAcceptedLoss is true if a collection that its data shard lacks may be lost, instead of new.
 	FollowsAcceptedLoss() bool
+	// GetFinishedBefore returns the highest DeleteIntent.FinishedBefore that any data shard has from catalogID.
+	GetFinishedBefore(catalogID statemachine.ShardID) uint64
 }
 
 // ListDeletedTenants returns the names of the deleted tenants that still have a database outside the bin in
@@ -82,8 +81,7 @@ func (i *Image) ApplyDeletions(shardID statemachine.ShardID, deletions Deletions
 	i.removeCreationIntents()
 	position := shardproto.IntentPosition{Catalog: shardID, Sequence: uint64(m.nextIntent)}
 	// A later checkpoint of a data shard refuses the sequences that it has seen finished.
-	m.nextIntent += skippedIntentCount
-	m.markDirty(keyHeader, [identifierLength]byte{})
+	m.raiseNextIntent(intentSequence(deletions.GetFinishedBefore(shardID)))
 	ids := make([]collection.ID, 0, m.entries.GetLength())
 	for handle := range m.entries.IterateValues() {
 		ids = append(ids, m.getID(handle))

@@ -45,7 +45,7 @@ type intent struct {
 	HasTTL bool `cbor:"20,keyasint,omitempty"`
 }
 
-// intentSequence identifies an intent within one shard. It is never reused.
+// intentSequence identifies an intent within one shard. It is never reused (see rollback.go).
 type intentSequence uint64
 
 // intentKind values are stored.
@@ -101,8 +101,8 @@ func NewService(recycleAge time.Duration) statemachine.Service {
 	}
 }
 
-// resumeIntents executes and finishes the intents before end, expires bin entries, and returns the shard's next
-// sequence. The next call repeats whatever fails.
+// resumeIntents skips sequences, executes and finishes the intents before end, expires bin entries, and returns the
+// shard's next sequence. The next call repeats whatever fails.
 func (c *Client) resumeIntents(
 	ctx context.Context, shardID statemachine.ShardID, end intentSequence, recycleAge time.Duration,
 ) intentSequence {
@@ -110,6 +110,9 @@ func (c *Client) resumeIntents(
 		result, err := sendRequest(ctx, c.log.ReadHint, shardID, readIntents, &request{StartIntent: start, EndIntent: end, Limit: resumeBatchSize})
 		if err != nil {
 			return end
+		}
+		if result.SkipTarget != 0 {
+			_, _ = sendRequest(ctx, c.log.Propose, shardID, commandSkipIntents, &request{StartIntent: result.SkipTarget})
 		}
 		if len(result.Intents) == 0 {
 			if result.HasExpiredResults {
@@ -166,11 +169,27 @@ func (c *Client) completeIntents(ctx context.Context, shardID statemachine.Shard
 	return err
 }
 
-func (c *Client) executeIntent(ctx context.Context, executed *intent) error {
-	for _, fork := range executed.Forks {
+// executePredecessors executes the unfinished intents that a data shard could not apply after successor. A data shard
+// refuses the creation of a hidden collection, which would leave a bin entry that looks lost.
+func (c *Client) executePredecessors(ctx context.Context, successor *intent) error {
+	for _, fork := range successor.Forks {
 		if err := c.executeIntent(ctx, fork); err != nil {
 			return err
 		}
+	}
+	switch successor.Kind {
+	case intentHideCollection:
+		return c.finishCreations(ctx, successor.Tenant, []collection.ID{successor.CollectionID})
+	case intentHideDatabase:
+		return c.finishCreations(ctx, successor.Tenant, []collection.ID{collection.ID(successor.Database.ID)})
+	default:
+		return nil
+	}
+}
+
+func (c *Client) executeIntent(ctx context.Context, executed *intent) error {
+	if err := c.executePredecessors(ctx, executed); err != nil {
+		return err
 	}
 	switch executed.Kind {
 	case intentCreateCollection:

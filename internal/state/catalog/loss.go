@@ -14,7 +14,8 @@ import (
 	"github.com/nerola/logvec/internal/state/tenant"
 )
 
-// finishCreations executes the unfinished intents that create the collections ids.
+// finishCreations executes the unfinished intents that create the collections ids. The ID of a database selects
+// all of its collections.
 func (c *Client) finishCreations(ctx context.Context, tenantName string, ids []collection.ID) error {
 	arguments := &request{EndIntent: ^intentSequence(0), Limit: resumeBatchSize, SelectedIDs: map[[16]byte]bool{}}
 	for _, id := range ids {
@@ -25,7 +26,7 @@ func (c *Client) finishCreations(ctx context.Context, tenantName string, ids []c
 		for _, unfinished := range page.Intents {
 			isCreation := unfinished.Kind == intentCreateCollection || unfinished.Kind == intentForkCollection
 			// A leader of 52382ff ignores SelectedIDs.
-			if isCreation && arguments.SelectedIDs[unfinished.CollectionID] {
+			if isCreation && arguments.selectsIntent(unfinished) {
 				if err := c.executeIntent(ctx, unfinished); err != nil {
 					return newIncompleteError(false, err)
 				}

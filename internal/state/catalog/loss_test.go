@@ -107,6 +107,30 @@ func TestUnfinishedCreationIsNotLost(t *testing.T) {
 	})
 }
 
+func TestCreationConcurrentWithAMoveToTheRecycleBinIsNotLost(t *testing.T) {
+	for target, recycleTarget := range map[string]func(*fixture, *tenant.Tenant) error{
+		"collection": func(f *fixture, owner *tenant.Tenant) error {
+			return f.RecycleCollection(f.t.Context(), owner, DefaultDatabaseName, "unfinished")
+		},
+		"database": func(f *fixture, owner *tenant.Tenant) error {
+			return f.RecycleDatabase(f.t.Context(), owner, DefaultDatabaseName)
+		},
+		"tenant": func(f *fixture, owner *tenant.Tenant) error { return f.RecycleTenant(f.t.Context(), f.tenants, owner) },
+	} {
+		t.Run(target, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				owner := f.createTenant("acme")
+				f.cluster.SetInterceptor(failDataCommands)
+				f.createCollection(owner, "unfinished", errcode.UnknownOutcome)
+				f.cluster.SetInterceptor(nil)
+				requireCode(t, recycleTarget(f, owner), errcode.OK)
+				time.Sleep(3 * resumeInterval)
+				f.requireLostCollections(owner)
+			})
+		})
+	}
+}
+
 // emptyDataShards implements Deletions for a backup whose data shards have no collection and no tombstone.
 type emptyDataShards struct{ followsAcceptedLoss bool }
 
@@ -117,6 +141,7 @@ func (emptyDataShards) IsCollectionDeleted(*shardproto.CollectionSpec) bool { re
 func (emptyDataShards) IsDatabaseHidden(collection.DatabaseID) bool         { return false }
 func (emptyDataShards) IsCollectionHidden(collection.ID) bool               { return false }
 func (emptyDataShards) HasCollection(collection.ID) bool                    { return false }
+func (emptyDataShards) GetFinishedBefore(statemachine.ShardID) uint64       { return 0 }
 func (s emptyDataShards) FollowsAcceptedLoss() bool                         { return s.followsAcceptedLoss }
 
 func TestBackupAfterAnAcceptedLossOmitsACollectionThatItsShardLacks(t *testing.T) {

@@ -32,6 +32,8 @@ const (
 	commandSwapCollections
 	// commandCopyQuota needs version.QuotaCopies.
 	commandCopyQuota
+	// commandSkipIntents needs version.Histories. It raises the next sequence to request.StartIntent.
+	commandSkipIntents
 )
 
 // Reads. Each takes a CBOR request and returns a CBOR reply.
@@ -55,6 +57,9 @@ const (
 )
 
 func getCommandVersion(kind statemachine.Kind) version.Version {
+	if kind == commandSkipIntents {
+		return version.Histories
+	}
 	if kind == commandCopyQuota {
 		return version.QuotaCopies
 	}
@@ -90,7 +95,7 @@ type request struct {
 	// StartIntent and EndIntent are the half-open range of readIntents. StartIntent is also that of commandRestorePage.
 	StartIntent intentSequence `cbor:"12,keyasint,omitempty"`
 	EndIntent   intentSequence `cbor:"13,keyasint,omitempty"`
-	// SelectedIDs, if not empty, limits readIntents to those collections. It has the databases of readLostDeletions.
+	// SelectedIDs, if not empty, limits readIntents to those collections and databases. It has the databases of readLostDeletions.
 	SelectedIDs map[[16]byte]bool `cbor:"40,keyasint,omitempty"`
 	// Incarnations belongs to readDeletedTenants.
 	Incarnations []uint64 `cbor:"41,keyasint,omitempty"`
@@ -170,6 +175,8 @@ type reply struct {
 	QuotaCopy quotaCopy `cbor:"24,keyasint,omitzero"`
 	// IsRecycledByIncarnation has the deleted ones of request.Incarnations.
 	IsRecycledByIncarnation map[uint64]bool `cbor:"25,keyasint,omitempty"`
+	// SkipTarget belongs to readIntents. If not 0, it asks for commandSkipIntents.
+	SkipTarget intentSequence `cbor:"26,keyasint,omitempty"`
 }
 
 func (r *reply) setError(err error) {

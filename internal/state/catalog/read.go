@@ -73,13 +73,14 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	case readDeletedTenants:
 		result.IsRecycledByIncarnation = m.selectDeletedTenants(arguments.Incarnations)
 	case readIntents:
+		result.SkipTarget = m.getSkipTarget(query.Log, query.Version)
 		result.IsBinCommandDue = m.isBinCommandDue(query)
 		result.HasExpiredResults = m.hasExpiredResults(query.Time)
 		m.intents.Ascend(arguments.StartIntent, func(sequence intentSequence, unfinished *intent) bool {
 			if sequence >= arguments.EndIntent || len(result.Intents) >= arguments.Limit {
 				return false
 			}
-			if len(arguments.SelectedIDs) == 0 || arguments.SelectedIDs[unfinished.CollectionID] {
+			if len(arguments.SelectedIDs) == 0 || arguments.selectsIntent(unfinished) {
 				result.Intents = append(result.Intents, unfinished)
 			}
 			return true
@@ -88,6 +89,10 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		return statemachine.Reply{}, errcode.Errorf(errcode.Internal, "unknown catalog read kind=%d", query.Kind)
 	}
 	return statemachine.Reply{Body: wire.Marshal(&result)}, nil
+}
+
+func (r *request) selectsIntent(candidate *intent) bool {
+	return r.SelectedIDs[candidate.CollectionID] || r.SelectedIDs[candidate.Database.ID]
 }
 
 func (r *request) exceedsReplyLimit(sizeBytes int) bool {

@@ -54,6 +54,11 @@ func (t *tombstoneTable) isDeleted(spec *shardproto.CollectionSpec) bool {
 		(spec.Position.Catalog != 0 && spec.Position.Sequence <= t.finishedBefore[spec.Position.Catalog])
 }
 
+// GetFinishedBefore returns the highest DeleteIntent.FinishedBefore of catalogID.
+func (r *Registry) GetFinishedBefore(catalogID statemachine.ShardID) uint64 {
+	return r.tombstones.finishedBefore[catalogID]
+}
+
 // RecordDeletion adds the tombstone of a collection that the registry does not have, and releases its deletion lock.
 func (r *Registry) RecordDeletion(intent shardproto.DeleteIntent) {
 	r.tombstones.addTombstone(intent.ID, intent.Position)

@@ -44,6 +44,11 @@ func (i *Image) IsCollectionDeleted(spec *shardproto.CollectionSpec) bool {
 	return i.registry.IsCollectionDeleted(spec)
 }
 
+// GetFinishedBefore returns the sequence up to which the shard refuses the creations of catalogID.
+func (i *Image) GetFinishedBefore(catalogID statemachine.ShardID) uint64 {
+	return i.registry.GetFinishedBefore(catalogID)
+}
+
 // IsDatabaseDeleted reports whether the shard has a tombstone for id.
 func (i *Image) IsDatabaseDeleted(id collection.DatabaseID) bool {
 	return i.registry.IsDatabaseDeleted(id)
