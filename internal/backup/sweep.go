@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -45,6 +46,11 @@ func (c Cluster) delegateSweep(ctx context.Context, state *registry) error {
 // sweepStore makes the manifests and checkpoints in store agree with state, which may be stale. isReleased selects
 // the dropped backups without a stored manifest: a backup stays whole for as long as it is listed.
 func sweepStore(ctx context.Context, store objectstore.Store, state *registry) (isReleased func(ID) bool, _ error) {
+	noticeErr := rollback.CheckStoredNotice(ctx, store)
+	if noticeErr != nil {
+		state = new(*state)
+		state.LastID = 0 // It then only publishes manifests.
+	}
 	var retained []Manifest
 	published, err := deleteDroppedKeys(ctx, store, manifestPrefix, func(id ID, _ string) bool { return state.mayDeleteFiles(id) })
 	if err != nil {
@@ -86,7 +92,7 @@ func sweepStore(ctx context.Context, store objectstore.Store, state *registry) (
 		return state.mayDeleteFiles(id) && !usedBlobs[blobKey] &&
 			!slices.ContainsFunc(inferredPrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 	})
-	return isReleased, errors.Join(err, deletionErr)
+	return isReleased, errors.Join(noticeErr, err, deletionErr)
 }
 
 // readDroppedManifests returns the stored manifests of the backups that state has dropped. An unreadable one has only its ID.

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -106,4 +108,38 @@ func TestSweepDeletesNothingDuringARollback(t *testing.T) {
 			t.Errorf("keys=%v remain, expected none", cluster.listKeys("backups/"))
 		}
 	})
+}
+
+func TestSweepDeletesNothingDuringAStoredRollbackNotice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := objectstore.NewMemory()
+		cluster := startCluster(t, store, backup.Policy{})
+		requireNoError(t, rollback.StoreNotice(t.Context(), store, 0))
+		manifest := cluster.createBackup(time.Second)
+		time.Sleep(10 * time.Second)
+		cluster.requireHolds(1)
+		_, err := backup.Verify(t.Context(), store, &manifest)
+		requireNoError(t, err)
+	})
+}
+
+func TestRolledBackLogNodesStoreANotice(t *testing.T) {
+	for binary, expected := range map[version.Version]error{version.JoinCheck: nil, version.Binary: rollback.ErrRollbackReported} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startRollbackCluster(t, nil, binary)
+			time.Sleep(10 * time.Second)
+			earlierDisks := c.disks.cloneDisks()
+			c.createBackup(time.Hour)
+			time.Sleep(2 * rollback.UploadInterval)
+			for name := range c.disks {
+				c.CrashNode(name)
+			}
+			c.disks = earlierDisks
+			c.StartNodes("log-0", "log-1", "log-2")
+			time.Sleep(10 * time.Second)
+			if err := rollback.CheckStoredNotice(t.Context(), c.Store); !errors.Is(err, expected) {
+				t.Errorf("version=%d: error=%v, expected %v", binary, err, expected)
+			}
+		})
+	}
 }

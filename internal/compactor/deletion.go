@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -14,6 +15,9 @@ const deletionConcurrency = 16
 // deleteObjects skips an object that cannot be deleted while others can, so that it does not block the queue. After the
 // commit the shard no longer knows that blob, and each sweep queues it again as an orphan.
 func (r *jobRun) deleteObjects(ctx context.Context) error {
+	if err := rollback.CheckStoredNotice(ctx, r.config.Store); err != nil {
+		return err
+	}
 	// A deletion job uploads nothing, so this blob does not exist.
 	probe := shardproto.Deletion{Key: r.getObjectID(0).FormatKey(), Size: 1}
 	group, ctx := errgroup.WithContext(ctx)

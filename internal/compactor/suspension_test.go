@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/state/shard"
@@ -106,4 +107,23 @@ func TestStalledUploadDoesNotDelaySmallFlushes(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The shard's leader has received no notice, so it grants deletion jobs.
+func TestStoredRollbackNoticeSuspendsDeletions(t *testing.T) {
+	runWithFixture(t, shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay}, func(f *fixture) {
+		f.startCompactor(Config{})
+		deleted := f.createCollection(0)
+		f.appendBatch(deleted, makeBatch(record.OperationAdd, 0, 1, "document"))
+		f.waitUntilIndexed(5*time.Second, deleted)
+		f.expectSuccess(rollback.StoreNotice(f.Context(), f.store, 0))
+		f.expectSuccess(f.client.DeleteCollection(f.Context(), deleted.ID))
+		for _, isKept := range []bool{true, false} {
+			time.Sleep(6 * time.Minute)
+			objects, err := f.store.ListObjects(f.Context(), collection.SegmentKeyPrefix, "", 1)
+			if err != nil || (len(objects) > 0) != isKept {
+				f.Fatalf("objects=%v error=%v, expected is_kept=%t", objects, err, isKept)
+			}
+		}
+	})
 }

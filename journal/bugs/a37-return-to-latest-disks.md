@@ -205,6 +205,19 @@ one at a time, to copies from before 16 restarts of a majority, the last one sta
 
 **Rejected.** Keeping every restart: a crash loop would grow each checkpoint without a bound. Treating expired elections like expired restarts: 32 elections between two restores of single disks would cause that false alarm.
 
+## A notice in the store
+
+**Symptom.** A cell that reached the store, but not the reporting node, kept deleting segments.
+
+**Fix.** Reporting nodes overwrite one object per history with the store's time. Each deletion job and each sweep of backups first lists `histories/`, which shows the latest history and whether it has a notice.
+A notice expires after 10 minutes, and one process renews it for at most a day, so neither a dead nor a removed node stops the purge for ever.
+
+**Cost.** One listing per deletion job, whose length does not depend on the number of nodes. It was not timed. Jobs that have passed the check finish. During a notice, deletion jobs fail and back off.
+
+**Rejected.** A poll by each log node would reuse `HasRollback`, but adds requests to an idle cluster, and lets deletions continue for one interval. A flag in the commit records needs a read per node.
+
+**Tests.** `TestReportingNodeStoresANoticeFromTheClusterVersion`, `TestStoredRollbackNoticeSuspendsDeletions` and `TestSweepDeletesNothingDuringAStoredRollbackNotice` fail without the fix.
+
 ## What remains
 
 Since the [start gate](../decisions/start-gate.md), all of this needs a shard that has served on the earlier disks: after a loss that no record covers, or after the operator's override. `--commit-record-sync` excludes the former.
@@ -244,5 +257,5 @@ All mounted disks and the bucket are equal. In Y deleted data must leave the sto
 - X: A reports a rollback, and reaches neither the other nodes nor the store.
 - Y: A has crashed, and nothing was lost.
 
-In Y the purge is due although a minority is down. This proof does not cover another cell that A cannot reach while both reach the store.
-A notice in the store would stop those deletions, but the latest disks are already exposed to all deletions of case 3, so the procedure would still need its `verify`. It was not built.
+In Y the purge is due although a minority is down. If A reaches the store, [its stored notice](#a-notice-in-the-store) stops the deletions.
+The proof does not cover a node that reaches the store but may not write to it: its disk is below cluster version 2, or since its start no log node has confirmed that the bucket is not a copy. That stays open.

@@ -38,3 +38,13 @@ func (n *Node) restoreLostVersions() {
 		}
 	}
 }
+
+// mayStoreNotice is multiraft.Config.MayStoreNotice. A version in any shard shows that all binaries support it.
+func (n *Node) mayStoreNotice() bool {
+	for _, replica := range n.getReplicas() {
+		if replica.versions.GetVersion() >= version.Histories {
+			return true
+		}
+	}
+	return false
+}

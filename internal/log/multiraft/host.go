@@ -186,6 +186,7 @@ func (h *Host) superviseSessions(s *session) {
 		}
 		if errcode.GetCode(err) != errcode.Corruption || discardCount >= maxRepeatedDiscardCount {
 			if sent := s.finalNoticesSent.Load(); sent != nil {
+				s.storeFinalNotice()
 				<-*sent // The process may exit as soon as the error is reported.
 			}
 			h.reportFatal(err)

@@ -121,6 +121,30 @@ func (g *rollbackGuard) ObserveVerifiedEntry(group statemachine.ShardID, entry l
 
 func (g *rollbackGuard) ObserveRecordID() { g.session.checkpointer.wakeSignal.send() }
 
+func (g *rollbackGuard) NeedsStoredNotice() (isNeeded bool) {
+	if s := g.session; s.host.isRollbackReported() && s.mayStoreNotice() {
+		// The published list may precede the current history.
+		g.runLocked(func() { isNeeded = containsRollback(s.poller.listWaitingReplicas()) })
+	}
+	return isNeeded
+}
+
+func (s *session) mayStoreNotice() bool {
+	return s.config.MayStoreNotice != nil && s.config.MayStoreNotice()
+}
+
+// storeFinalNotice is for a session that a rollback has ended.
+func (s *session) storeFinalNotice() {
+	if !s.mayStoreNotice() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), finalUploadTimeout)
+	defer cancel()
+	if err := rollback.StoreNotice(ctx, s.config.Store, s.guard.Load().history); err != nil {
+		s.logger.Warn("storing the notice of a rollback failed", "error", err)
+	}
+}
+
 func (s *session) getDetector() *rollback.Detector { return &s.guard.Load().detector }
 
 func (h *Host) isRollbackReported() bool { return containsRollback(*h.waitingReplicas.Load()) }

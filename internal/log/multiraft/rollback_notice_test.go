@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"strings"
 	"testing"
@@ -106,4 +107,33 @@ func TestNodeThatExitsOnALateCommitRecordSendsARollbackNotice(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		c.checkHasRollback(true, c.nodes[3])
 	})
+}
+
+func TestReportingNodeStoresANoticeFromTheClusterVersion(t *testing.T) {
+	for isVersionActive, expected := range map[bool]error{false: nil, true: rollback.ErrRollbackReported} {
+		for _, isRecordLate := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				c := rollBackFirstGroup(t, 3)
+				c.adjustConfig = func(config *Config) { config.MayStoreNotice = func() bool { return isVersionActive } }
+				if isRecordLate {
+					c.isStoreDown.Store(true)
+					c.startNodesWithoutRecords(c.nodes...)
+					time.Sleep(3 * time.Second)
+					c.isStoreDown.Store(false)
+					for _, n := range c.nodes[:3] {
+						if err := <-n.fatalErrors; !strings.Contains(err.Error(), rollbackRemedy) {
+							t.Errorf("node=%s has fatal error=%v, expected a rollback", n.Name, err)
+						}
+						c.stopNode(n)
+					}
+				} else {
+					c.startNodes(c.nodes...)
+				}
+				time.Sleep(3 * time.Second)
+				if err := rollback.CheckStoredNotice(t.Context(), c.store); !errors.Is(err, expected) {
+					t.Errorf("is_record_late=%t: error=%v, expected %v", isRecordLate, err, expected)
+				}
+			})
+		}
+	}
 }

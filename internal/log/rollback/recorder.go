@@ -40,6 +40,8 @@ type Host interface {
 	ObserveVerifiedEntry(shard statemachine.ShardID, entry raftgroup.Position)
 	// ObserveRecordID is called when Recorder.GetRecordID changes.
 	ObserveRecordID()
+	// NeedsStoredNotice reports whether the node reports a rollback, and the cluster version allows StoreNotice.
+	NeedsStoredNotice() bool
 }
 
 // RecorderConfig configures a Recorder.
@@ -108,6 +110,7 @@ func (r *Recorder) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { r.runDeletions(ctx) })
+	tasks.Go(func() { r.runNotices(ctx) })
 	tasks.Go(func() {
 		r.retryUntilSuccess(ctx, r.loadRecords)
 		for clock.SleepFor(ctx, historyCheckInterval) {
