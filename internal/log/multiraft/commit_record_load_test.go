@@ -39,6 +39,7 @@ func (c *testCluster) failRecordReads(nodes ...*testNode) {
 func TestCommitRecordsAreReadAndUploadedOnASlowStore(t *testing.T) {
 	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
 		const requestDuration = rollback.ReadTimeout + time.Second
+		c.checkConvergence() // A founder that stops before it has its replica needs the store at its next start.
 		c.stopAllNodes()
 		store, initialKey := c.store.(*objectstore.Memory), c.listCommitRecords()[0].Key
 		store.SetInterceptor(func(ctx context.Context, _ objectstore.Method, _ string, execute func() error) error {
