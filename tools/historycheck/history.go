@@ -86,6 +86,8 @@ type Operation struct {
 	Versions []int64     `json:"versions,omitempty"` // distinct writers of a block read or name read
 	RowCount int         `json:"row_count,omitempty"`
 	Counts   map[int]int `json:"counts,omitempty"` // row counts by label or block
+	// RepeatedKeys has the blocks in which a page of a scan began with the last ID of the previous page.
+	RepeatedKeys []int `json:"repeated_keys,omitempty"`
 }
 
 func (o *Operation) isWrite() bool {

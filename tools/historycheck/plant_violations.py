@@ -23,6 +23,7 @@ Response = tuple[int, bytes]
 # A Forward takes an optional function that modifies the decoded request.
 Forward = Callable[..., Response]
 Plant = Callable[[Forward], Response]
+last_ids_by_cursor: dict[str | None, list[str]] = {}
 
 
 def change_response(change: Callable[[Any], Any]) -> Plant:
@@ -50,6 +51,17 @@ def drop_nearest_rows(response: Any) -> None:
 def drop_first_change(response: Any) -> None:
     for column in ("ids", "documents", "metadatas", "embeddings"):
         del (response[column] or [])[:1]
+
+
+def repeat_last_row(forward: Forward) -> Response:
+    """Start each page of a scan with the last ID of the previous one."""
+    request: dict[str, Any] = {}
+    status, content = forward(request.update)
+    if status != 200 or not (response := json.loads(content))["ids"]:
+        return status, content
+    response["ids"] = last_ids_by_cursor.get(request["cursor"], []) + response["ids"]
+    last_ids_by_cursor[response["next_cursor"]] = response["ids"][-1:]
+    return status, json.dumps(response).encode()
 
 
 def change_request(change: Callable[[Any], Any]) -> Plant:
@@ -229,6 +241,13 @@ EXTENSION_PLANTS: dict[str, tuple[str, str, str, bytes, Plant]] = {
         "/get",
         b'"key":"#id"',
         change_response(lambda response: response.update(ids=response["ids"][1:])),
+    ),
+    "repeated_cursor_row": (
+        "unsorted_results",
+        "POST",
+        "/get",
+        b'"key":"#id"',
+        repeat_last_row,
     ),
     "early_expiry": ("early_expiry", "POST", "/add", b"expires_at", shift_expiry(-2)),
     "late_expiry": ("late_expiry", "POST", "/add", b"expires_at", shift_expiry(4)),

@@ -107,7 +107,11 @@ func (w *workload) countOrScanBlocks(c *collection, endpoint int) *Operation {
 		body["limit"] = blockSize/2 + rand.IntN(4*blockSize)
 		isAnswered := w.sendRequest(o, "POST", "/"+c.id+"/get", body, &response)
 		startTime = cmp.Or(startTime, o.Start)
-		for _, id := range response.IDs {
+		for position, id := range response.IDs {
+			if position == 0 && lastBlock >= 0 && id == lastID && !slices.Contains(o.RepeatedKeys, lastBlock) {
+				o.RepeatedKeys = append(o.RepeatedKeys, lastBlock)
+				continue
+			}
 			var block, index int
 			if _, err := fmt.Sscanf(id, "block-%d-%d", &block, &index); err != nil || cmp.Or(block-lastBlock, cmp.Compare(id, lastID)) <= 0 {
 				o.setViolation("unsorted_results", "id=%q follows id=%q", id, lastID)
@@ -128,7 +132,11 @@ func (w *workload) countOrScanBlocks(c *collection, endpoint int) *Operation {
 }
 
 // checkBlockCount checks one block in the result of countOrScanBlocks. The pages of a scan can see different states.
+// Ties are in insertion order, so a record that was deleted and added again follows its own cursor.
 func (c *checker) checkBlockCount(o *Operation, key int, mayBeAbsent, mayBePresent bool) {
+	if !mayBeAbsent && slices.Contains(o.RepeatedKeys, key) {
+		c.reportViolation("unsorted_results", o, "block=%d has a repeated ID, although it was present throughout", key)
+	}
 	rowCount, isSelected := o.Counts[key], key >= int(o.Label) && key < int(o.Label)+scannedBlockCount
 	switch mayBeAbsent, mayBePresent = mayBeAbsent || !isSelected, mayBePresent && isSelected; {
 	case rowCount == 0 && mayBeAbsent, rowCount == blockSize && mayBePresent, o.Kind == "scan" && mayBeAbsent && mayBePresent:
