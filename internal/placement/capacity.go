@@ -37,8 +37,6 @@ type nodeHistory struct {
 	// smoothedCPUUsage and smoothedLeaderRate lag equally, so they describe the same load also just after a handover.
 	smoothedCPUUsage, smoothedLeaderRate float64
 	congestionEndTime                    statemachine.Time
-	// lastHealthyTime is that of the last plan in which the node was not slow, or else of the first one.
-	lastHealthyTime statemachine.Time
 }
 
 // recordNodeLoads gives the current reports the weight newWeight in the averages.
@@ -60,9 +58,6 @@ func (d *draft) recordNodeLoads(newWeight float64) {
 		}
 		history.smoothedCPUUsage += weight * (node.CPUUsage - history.smoothedCPUUsage)
 		history.smoothedLeaderRate += weight * (leaderRates[node.Name] - history.smoothedLeaderRate)
-		if !node.IsSlow || !isKnown {
-			history.lastHealthyTime = d.now
-		}
 		node.nodeHistory = history
 		if node.isSaturated() {
 			node.congestionEndTime = d.now + statemachine.Time(congestionPeriod)
@@ -84,10 +79,9 @@ func (n *draftNode) isSaturated() bool {
 func (c *draftCell) isSaturated() bool { return slices.ContainsFunc(c.nodes, (*draftNode).isSaturated) }
 
 // hasHealthyMajority reports whether the shard has a quorum without its slow nodes. Otherwise every request waits for
-// one of them, whichever node leads. A substitute counts once it votes, because until then one node would get all leaderships.
+// one of them, whichever node leads.
 func (s *draftShard) hasHealthyMajority() bool {
-	isCounted := func(node *draftNode) bool { return node.isHealthy() && (!s.needsSubstitutes || s.hasVoter(node)) }
-	return 2*countMatches(s.target, isCounted) > len(s.target)
+	return 2*countMatches(s.target, (*draftNode).isHealthy) > len(s.target)
 }
 
 // getWeightedRate omits the requests of the system shard.

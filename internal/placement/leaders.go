@@ -189,6 +189,11 @@ func (s *draftShard) getLeaderRank(node *draftNode) int {
 	return 0
 }
 
+// isSubstitute reports whether node, which has a replica of the shard, holds it for a dead node of the shard's cell.
+func (s *draftShard) isSubstitute(node *draftNode) bool {
+	return s.hasLostNode && node.cellID != s.cellID
+}
+
 // canHandOver reports whether the shard at index has no handover yet. An active node that is merely down keeps its
 // preference, so that it leads the same shards after a restart, and finds them in its disk cache.
 func (b *leaderBalancer) canHandOver(index int) bool {

@@ -195,8 +195,8 @@ type draftShard struct {
 	target []*draftNode
 	// leaderLoad is what the shard adds to the leaderLoad of its leader.
 	leaderLoad float64
-	// needsSubstitutes is that of the shard's cell. Its replicas in other cells then count as the cell's own.
-	needsSubstitutes bool
+	// hasLostNode is set while a node of the shard's cell is dead. Its replicas in other cells then count as the cell's own.
+	hasLostNode bool
 }
 
 func newDraft(current *Layout, observed *Observation, shardHistories []shardHistory) *draft {

@@ -75,6 +75,14 @@ func (s *draftShard) selectEligibleDestination(nodes []*draftNode, source *draft
 	return best
 }
 
+// getReplicaLoad makes a slow node a substitute only after the others have maxInheritedShare times its replicas.
+func (s *draftShard) getReplicaLoad(node *draftNode) int {
+	if node.IsSlow && node.cellID != s.cellID {
+		return int(maxInheritedShare * float64(node.replicaCount))
+	}
+	return node.replicaCount
+}
+
 func (d *draft) moveReplicas() {
 	movingCounts, cellWidths := map[CellID]int{}, make(map[CellID]int, len(d.cells))
 	for _, cell := range d.cells {
@@ -93,7 +101,6 @@ func (d *draft) moveReplicas() {
 	for _, shard := range d.shards {
 		shard.cancelEvacuation(d.nodes)
 		shard.evacuateReplica(d.nodes)
-		d.restoreHealthyMajority(shard)
 		if !shard.isConverged() {
 			countMove(shard)
 		}
@@ -176,7 +183,7 @@ func (s *draftShard) cancelEvacuation(nodes []*draftNode) {
 		return
 	}
 	for _, node := range nodes {
-		if node.cellID == s.cellID && s.canBeLedBy(node) && !s.avoidsNode(node) && !slices.Contains(s.target, node) {
+		if node.cellID == s.cellID && s.canBeLedBy(node) && !slices.Contains(s.target, node) {
 			s.replaceReplica(s.target[copyIndex], node)
 			return
 		}
@@ -190,7 +197,7 @@ func (s *draftShard) returnReplica(cell *draftCell) bool {
 		return false
 	}
 	keepsZones := s.countZonePeers(destination, source) <= s.countZonePeers(source, source)
-	if !keepsZones || s.avoidsNode(destination) || destination.incomingCount >= maxMovingShardCount || !s.canMoveReplica(source) {
+	if !keepsZones || destination.incomingCount >= maxMovingShardCount || !s.canMoveReplica(source) {
 		return false
 	}
 	s.replaceReplica(source, destination)
@@ -217,10 +224,9 @@ func (c *draftCell) improveReplicas(isMovable func(*draftShard) bool) *draftShar
 		if !isMovable(shard) {
 			continue
 		}
-		isEligible := func(node *draftNode) bool { return node.isAvailable() && !shard.avoidsNode(node) }
 		// Followers win ties, because a leader's move empties caches.
 		for _, source := range slices.Backward(shard.target) {
-			destination := shard.selectEligibleDestination(c.nodes, source, isEligible)
+			destination := shard.selectDestination(c.nodes, source)
 			if destination == nil || destination.incomingCount >= maxMovingShardCount || !shard.canMoveReplica(source) {
 				continue
 			}

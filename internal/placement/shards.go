@@ -172,7 +172,7 @@ func (d *draft) shedShard(source *draftCell, receivers []*draftCell) {
 func (c *draftCell) addShard(shard *draftShard) {
 	c.shards, shard.cellID = append(c.shards, shard), c.id
 	c.requestRate += shard.smoothedRate
-	shard.needsSubstitutes = c.needsSubstitutes(len(shard.target))
+	shard.hasLostNode = slices.ContainsFunc(c.nodes, func(node *draftNode) bool { return !node.IsActive })
 }
 
 func (c *draftCell) passShard(shard *draftShard, destination *draftCell) {

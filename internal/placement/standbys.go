@@ -1,6 +1,6 @@
 package placement
 
-// spreadStandbys replaces the standbys that are slow. With evensOut or substitutes it also divides the shards of each leader
+// spreadStandbys replaces the standbys that are slow. With evensOut or a dead node it also divides the shards of each leader
 // evenly among its followers, which inherit them if it fails.
 func (c *draftCell) spreadStandbys(evensOut bool) {
 	type succession struct{ leader, standby *draftNode }
@@ -19,7 +19,7 @@ func (c *draftCell) spreadStandbys(evensOut bool) {
 			current, other := succession{shard.target[0], shard.target[1]}, succession{shard.target[0], shard.target[index]}
 			isSuitable := other.standby.isAvailable() && !other.standby.IsSlow && shard.getLeaderRank(other.standby) == 0
 			isUneven := shard.getWeight()*shardCounts[current] > shardCounts[other]+1
-			if isSuitable && (current.standby.IsSlow || (evensOut || shard.needsSubstitutes) && isUneven) {
+			if isSuitable && (current.standby.IsSlow || (evensOut || shard.hasLostNode) && isUneven) {
 				shard.moveToIndex(other.standby, 1)
 				shardCounts[current] -= shard.getWeight()
 				shardCounts[other] += shard.getWeight()

@@ -71,34 +71,3 @@ func TestSlowNodeIsASubstituteOnlyIfTheOthersAreTooFew(t *testing.T) {
 		})
 	}
 }
-
-func TestCellWithTwoSlowNodesUsesSubstitutesUntilOneRecovers(t *testing.T) {
-	stalledIndexes := []int{0}
-	c := newStallingCluster(t, 18, 3, &stalledIndexes)
-	c.runPlans(10 * time.Second)
-	stalledIndexes = []int{0, 1}
-	if c.runPlans(4 * time.Second); c.replicaMoveCount > 0 {
-		t.Errorf("replica_move_count=%d after 4s, expected 0", c.replicaMoveCount)
-	}
-	c.runPlans(3 * time.Second)
-	if counts := c.listLeaderCounts(); counts[0]+counts[1] > 0 || slices.Max(counts) > 15 {
-		t.Errorf("leader_counts=%v, expected 0 for the slow nodes and at most 15", counts)
-	}
-	if c.runPlans(time.Minute); c.runPlans(time.Minute) || c.replicaMoveCount != 30 {
-		t.Errorf("replica_move_count=%d, expected 30 and a stable layout", c.replicaMoveCount)
-	}
-	stalledIndexes = []int{0}
-	c.runPlans(time.Minute)
-	c.checkReplicas(1)
-}
-
-func TestSaturatedNodesDoNotSubstituteForSlowOnes(t *testing.T) {
-	c := newLoadedCluster(t, 9, 3, func(c *modelCluster) {
-		c.congestNodes(0)
-		c.reportDelay(0, stalledDelay)
-		c.reportDelay(1, stalledDelay)
-	})
-	if c.runPlans(time.Minute); c.replicaMoveCount > 0 {
-		t.Errorf("replica_move_count=%d, expected 0", c.replicaMoveCount)
-	}
-}

@@ -25,6 +25,14 @@ A single slow node moves no replica, because its cell still has a fast quorum. T
 Stalls now count from 10 ms instead of 20, and their confirmation shortens with the square of the excess. A fixed 1.25 s added no evidence: five high samples keep a median of nine high for that long anyway.
 Stalls of half of the time are found after 1.7 s of virtual time. After a relapse, a node needs 16 s, 64 s and then 2 minutes without stalls.
 
+## Two of these were reverted
+
+[At full size](../measurements/full-load-after-the-redesign.md#second-run), the narrower margin (`c703cca`) made 6 to 11 of 27 servers slow at once. Several cells then had two, so their shards took substitutes (`3c24ee2`),
+and returned them at each recovery. In 200 s with one kill that gave 486 snapshots, of which the kill needed 30. The copies and cold views made further servers slow. The query p99 was 346 ms, against 118 ms at `e52e0a3` on other machines of the same kind.
+
+The wrong guess was that slow servers are rare and independent, as they are in the model and on one machine. Both commits were reverted together, so their shares are not separated. Substitutes for a dead node and the longer hold-down stay.
+A cell with two slow servers therefore remains unsolved. Another attempt needs a cluster-wide budget for such moves, and no return before the copy has paid for itself.
+
 ## The survivors' link
 
 The guess was that barriers wait behind entries and snapshots. `tools/hosts/run_faults.sh` with six servers, 3,000 steps/s and links of 12.5 MB/s showed the delay before any snapshot began.

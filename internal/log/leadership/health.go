@@ -22,16 +22,13 @@ const (
 	SampleInterval = 250 * time.Millisecond
 
 	// A node is slow if the delay that its load does not explain exceeds slowFactor times the median delay of its
-	// peers, plus slowMargin. It recovers below half of that margin. Stalls have the narrower stallMargin, because the
-	// slowest requests wait several times as long as the median stall.
-	slowFactor  = 2
-	slowMargin  = 20 * time.Millisecond
-	stallMargin = 10 * time.Millisecond
-	// maxStallWeight lets two samples confirm stalls. Each is already a median of recentSampleCount.
-	maxStallWeight = 5
+	// peers, plus slowMargin. It recovers below half of that margin.
+	slowFactor = 2
+	slowMargin = 20 * time.Millisecond
 	// severeDelay approaches the election timeout. It replaces slowMargin for a fault that needs no confirmation.
 	severeDelay = 500 * time.Millisecond
-	// confirmationPeriod keeps a short disturbance from moving any load.
+	// confirmationPeriod keeps a short disturbance from moving any load. Stalls need half of it, because a node
+	// measures them without any other node.
 	confirmationPeriod = 2500 * time.Millisecond
 	recoveryPeriod     = time.Second
 
@@ -53,13 +50,6 @@ const (
 	// After recurring stalls, the hold-down is the time without any, and at most maxStallHoldDown.
 	maxStallHoldDown = 2 * time.Minute
 )
-
-func (c SlowCause) getMargin() time.Duration {
-	if c == CauseStalls {
-		return stallMargin
-	}
-	return slowMargin
-}
 
 // Sample is what a node has measured in the last SampleInterval.
 type Sample struct {
@@ -117,11 +107,10 @@ func (h *Health) ObserveSample(s Sample) {
 		cause, isSevere = CauseStalls, true
 	}
 	switch {
-	case excessDelay <= cause.getMargin():
+	case excessDelay <= slowMargin:
 		h.slowTime = max(0, h.slowTime-elapsed)
 	case cause == CauseStalls:
-		ratio := float64(excessDelay) / float64(stallMargin)
-		h.slowTime += time.Duration(min(ratio*ratio/2, maxStallWeight) * float64(elapsed))
+		h.slowTime += 2 * elapsed
 	default:
 		h.slowTime += elapsed
 	}
@@ -130,12 +119,12 @@ func (h *Health) ObserveSample(s Sample) {
 	}
 	switch {
 	case h.cause == "":
-	case isSevere || excessDelay > h.cause.getMargin():
+	case isSevere || excessDelay > slowMargin:
 		h.lastSlowTime, h.isSevere = s.Time, h.isSevere || isSevere
 		// The queue of a narrow link can take longer to drain, which a relapse reveals.
 		isTrusted := h.cause == CauseStalls || h.holdDown <= minHoldDown
 		h.isIndependentOfLoad = isTrusted && s.Time.Sub(h.lastLeaderTime) >= 2*drainPeriod
-	case excessDelay > h.cause.getMargin()/2:
+	case excessDelay > slowMargin/2:
 		h.lastSlowTime = s.Time
 	case s.Time.Sub(h.lastSlowTime) >= recoveryPeriod && !h.isHeldDown(&s):
 		h.cause, h.isSevere, h.slowTime, h.endTime = "", false, 0, s.Time
@@ -164,7 +153,7 @@ func (h *Health) computeExcessDelay(s *Sample) (SlowCause, time.Duration) {
 	}
 	linkDelay, diskDelay := s.LinkDelay, s.DiskDelay
 	if min(s.Time.Sub(h.cpuSaturationTime), s.Time.Sub(h.writeSaturationTime)) < drainPeriod {
-		linkDelay, diskDelay = min(linkDelay, s.StallDelay), 0 // Load does not explain the stalls within a round trip.
+		linkDelay, diskDelay = 0, 0
 	}
 	cause := CauseLink
 	if 2*s.StallDelay >= max(linkDelay, diskDelay) { // A round trip includes the stalls.

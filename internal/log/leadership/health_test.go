@@ -70,21 +70,16 @@ func TestVerdict(t *testing.T) {
 		timeout       time.Duration
 		isSevere      bool
 	}{
-		"half of the time": {testNode{stallDuration: stall, stallInterval: 2 * stall}, CauseStalls, 1800 * millisecond, false},
-		"short stalls":     {testNode{stallDuration: 8 * millisecond, stallInterval: 25 * millisecond}, CauseStalls, 4 * time.Second, false},
-		"stalls beside a saturated link": {testNode{
-			stallDuration: 10 * millisecond, stallInterval: 25 * millisecond, linkDelay: stall, peerDelay: 8 * millisecond, writeRate: saturatedWriteRate,
-		}, CauseStalls, 3 * time.Second, false},
-		"timer noise":     {node: testNode{stallDuration: 8 * millisecond, stallInterval: 25 * millisecond, peerDelay: 3 * millisecond}},
-		"rare stalls":     {testNode{stallDuration: delay, stallInterval: 830 * millisecond}, CauseStalls, 20 * time.Second, false},
-		"starvation":      {testNode{stallDuration: 3 * delay, stallInterval: 315 * millisecond}, CauseStalls, time.Second, true},
-		"delayed link":    {testNode{linkDelay: delay}, CauseLink, confirmationPeriod, false},
-		"distant node":    {testNode{linkDelay: time.Second}, CauseLink, SampleInterval, true},
-		"slow disk":       {testNode{diskDelay: delay}, CauseDisk, confirmationPeriod, false},
-		"repeated pauses": {node: testNode{stallDuration: 2 * time.Second, stallInterval: 7 * time.Second}},
-		"shared stalls":   {node: testNode{stallDuration: stall, stallInterval: 2 * stall, peerDelay: stall}},
-		"distant peers":   {node: testNode{linkDelay: time.Second, peerDelay: time.Second}},
-		"saturated link":  {node: testNode{linkDelay: time.Second, diskDelay: delay, writeRate: saturatedWriteRate}},
+		"half of the time": {testNode{stallDuration: stall, stallInterval: 2 * stall}, CauseStalls, 2500 * millisecond, false},
+		"rare stalls":      {testNode{stallDuration: delay, stallInterval: 830 * millisecond}, CauseStalls, 20 * time.Second, false},
+		"starvation":       {testNode{stallDuration: 3 * delay, stallInterval: 315 * millisecond}, CauseStalls, time.Second, true},
+		"delayed link":     {testNode{linkDelay: delay}, CauseLink, confirmationPeriod, false},
+		"distant node":     {testNode{linkDelay: time.Second}, CauseLink, SampleInterval, true},
+		"slow disk":        {testNode{diskDelay: delay}, CauseDisk, confirmationPeriod, false},
+		"repeated pauses":  {node: testNode{stallDuration: 2 * time.Second, stallInterval: 7 * time.Second}},
+		"shared stalls":    {node: testNode{stallDuration: stall, stallInterval: 2 * stall, peerDelay: stall}},
+		"distant peers":    {node: testNode{linkDelay: time.Second, peerDelay: time.Second}},
+		"saturated link":   {node: testNode{linkDelay: time.Second, diskDelay: delay, writeRate: saturatedWriteRate}},
 		"saturated CPU": {node: testNode{
 			stallDuration: 3 * delay, stallInterval: 315 * millisecond, linkDelay: time.Second, cpuUsage: 0.9,
 		}},
