@@ -30,7 +30,7 @@ Each row is one run on an idle 32-vCPU AMD EPYC, with files in tmpfs. Cells have
 | And the [target for requests in progress](load-controller.md#requests-in-progress) | 38; 3.0 | 35; 3.0 | 70; 3.7 | 582; 4.6 |
 | And newest first from a wait of 15 ms | 30; 2.9 | 24; 2.8 | 393; 3.4 | 315; 4.8 |
 
-The [repeated comparison](../../docs/performance.md#overload) also includes other changes to the request path. Its p99 at 3C did not improve. 3C is now only a little above saturation, so the
+The [repeated comparison](overload-tail.md#result) also includes other changes to the request path. Its p99 at 3C did not improve. 3C is now only a little above saturation, so the
 burst period, with waits of up to 1 s, probably fell into the measured seconds: two runs had no refusal in the first 3 s. A higher load was not run.
 
 Traces and `perf` on a busy machine show what remains:

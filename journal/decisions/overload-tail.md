@@ -63,3 +63,20 @@ still open, had a goodput of 4,650 in its first 3 s.
 |---|---|
 | 8 KiB of padding in an idle connection's frame, so that no collection shrinks its stack | Copying stacks took 1.0% and 2.2% of the CPU, against 1.8% under another load. No gain shown |
 | Half of the processors for a tenant's [large scans](../bugs/e22-cpu-outside-tenant-share.md) | Not built: one collection of 20 million rows needs more |
+
+## Result
+
+[Performance](../../docs/performance.md#overload) has the comparison on an idle machine. There the start of an overload was as slow with 16 cores for HAProxy, so its CPU is not the whole cause.
+
+The comparison of [the background controller](background-controller.md) had 1,800 MiB per server, and a C of 10,600 requests/s:
+
+| Load | Figure | `d32bbc6` | `7d88629` |
+|---|---|---|---|
+| 1.5C | p99 of answered requests, ms | 766; 37; 67 | 26; 65; 48 |
+| 1.8C | | 360; 69; 70 | 28; 52; 38 |
+| | Share of the CPU, % | 77; 63; 59 | 50; 59; 54 |
+| 2.1C | p99 of answered requests, ms | 520; 69; 70 | 46; 96; 97 |
+| 3C | Requests/s answered within 50 ms | 18,300; 17,400; 24,000 | 22,100; 22,000; 22,800 |
+| | p99 of answered requests, ms | 408; 475; 397 | 631; 668; 317 |
+| 0.6C, and 3C on one tenant | Other tenants' requests within 50 ms, % | 53; 87; 49 | 93; 91; 96 |
+| | p99 of their answered ones, ms | 1,278; 106; 1,712 | 114; 111; 80 |
