@@ -110,5 +110,18 @@ an incarnation is the count of tenant changes, which a rollback lowers. A new te
 
 **Tests.** `TestAcceptedLossRepeatsTheTenantDeletionsThatTheSystemShardHasLost` and `TestTenantOfANewHistoryInheritsNoDatabaseOfALostTenant` fail without the fix.
 
-**Open.** No other shard has evidence of a revoked key. The data of a tenant whose creation was lost is never purged. A lost purge or undelete leaves an empty tenant in the recycle bin until it expires.
+### The data of a lost tenant
+
+**Symptom.** A tenant whose creation or undelete was lost kept its collections forever. Data shards compare only names, so a new tenant with its name could read and write them by ID (P6).
+
+**Fix.** The controller reads the owners of all catalogs' databases, and then the system shard's incarnations in one linearizable read. In that order, a concurrent creation is never unknown.
+It recycles each unknown incarnation in its catalog, and then adds a bin entry to the system shard. Both steps name the incarnation and take no lock, so a successor is unaffected.
+
+**Rejected.** A permanent deletion needs no new command. But after a lost undelete, the unknown incarnation has the only copy of data that predates the rollback.
+Refusing IDs of another incarnation in the gateway purges nothing, misses IDs of version 4, and reverses the rule of [A7](a7-tenant-incarnations.md) that no ID locks a tenant out.
+
+**Tests.** `TestAcceptedLossRecyclesTheTenantsThatTheSystemShardHasLost` fails without the fix. `TestOnlyAPastIncarnationWithoutATenantIsUnowned` covers each state of an incarnation.
+
+**Open.** No other shard has evidence of a revoked key. A lost tenant's collections stay usable by ID until a loss is accepted and all shards run.
+Below the cluster version `RecycleBin`, the controller retries their move at each step until the finalization. A lost purge or undelete leaves an empty tenant in the recycle bin until it expires.
 Below cluster version 2, a rollback still reissues incarnations.

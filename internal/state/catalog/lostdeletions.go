@@ -15,7 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// repeatedDeletionConcurrency bounds the tenants that RepeatTenantDeletions deletes at a time.
+// repeatedDeletionConcurrency bounds the tenants that ReconcileTenants deletes at a time.
 const repeatedDeletionConcurrency = 32
 
 // listLostDeletions describes each selected database that is neither deleted nor in the recycle bin.
@@ -70,9 +70,9 @@ func (m *machine) selectDeletedTenants(incarnations []uint64) (isRecycledByIncar
 	return isRecycledByIncarnation
 }
 
-// RepeatTenantDeletions deletes each tenant that its catalog has deleted. The system shard commits a deletion first,
-// so only an accepted loss leaves one to repeat.
-func RepeatTenantDeletions(ctx context.Context, log statemachine.Client) error {
+// ReconcileTenants deletes each tenant that its catalog has deleted, and recycles each that only its catalog has.
+// The system shard commits a deletion or a creation first, so only an accepted loss leaves such a tenant.
+func ReconcileTenants(ctx context.Context, log statemachine.Client) error {
 	client, tenants := newIntentClient(log), tenant.NewClient(tenant.Config{Client: log})
 	defer tenants.Close()
 	owners, err := tenants.ListTenants(ctx, 0, -1)
@@ -99,5 +99,5 @@ func RepeatTenantDeletions(ctx context.Context, log statemachine.Client) error {
 			deletions.Go(func() error { return ignoreNotFound(client.DeleteTenant(ctx, tenants, owner)) })
 		}
 	}
-	return errors.Join(err, deletions.Wait())
+	return errors.Join(err, deletions.Wait(), client.recycleLostTenants(ctx, tenants))
 }

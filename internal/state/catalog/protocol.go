@@ -54,6 +54,7 @@ const (
 	readReplacementMark
 	readLostDeletions
 	readDeletedTenants
+	readDatabaseOwners
 )
 
 func getCommandVersion(kind statemachine.Kind) version.Version {
@@ -175,6 +176,8 @@ type reply struct {
 	QuotaCopy quotaCopy `cbor:"24,keyasint,omitzero"`
 	// IsRecycledByIncarnation has the deleted ones of request.Incarnations.
 	IsRecycledByIncarnation map[uint64]bool `cbor:"25,keyasint,omitempty"`
+	// NamesByIncarnation belongs to readDatabaseOwners.
+	NamesByIncarnation map[uint64]string `cbor:"40,keyasint,omitempty"`
 	// SkipTarget belongs to readIntents. If not 0, it asks for commandSkipIntents.
 	SkipTarget intentSequence `cbor:"26,keyasint,omitempty"`
 }

@@ -72,6 +72,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		result.Intents = m.listLostDeletions(&arguments)
 	case readDeletedTenants:
 		result.IsRecycledByIncarnation = m.selectDeletedTenants(arguments.Incarnations)
+	case readDatabaseOwners:
+		result.NamesByIncarnation = m.listDatabaseOwners()
 	case readIntents:
 		result.SkipTarget = m.getSkipTarget(query.Log, query.Version)
 		result.IsBinCommandDue = m.isBinCommandDue(query)

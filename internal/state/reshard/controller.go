@@ -224,7 +224,7 @@ func (c *controller) finishSurvey(
 		_ = c.shards.AssignSlots(ctx, shardID, *repairs[shardID]) // The next survey repeats it.
 	})
 	if len(statuses) == shardCount && len(repairs) == 0 && c.repairedHistory < growth.History &&
-		catalog.RepeatTenantDeletions(ctx, c.log) == nil && repeatDatabaseDeletions(ctx, c.log, shardCount) == nil {
+		errors.Join(catalog.ReconcileTenants(ctx, c.log), repeatDatabaseDeletions(ctx, c.log, shardCount)) == nil {
 		c.repairedHistory = growth.History
 	}
 	// A lost shard must exist again, to answer PrepareHistory and to delete its blobs.

@@ -51,6 +51,7 @@ func newMachine() *machine {
 		m.AddCommand(kind, version.Base, m.applyCommand)
 	}
 	m.AddCommand(commandSkipVersions, version.Histories, m.skipVersions)
+	m.AddCommand(commandRecycleLostTenant, version.RecycleBin, m.recycleLostTenant)
 	for kind := commandStartRestore; kind <= commandExpireBinEntries; kind++ {
 		m.AddCommand(kind, version.RecycleBin, m.applyCommand)
 	}
@@ -260,6 +261,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	case readBinWork:
 		work := m.collectBinWork(query)
 		return createReply(work, len(work.Jobs)), nil
+	case readIncarnations:
+		return m.readIncarnations(query)
 	case readDeletions:
 		tenants := m.collectDeletions(arguments.Name, arguments.Limit)
 		return createReply(tenants, len(tenants)), nil

@@ -29,6 +29,8 @@ const (
 	commandUpdateQuota
 	// commandSkipVersions needs version.Histories. It raises the machine's version above request.Version.
 	commandSkipVersions
+	// commandRecycleLostTenant needs version.RecycleBin. It adds a BinEntry for request.DeletedIncarnation.
+	commandRecycleLostTenant
 )
 
 // Reads. Each body is a CBOR request.
@@ -44,6 +46,8 @@ const (
 	// readBinPage returns BinItems, and readBinWork a binWork.
 	readBinPage
 	readBinWork
+	// readIncarnations returns an IncarnationSet.
+	readIncarnations
 )
 
 // request holds the arguments of every command and read. Each kind uses a subset.

@@ -1,6 +1,10 @@
 package tenant
 
 import (
+	"context"
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -33,5 +37,68 @@ func (m *machine) skipVersions(command *statemachine.Command) ([]byte, error) {
 	}
 	m.version, m.recentChanges = arguments.Version, nil
 	m.recordChange(DefaultName, nil, nil)
+	return nil, nil
+}
+
+// IncarnationSet has the incarnations that are live, being deleted, recycled or being restored at Version.
+type IncarnationSet struct {
+	Version uint64          `cbor:"1,keyasint"`
+	IsKnown map[uint64]bool `cbor:"2,keyasint"`
+}
+
+// IsUnowned reports whether no tenant has incarnation, and no later creation or restore can get it.
+func (s *IncarnationSet) IsUnowned(incarnation uint64) bool {
+	return incarnation <= s.Version && !s.IsKnown[incarnation]
+}
+
+func (m *machine) readIncarnations(query *statemachine.Query) (statemachine.Reply, error) {
+	if pendingVersion := m.getPendingVersion(query.Log, query.Version); pendingVersion != 0 {
+		return statemachine.Reply{}, errcode.Errorf(errcode.Unavailable, "tenant version=%d is below pending_version=%d", m.version, pendingVersion)
+	}
+	isKnown := make(map[uint64]bool, m.live.Len())
+	for _, live := range m.live.Values() {
+		isKnown[live.Incarnation] = true
+	}
+	for _, deleted := range m.deleting {
+		isKnown[deleted.Incarnation] = true
+	}
+	for incarnation, recycled := range m.bin {
+		if isKnown[incarnation] = true; recycled.Successor != nil {
+			isKnown[recycled.Successor.Incarnation] = true
+		}
+	}
+	return createReply(&IncarnationSet{Version: m.version, IsKnown: isKnown}, len(isKnown)), nil
+}
+
+// ReadIncarnations is a linearizable read. It fails while commandSkipVersions is due.
+func (c *Client) ReadIncarnations(ctx context.Context) (incarnations IncarnationSet, _ error) {
+	body, err := c.config.Client.ReadBulk(ctx, getAddress(readIncarnations), wire.Marshal(request{}))
+	if err == nil {
+		err = wire.Unmarshal(body, &incarnations)
+	}
+	return incarnations, err
+}
+
+// RecycleLostTenant lists an unowned incarnation in the recycle bin, without keys or quota. Its catalog must have
+// recycled all its databases. A tenant with the same name is unaffected.
+func (c *Client) RecycleLostTenant(ctx context.Context, lost *Tenant) error {
+	if err := c.requireBin(ctx); err != nil {
+		return err
+	}
+	arguments := request{Name: lost.Name, DeletedIncarnation: lost.Incarnation, DeletedAt: time.Now().Unix()}
+	_, err := c.proposeCommand(ctx, commandRecycleLostTenant, arguments)
+	return err
+}
+
+func (m *machine) recycleLostTenant(command *statemachine.Command) ([]byte, error) {
+	var arguments request
+	if err := wire.Unmarshal(command.Body, &arguments); err != nil || m.bin[arguments.DeletedIncarnation] != nil {
+		return nil, err
+	}
+	m.recordChange(arguments.Name, nil, nil) // BinEntry.Version must be unique, because it orders the listing.
+	m.storeBinEntry(BinEntry{
+		Tenant:  &Tenant{Name: arguments.Name, Incarnation: arguments.DeletedIncarnation},
+		Version: m.version, DeletedAt: arguments.DeletedAt, DeleteTime: command.Time,
+	})
 	return nil, nil
 }
