@@ -147,6 +147,26 @@ paths:
       responses:
         "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/suspend:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    post:
+      operationId: suspendTenant
+      summary: Refuse all keys of a tenant
+      x-access: admin
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/resume:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    post:
+      operationId: resumeTenant
+      summary: End a suspension
+      x-access: admin
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v2/tenants/{tenant}/keys:
     parameters:
       - $ref: "#/components/parameters/tenant"
@@ -808,7 +828,7 @@ components:
       properties: {name: {type: string, minLength: 3, maxLength: 512}}
     Tenant:
       type: object
-      properties: {name: {type: string}, resource_name: {type: [string, "null"]}}
+      properties: {name: {type: string}, resource_name: {type: [string, "null"]}, suspended: {type: boolean, default: false}}
     BinEntries:
       type: array
       items:
@@ -842,13 +862,24 @@ components:
     CreateKey:
       type: object
       additionalProperties: false
-      properties: {read_only: {type: boolean, default: false}}
+      properties:
+        name: {type: string, maxLength: 128}
+        read_only: {type: boolean, default: false}
+        expires_at: {type: string, format: date-time}
+        application: {type: boolean, default: false, description: The key cannot delete a database}
+        database: {type: string, description: The only database of the key}
+        collection: {type: string, description: The name of the only collection of the key; needs database}
     Key:
       type: object
       properties:
         id: {type: string}
         key: {type: string, description: The secret; returned only on creation and rotation}
         read_only: {type: boolean}
+        name: {type: string}
+        scope: {type: string, enum: [tenant, application, database, collection]}
+        database: {type: string}
+        collection_id: {type: string, format: uuid}
+        expires_at: {type: string, format: date-time}
         created_at: {type: string, format: date-time}
     Quota:
       type: object

@@ -46,6 +46,8 @@ func newRootCommand() *cobra.Command {
 		newCompactorCommand(),
 		newObjectStoreCommand(),
 		newClusterCommand(),
+		newTenantCommand(),
+		newKeyCommand(),
 		newImportCommand(),
 		newExportCommand(),
 		newBackupCommand(),

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"maps"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -75,6 +76,35 @@ func TestClusterThatCanReturnToAnEarlierReleaseStoresNoListOfKeys(t *testing.T) 
 		time.Sleep(2 * time.Second)
 		if keys := c.listKeys("api-keys/"); len(keys) > 0 {
 			t.Errorf("keys=%v, expected none", keys)
+		}
+	})
+}
+
+func TestRestoreKeepsKeyRestrictionsAndSuspension(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tenantPath = "/tenants/default_tenant"
+		source := startCluster(t, objectstore.NewMemory(), backup.Policy{})
+		collectionPath := source.api.GetOrCreateCollection(t, "scoped")
+		var created object
+		source.api.RequireSuccess(t, http.MethodPost, tenantPath+"/keys",
+			object{"name": "ci", "database": "default_database", "collection": "scoped", "expires_at": "2100-01-01T00:00:00Z"}, &created)
+		source.api.RequireSuccess(t, http.MethodPost, tenantPath+"/suspend", nil, nil)
+		restored := source.restoreBackup(source.createBackup(time.Hour).ID)
+		scoped := restored.api
+		scoped.Key = created["key"].(string)
+		requireStatus := func(path string, expectedStatus int) {
+			if status, err := scoped.SendRequest(t.Context(), http.MethodGet, path, nil, nil); status != expectedStatus {
+				t.Errorf("path=%s: status=%d, expected %d: %v", path, status, expectedStatus, err)
+			}
+		}
+		requireStatus(collectionPath+"/count", http.StatusForbidden)
+		restored.api.RequireSuccess(t, http.MethodPost, tenantPath+"/resume", nil, nil)
+		requireStatus(collectionPath+"/count", http.StatusOK)
+		requireStatus(tenantPath+"/databases", http.StatusForbidden)
+		var keys []object
+		delete(created, "key")
+		if restored.api.RequireSuccess(t, http.MethodGet, tenantPath+"/keys", nil, &keys); len(keys) != 1 || !maps.Equal(keys[0], created) {
+			t.Errorf("keys=%v, expected %v", keys, created)
 		}
 	})
 }

@@ -32,11 +32,11 @@ func TestAcceptedLossRecyclesTheTenantsThatTheSystemShardHasLost(t *testing.T) {
 			requireNoError(t, tenants.CreateTenant(ctx, name))
 		}
 		createTenantWithDatabase(t, names, lostTenants, "acme")
-		_, _, err := tenants.CreateKey(ctx, &tenant.Tenant{Name: "kept"}, false) // It skips the lost incarnation.
+		_, _, err := tenants.CreateKey(ctx, &tenant.Tenant{Name: "kept"}, tenant.KeyOptions{}) // It skips the lost incarnation.
 		requireNoError(t, err)
 		createTenantWithDatabase(t, names, tenants, "acme")
 		successorAPI := c.api
-		_, successorAPI.Key, err = tenants.CreateKey(ctx, &tenant.Tenant{Name: "acme"}, false)
+		_, successorAPI.Key, err = tenants.CreateKey(ctx, &tenant.Tenant{Name: "acme"}, tenant.KeyOptions{})
 		requireNoError(t, err)
 		paths := map[string]string{"successor": getCollectionPath(tenants, "acme")}
 		for _, name := range []string{"kept", "undeleted", "acme"} {

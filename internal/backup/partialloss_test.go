@@ -53,7 +53,7 @@ func TestAcceptedLossRepeatsTheTenantDeletionsThatTheSystemShardHasLost(t *testi
 			requireNoError(t, tenants.CreateTenant(ctx, name))
 		}
 		for _, name := range []string{"deleted", "recycled", "kept"} {
-			_, secret, err := tenants.CreateKey(ctx, &tenant.Tenant{Name: name}, false)
+			_, secret, err := tenants.CreateKey(ctx, &tenant.Tenant{Name: name}, tenant.KeyOptions{})
 			requireNoError(t, err)
 			secrets[name] = secret
 		}

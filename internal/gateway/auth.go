@@ -58,6 +58,8 @@ func (g *Gateway) authorizeRequest(ctx context.Context, e *exchange) (err error)
 		err = errcode.Errorf(errcode.PermissionDenied, "%s requires the admin key", e.route.name)
 	case e.route.access == accessWrite && e.principal.IsReadOnly:
 		err = e.newReadOnlyError()
+	default:
+		err = e.applyKeyScope()
 	}
 	// Administration is exempt, so that a quota can be changed while the tenant exhausts it.
 	if err != nil || e.owner == nil || e.route.access == accessAdmin {
@@ -175,6 +177,9 @@ func (g *Gateway) getIdentity(_ context.Context, e *exchange) error {
 		identity.UserID, identity.Tenant, identity.Databases[0] = "", tenant.DefaultName, catalog.DefaultDatabaseName
 	} else if e.owner != nil {
 		identity.UserID, identity.Tenant = e.principal.KeyID, e.owner.Name
+	}
+	if e.principal.GetScope() >= tenant.ScopeDatabase {
+		identity.Databases[0] = e.principal.Restrictions.Database
 	}
 	return e.setJSONResponse(identity)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/catalog"
+	"github.com/nerola/logvec/internal/state/tenant"
 )
 
 // createCollection lets a caller who may not create use get_or_create on an existing collection, because
@@ -24,6 +25,9 @@ func (g *Gateway) createCollection(ctx context.Context, e *exchange) error {
 	}
 	if e.principal.IsReadOnly {
 		return e.newReadOnlyError()
+	}
+	if e.principal.GetScope() == tenant.ScopeCollection {
+		return e.newScopeError()
 	}
 	if request.ConfigurationWithoutSchema != nil {
 		// Earlier releases accept disabled indexes without effect, and so does an upgrade that is not finalized.
@@ -49,7 +53,7 @@ func (g *Gateway) createCollection(ctx context.Context, e *exchange) error {
 
 func (g *Gateway) getCollection(ctx context.Context, e *exchange) error {
 	entry, err := g.config.Catalog.GetCollection(ctx, e.owner, e.reference.Database, e.resourceName)
-	if err == nil {
+	if err = e.checkLookupScope(&entry, err); err == nil {
 		g.setCollectionResponse(e, &entry)
 	}
 	return err

@@ -14,6 +14,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement/routetable"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/tenant"
 )
 
 const (
@@ -39,8 +40,9 @@ type route struct {
 	access        access
 	handleRequest handlerFunc
 
-	segments                            []string
-	hasTenant, hasCollectionID, hasBody bool
+	segments                                         []string
+	hasTenant, hasDatabase, hasCollectionID, hasBody bool
+	narrowestScope                                   tenant.Scope
 	// parameterNames are the valid query parameters.
 	parameterNames []string
 	// isAudited says that each request that succeeds or has an unknown outcome is logged.
@@ -56,6 +58,7 @@ func (g *Gateway) createRoutes() []route {
 			method: method, pattern: pattern, name: name, access: required, handleRequest: handleRequest,
 			segments:  strings.Split(pattern[1:], "/"),
 			hasTenant: strings.HasPrefix(pattern, tenantPath), hasCollectionID: strings.Contains(pattern, "{collection_id}"),
+			hasDatabase: strings.HasPrefix(pattern, databasePath), narrowestScope: findNarrowestScope(pattern, name),
 			hasBody: method == http.MethodPost || method == http.MethodPut || method == http.MethodPatch,
 			isAudited: method == http.MethodDelete || strings.Contains(pattern, "{deleted_id}") ||
 				((required == accessAdmin || pattern == tenantPath) && method != http.MethodGet),
@@ -101,6 +104,8 @@ func (g *Gateway) createRoutes() []route {
 	addRoute("DELETE", tenantPath, "delete_tenant", accessAdmin, g.deleteTenant)
 	addRoute("POST", apiPath+"/tenants", "create_tenant", accessAdmin, g.createTenant)
 	addRoute("GET", apiPath+"/tenants", "list_tenants", accessAdmin, g.listTenants)
+	addRoute("POST", tenantPath+"/suspend", "suspend_tenant", accessAdmin, g.createSuspensionHandler(true))
+	addRoute("POST", tenantPath+"/resume", "resume_tenant", accessAdmin, g.createSuspensionHandler(false))
 	addRoute("POST", tenantPath+"/keys", "create_key", accessAdmin, g.createKey)
 	addRoute("GET", tenantPath+"/keys", "list_keys", accessAdmin, g.listKeys)
 	addRoute("POST", tenantPath+"/keys/{key_id}/rotate", "rotate_key", accessAdmin, g.rotateKey)

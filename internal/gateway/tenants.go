@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"time"
 
 	"github.com/nerola/logvec/internal/state/tenant"
 )
@@ -10,25 +9,15 @@ import (
 type tenantResponse struct {
 	Name         string  `json:"name"`
 	ResourceName *string `json:"resource_name"`
+	IsSuspended  bool    `json:"suspended,omitempty"`
 }
 
 func convertTenant(owner *tenant.Tenant) tenantResponse {
-	if owner.ResourceName == "" {
-		return tenantResponse{Name: owner.Name}
+	converted := tenantResponse{Name: owner.Name, IsSuspended: owner.IsSuspended}
+	if owner.ResourceName != "" {
+		converted.ResourceName = &owner.ResourceName
 	}
-	return tenantResponse{Name: owner.Name, ResourceName: &owner.ResourceName}
-}
-
-type keyResponse struct {
-	ID string `json:"id"`
-	// Secret is known only when the key is created or rotated.
-	Secret     string    `json:"key,omitempty"`
-	IsReadOnly bool      `json:"read_only"`
-	CreatedAt  time.Time `json:"created_at"`
-}
-
-func convertKey(key tenant.Key, secret string) keyResponse {
-	return keyResponse{ID: key.ID, Secret: secret, IsReadOnly: key.IsReadOnly, CreatedAt: key.CreatedAt.UTC()}
+	return converted
 }
 
 func (g *Gateway) createTenant(ctx context.Context, e *exchange) error {
@@ -79,39 +68,13 @@ func (g *Gateway) deleteTenant(ctx context.Context, e *exchange) error {
 	return g.config.Catalog.RecycleTenant(ctx, g.config.Tenants, e.owner)
 }
 
-func (g *Gateway) createKey(ctx context.Context, e *exchange) error {
-	isReadOnly, err := e.parser.ParseKeyOptions(e.requestBody)
-	if err != nil {
-		return err
+func (g *Gateway) createSuspensionHandler(isSuspended bool) handlerFunc {
+	return func(ctx context.Context, e *exchange) error {
+		if err := e.parser.ParseEmpty(e.requestBody); err != nil {
+			return err
+		}
+		return g.config.Tenants.SetSuspended(ctx, e.owner, isSuspended)
 	}
-	key, secret, err := g.config.Tenants.CreateKey(ctx, e.owner, isReadOnly)
-	if err != nil {
-		return err
-	}
-	return e.setJSONResponse(convertKey(key, secret))
-}
-
-func (g *Gateway) listKeys(ctx context.Context, e *exchange) error {
-	owner, err := g.config.Tenants.ReadLatestVersion(ctx, e.owner)
-	if err != nil {
-		return err
-	}
-	return e.setJSONResponse(convertList(owner.Keys, func(key tenant.Key) keyResponse { return convertKey(key, "") }))
-}
-
-func (g *Gateway) rotateKey(ctx context.Context, e *exchange) error {
-	if err := e.parser.ParseEmpty(e.requestBody); err != nil {
-		return err
-	}
-	key, secret, err := g.config.Tenants.RotateKey(ctx, e.owner, e.resourceName)
-	if err != nil {
-		return err
-	}
-	return e.setJSONResponse(convertKey(key, secret))
-}
-
-func (g *Gateway) revokeKey(ctx context.Context, e *exchange) error {
-	return g.config.Tenants.RevokeKey(ctx, e.owner, e.resourceName)
 }
 
 func (g *Gateway) getUsage(ctx context.Context, e *exchange) error {

@@ -156,21 +156,6 @@ func isValidName(name string) bool {
 	return len(name) >= minNameLength && !strings.Contains(name, "..") && addressErr != nil
 }
 
-// ParseKeyOptions decodes the optional body that creates an API key.
-func (p *Parser) ParseKeyOptions(body []byte) (isReadOnly bool, err error) {
-	if len(body) == 0 {
-		return false, nil
-	}
-	err = p.parseSettings(body, []string{"read_only"}, func(name []byte) bool {
-		if string(name) != "read_only" {
-			return false
-		}
-		isReadOnly = p.decoder.ReadBool()
-		return true
-	})
-	return isReadOnly, err
-}
-
 var quotaFieldNames = []string{"requests_per_second", "max_collections", "max_stored_bytes"}
 
 // ParseQuota decodes the body that changes a tenant's quota. An absent field keeps its value in quota.

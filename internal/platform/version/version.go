@@ -50,6 +50,8 @@ const (
 	ChangeFeed
 	// CoveringIndexes makes compactors store a copy of the 4-bit codes in the order of one metadata key.
 	CoveringIndexes
+	// KeyRestrictions adds the names, expiry times and scopes of API keys, and the suspension of tenants.
+	KeyRestrictions
 
 	endOfList
 )

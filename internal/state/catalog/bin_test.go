@@ -309,7 +309,7 @@ func TestRestoredTenantKeepsItsBinAndSharesNothingWithItsNamesake(t *testing.T) 
 		for f.selectShard(newName) == f.selectShard("acme") {
 			newName += "x"
 		}
-		_, secret, err := f.tenants.CreateKey(t.Context(), f.readTenant("acme"), false)
+		_, secret, err := f.tenants.CreateKey(t.Context(), f.readTenant("acme"), tenant.KeyOptions{})
 		requireCode(t, err, errcode.OK)
 		earlier, err := f.tenants.Authenticate(t.Context(), secret)
 		requireCode(t, err, errcode.OK)

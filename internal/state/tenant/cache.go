@@ -246,7 +246,7 @@ func (c *cache) storeTenant(tenant *Tenant) {
 	c.deleteKeys(previous, tenant.Keys)
 	c.tenants.Store(tenant.Name, tenant)
 	for _, key := range tenant.Keys {
-		c.principals.Store(key.Hash, &Principal{Tenant: tenant, KeyID: key.ID, IsReadOnly: key.IsReadOnly, keyHash: key.Hash})
+		c.principals.Store(key.Hash, &Principal{Tenant: tenant, KeyID: key.ID, IsReadOnly: key.IsReadOnly, Restrictions: key.Restrictions, keyHash: key.Hash})
 	}
 }
 

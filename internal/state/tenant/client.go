@@ -80,8 +80,8 @@ func (c *Client) IsFresh() bool {
 	return c.cache.version.Load() != 0 && c.cache.getAge() <= c.config.KeyCacheTimeout
 }
 
-// Authenticate returns the principal of an API key, or errcode.Unauthenticated. It returns
-// errcode.Unavailable if the key is not cached or the cache has expired, and a refresh fails.
+// Authenticate returns the principal of an API key, or errcode.Unauthenticated, or errcode.PermissionDenied during a
+// suspension. It returns errcode.Unavailable if the key is not cached or the cache has expired, and a refresh fails.
 func (c *Client) Authenticate(ctx context.Context, secret string) (Principal, error) {
 	hash, isWellFormed := hashSecret(secret)
 	if !isWellFormed {
@@ -95,7 +95,7 @@ func (c *Client) RenewPrincipal(ctx context.Context, earlier Principal, needsRef
 	// Freshness is read first, so that it describes the cache that answers the lookup.
 	isFresh := !needsRefresh && c.IsFresh()
 	principal, exists := c.cache.lookUpKey(earlier.keyHash)
-	if !exists || !isFresh {
+	if !exists || !isFresh || principal.Tenant.IsSuspended {
 		if err := c.cache.waitForRefresh(ctx); err != nil {
 			return Principal{}, err
 		}
@@ -105,7 +105,7 @@ func (c *Client) RenewPrincipal(ctx context.Context, earlier Principal, needsRef
 	if !exists || earlier.Tenant != nil && earlier.Tenant.Name != principal.Tenant.Name {
 		return Principal{}, errUnknownKey
 	}
-	return principal, nil
+	return principal, principal.checkUsable()
 }
 
 // GetTenant returns a tenant from the cache, and falls back to ReadTenant.
@@ -199,34 +199,6 @@ func (c *Client) SetQuota(ctx context.Context, target *Tenant, quota Quota) erro
 			quota.RequestsPerSecond, quota.MaxCollections, quota.MaxStoredBytes)
 	}
 	_, err := c.proposeAndRefresh(ctx, commandSetQuota, request{Name: target.Name, Incarnation: target.Incarnation, Quota: quota})
-	return err
-}
-
-// CreateKey adds an API key to a tenant. The secret cannot be retrieved again.
-func (c *Client) CreateKey(ctx context.Context, target *Tenant, isReadOnly bool) (Key, string, error) {
-	key, secret := generateKey(generateRandomHex(keyIDRandomBytes), isReadOnly)
-	if _, err := c.proposeCommand(ctx, commandCreateKey, request{Name: target.Name, Incarnation: target.Incarnation, Key: key}); err != nil {
-		return Key{}, "", err
-	}
-	return key, secret, nil
-}
-
-// RotateKey replaces the secret of a key, and keeps its ID and access. The old secret stops working.
-func (c *Client) RotateKey(ctx context.Context, target *Tenant, keyID string) (Key, string, error) {
-	key, secret := generateKey(keyID, false)
-	result, err := c.proposeAndRefresh(ctx, commandRotateKey, request{Name: target.Name, Incarnation: target.Incarnation, Key: key})
-	if err == nil {
-		err = wire.Unmarshal(result, &key)
-	}
-	if err != nil {
-		return Key{}, "", err
-	}
-	return key, secret, nil
-}
-
-// RevokeKey deletes a key. Other nodes refuse it after their next refresh.
-func (c *Client) RevokeKey(ctx context.Context, target *Tenant, keyID string) error {
-	_, err := c.proposeAndRefresh(ctx, commandRevokeKey, request{Name: target.Name, Incarnation: target.Incarnation, Key: Key{ID: keyID}})
 	return err
 }
 

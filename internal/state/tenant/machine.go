@@ -56,6 +56,8 @@ func newMachine() *machine {
 		m.AddCommand(kind, version.RecycleBin, m.applyCommand)
 	}
 	m.AddCommand(commandUpdateQuota, version.QuotaUpdates, m.applyCommand)
+	m.AddCommand(commandCreateRestrictedKey, version.KeyRestrictions, m.applyCommand)
+	m.AddCommand(commandSetSuspended, version.KeyRestrictions, m.applyCommand)
 	m.AddKeyType(headerKey[0], version.Base, nil, m.loadKey)
 	m.AddKeyType(tenantKeyPrefix, version.Base, m.writeTenants, m.loadKey)
 	m.AddKeyType(binKeyPrefix, version.RecycleBin, m.writeBinEntries, m.loadBinEntry)
@@ -178,9 +180,9 @@ func (m *machine) updateTenant(kind statemachine.Kind, arguments *request) (resu
 	}
 	updated := *current
 	updated.Keys = slices.Clone(current.Keys)
-	keyIndex := slices.IndexFunc(updated.Keys, func(key Key) bool { return key.ID == arguments.Key.ID })
-	if keyIndex < 0 && (kind == commandRotateKey || kind == commandRevokeKey) {
-		return nil, errcode.Errorf(errcode.NotFound, "Key [%s] of tenant [%s] does not exist", arguments.Key.ID, arguments.Name)
+	keyIndex, err := current.findKeyIndex(arguments.Key.ID)
+	if err != nil && (kind == commandRotateKey || kind == commandRevokeKey) {
+		return nil, err
 	}
 	switch kind {
 	case commandSetResourceName:
@@ -190,7 +192,9 @@ func (m *machine) updateTenant(kind statemachine.Kind, arguments *request) (resu
 	case commandUpdateQuota:
 		updated.Quota = current.Quota.applyChanges(arguments.Quota)
 		result = wire.Marshal(updated.Quota)
-	case commandCreateKey:
+	case commandSetSuspended:
+		updated.IsSuspended = arguments.IsSuspended
+	case commandCreateKey, commandCreateRestrictedKey:
 		if len(updated.Keys) >= MaxKeyCount {
 			return nil, errcode.Errorf(errcode.InvalidArgument,
 				"Tenant [%s] already has the maximum of %d keys; revoke one first", arguments.Name, MaxKeyCount)
@@ -198,6 +202,10 @@ func (m *machine) updateTenant(kind statemachine.Kind, arguments *request) (resu
 		updated.Keys = append(updated.Keys, arguments.Key)
 	case commandRotateKey:
 		key := &updated.Keys[keyIndex]
+		if key.Restrictions != nil && arguments.Key.Restrictions == nil {
+			// The secret lacks restrictedSecretPrefix, so the proposing node would accept it without the restrictions.
+			return nil, errcode.Errorf(errcode.InvalidArgument, "Key [%s] has a scope or an expiry; rotate it on an upgraded node", key.ID)
+		}
 		key.Hash, key.CreatedAt = arguments.Key.Hash, arguments.Key.CreatedAt
 		result = wire.Marshal(key)
 	case commandRevokeKey:

@@ -31,6 +31,9 @@ const (
 	commandSkipVersions
 	// commandRecycleLostTenant needs version.RecycleBin. It adds a BinEntry for request.DeletedIncarnation.
 	commandRecycleLostTenant
+	// The following kinds need version.KeyRestrictions.
+	commandCreateRestrictedKey
+	commandSetSuspended
 )
 
 // Reads. Each body is a CBOR request.
@@ -76,6 +79,7 @@ type request struct {
 	Checksum *uint64 `cbor:"17,keyasint,omitempty"`
 	// EarlierDebts has, for each of Charges, the debt that the node knows without that charge.
 	EarlierDebts []time.Duration `cbor:"18,keyasint,omitempty"`
+	IsSuspended  bool            `cbor:"19,keyasint,omitempty"`
 }
 
 // changeSet brings a cache from the requested version to Version.

@@ -12,10 +12,6 @@
 package tenant
 
 import (
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/hex"
-	"strings"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -27,13 +23,6 @@ const (
 	DefaultName = "default_tenant"
 	// DefaultIncarnation is the incarnation of the default tenant.
 	DefaultIncarnation = 1
-	// MaxKeyCount bounds the keys of one tenant, which are stored and sent as part of its record.
-	MaxKeyCount = 256
-
-	secretPrefix      = "lv_"
-	secretRandomBytes = 20
-	secretLength      = len(secretPrefix) + 2*secretRandomBytes
-	keyIDRandomBytes  = 8
 )
 
 // Tenant is one immutable version of a tenant's record.
@@ -48,6 +37,8 @@ type Tenant struct {
 	AbortVersion uint64 `cbor:"6,keyasint,omitempty"`
 	// IsRecycled is set in the record of an unfinished deletion that moves the data to the recycle bin.
 	IsRecycled bool `cbor:"7,keyasint,omitempty"`
+	// IsSuspended disables all Keys. It needs version.KeyRestrictions.
+	IsSuspended bool `cbor:"8,keyasint,omitempty"`
 
 	// usage is set only in a Client's cache, and is shared by all versions of one incarnation.
 	usage *usage
@@ -78,25 +69,6 @@ type Quota struct {
 	MaxStoredBytes int64 `cbor:"3,keyasint,omitempty" json:"max_stored_bytes"`
 }
 
-// KeyHash is the SHA-256 hash of a secret. Secrets have 160 random bits, so they need no salt or slow hash.
-type KeyHash = [sha256.Size]byte
-
-// Key is the stored form of an API key.
-type Key struct {
-	ID         string    `cbor:"1,keyasint"`
-	Hash       KeyHash   `cbor:"2,keyasint"`
-	IsReadOnly bool      `cbor:"3,keyasint,omitempty"`
-	CreatedAt  time.Time `cbor:"4,keyasint"`
-}
-
-// Principal is an authenticated tenant key.
-type Principal struct {
-	Tenant     *Tenant
-	KeyID      string
-	IsReadOnly bool
-	keyHash    KeyHash
-}
-
 // NewNotFoundError returns the error for a missing or deleted tenant.
 func NewNotFoundError(name string) error {
 	return errcode.Errorf(errcode.NotFound, "Tenant [%s] not found", name)
@@ -105,26 +77,4 @@ func NewNotFoundError(name string) error {
 // IsNotFoundError reports whether err is NewNotFoundError(name), also after an RPC.
 func IsNotFoundError(err error, name string) bool {
 	return errcode.GetCode(err) == errcode.NotFound && err.Error() == NewNotFoundError(name).Error()
-}
-
-func generateRandomHex(byteCount int) string {
-	random := make([]byte, byteCount)
-	_, _ = rand.Read(random) // crypto/rand.Read never returns an error.
-	return hex.EncodeToString(random)
-}
-
-func generateKey(id string, isReadOnly bool) (Key, string) {
-	secret := secretPrefix + generateRandomHex(secretRandomBytes)
-	hash, _ := hashSecret(secret)
-	return Key{ID: id, Hash: hash, IsReadOnly: isReadOnly, CreatedAt: time.Now().UTC().Truncate(time.Second)}, secret
-}
-
-// hashSecret returns false if secret does not have the format of a generated secret.
-func hashSecret(secret string) (KeyHash, bool) {
-	if len(secret) != secretLength || !strings.HasPrefix(secret, secretPrefix) {
-		return KeyHash{}, false
-	}
-	var buffer [secretLength]byte
-	copy(buffer[:], secret)
-	return sha256.Sum256(buffer[:]), true
 }

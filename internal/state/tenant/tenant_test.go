@@ -65,7 +65,7 @@ func requireCode(t testing.TB, err error, expected errcode.Code) {
 func (f *fixture) createTenantWithKey(t testing.TB, name string, isReadOnly bool) (Key, string) {
 	t.Helper()
 	requireCode(t, f.local.CreateTenant(t.Context(), name), errcode.OK)
-	key, secret, err := f.local.CreateKey(t.Context(), &Tenant{Name: name}, isReadOnly)
+	key, secret, err := f.local.CreateKey(t.Context(), &Tenant{Name: name}, KeyOptions{IsReadOnly: isReadOnly})
 	requireCode(t, err, errcode.OK)
 	return key, secret
 }
@@ -131,7 +131,7 @@ func TestCacheHitsSurviveLossOfSystemShard(t *testing.T) {
 		f.cluster.SetInterceptor(failRequests)
 		time.Sleep(time.Minute)
 		requireAuthentication(t, f.remote, secret, errcode.OK)
-		_, unknownSecret := generateKey("id", false)
+		_, unknownSecret := generateKey(Key{ID: "id"})
 		requireAuthentication(t, f.remote, unknownSecret, errcode.Unavailable)
 		requireAuthentication(t, f.remote, "malformed", errcode.Unauthenticated)
 	})
@@ -151,7 +151,7 @@ func TestUnknownKeysCauseBoundedReads(t *testing.T) {
 		for range 50 {
 			workers.Go(func() {
 				for time.Now().Before(endTime) {
-					_, secret := generateKey("id", false)
+					_, secret := generateKey(Key{ID: "id"})
 					if _, err := f.remote.Authenticate(t.Context(), secret); errcode.GetCode(err) != errcode.Unauthenticated {
 						t.Errorf("Authenticate error = %v", err)
 					}
