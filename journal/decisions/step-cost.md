@@ -134,6 +134,16 @@ The method of [the first result](#result). No run had an error or a wrong answer
 The medians give **78%, so there is no gain** over the first pass. The profile is still flat: the kernel's sends have 9.5%, the scheduler 11.5%,
 and no function of ours has 2%. The remaining allocations are one or two per layer, mostly contexts that detached work may retain.
 
+Near saturation, with `--rate 14000 --warmup-seconds 18 --seconds 10`, alternately on another idle VM. Trials last 30 s, so no rate is confirmed as T1 requires.
+
+| System | Passed | CPU µs | Query p99 ms | Write p99 ms | PSS, GiB |
+|---|---|---|---|---|---|
+| `52382ff` | 0 of 3 | 473, 454, 467 | 452, 107, 71 | 8,225, 227, 71 | 6.4 to 7.0 |
+| With these changes | 2 of 3 | 358, 350, 363 | 38, 55, 36 | 38, 178, 47 | 6.5 to 7.2 |
+| PostgreSQL 18.6 with pgvector, 5,000 steps/s | 1 of 1 | 1,223 | 7 | 11 | 2.7 |
+
+Nearly all late queries of the second row ended in the first second, or in seconds 22 to 25, when the first flushes by age are due.
+
 ### Each change
 
 10,000 steps/s on 1,000 collections, `--flush-age 5s`, 5 s counted, on tmpfs and 8 reserved cores of a busy machine. The unchanged version took 353, 354 and 370 µs, so no CPU difference is established.
