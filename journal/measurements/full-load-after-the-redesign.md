@@ -56,3 +56,14 @@ The same layout therefore answers two more questions:
 
 1. Do the owners of slices now keep their segments on disk, and what is the latency of large queries then?
 2. Do slow servers still alternate between states, and what sets the p99 once they do not?
+
+| Phase | Result |
+|---|---|
+| Load at `1c2b894` | 27,000 collections/s. The large collections took 1,069 s and never stood still. The others took 441 s, which is slower |
+| A killed and a stalling cell server beside that load, 200 s | Query p99 346 ms. Two new rules for slow servers caused 486 snapshots, and [were reverted](../decisions/spreading-a-loss.md#two-of-these-were-reverted). This phase was not repeated |
+| All cell servers killed, and started without those rules | Ready within 6 s |
+| All traffic, 600 s | See the manual |
+
+1. **No.** The covering index enlarged the segments, and downloads still failed on the full caches. Two servers sent 1,000 and 2,100 small GETs per second.
+   Five more pool servers joined after 225 s, to separate the disks from other causes. The query p99 fell from 162 to 80 ms, so disks are not the only cause.
+2. Less often: 15 changes instead of 34, and no failed write. The p99 of small collections was still 73 ms, on links whose own p99 was 21 to 24 ms at the median server.
