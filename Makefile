@@ -1,4 +1,4 @@
-# Tools are installed below TOOLS, outside the system. docs/testing.md describes the targets.
+# Tools are installed below TOOLS, outside the system. docs/internals/testing.md describes the targets.
 TOOLS ?= .tools
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := $(abspath $(TOOLS))/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint

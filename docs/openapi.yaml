@@ -85,7 +85,7 @@ paths:
   /api/v2/routes:
     get:
       operationId: getRouteTable
-      summary: The routing table for load balancers; docs/routing.md has its format
+      summary: The routing table for load balancers; docs/operations/routing.md has its format
       x-access: admin
       parameters:
         - {name: version, in: query, schema: {type: integer}}

@@ -44,7 +44,7 @@ class Server(NamedTuple):
 def pytest_configure(config):
     config.addinivalue_line(
         "markers",
-        "differs_from_chroma: single-node Chroma returns a wrong result (see docs/api.md)",
+        "differs_from_chroma: single-node Chroma returns a wrong result (see docs/guide/api.md)",
     )
     config.addinivalue_line(
         "markers", "waits_for_flush: takes a minute with the default --flush-age"

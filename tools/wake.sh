@@ -1,5 +1,5 @@
 #!/bin/bash
-# Measures `logvec bench wake` on a local cluster with three query nodes (docs/many-collections.md). Needs jq and curl.
+# Measures `logvec bench wake` on a local cluster with three query nodes (docs/operations/many-collections.md). Needs jq and curl.
 #
 # Usage: tools/wake.sh BINARY DIRECTORY SCENARIO...
 #

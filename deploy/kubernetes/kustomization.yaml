@@ -1,4 +1,4 @@
-# See docs/deployment.md. Set the image, the bucket and the region, and create the two secrets.
+# See docs/operations/deployment.md. Set the image, the bucket and the region, and create the two secrets.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 resources: [log.yaml, query.yaml, compactor.yaml]

@@ -1,4 +1,4 @@
-# The three founding log nodes, one per zone. Do not change replicas: see docs/deployment.md.
+# The three founding log nodes, one per zone. Do not change replicas: see docs/operations/deployment.md.
 apiVersion: v1
 kind: Service
 metadata:

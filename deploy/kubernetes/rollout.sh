@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Restarts the pods whose StatefulSet has changed, one at a time and in the order of docs/upgrade.md. It can be repeated.
+# Restarts the pods whose StatefulSet has changed, one at a time and in the order of docs/operations/upgrade.md. It can be repeated.
 # Usage: rollout.sh [KUBECTL_FLAG...], such as --namespace logvec
 set -euo pipefail
 kubectl=(kubectl "$@")

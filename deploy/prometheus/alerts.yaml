@@ -121,7 +121,7 @@ groups:
           summary: "{{ $value }} replicas on {{ $labels.instance }} wait for {{ $labels.awaited_nodes }} to confirm their restart (reason {{ $labels.reason }})."
           description: >-
             {{ if eq $labels.reason "data" }}The other members have empty disks. Restore the cluster from a backup.
-            {{ else if eq $labels.reason "rollback" }}A majority of the disks has lost committed writes. Restart the nodes on their latest disks, restore a backup, or run logvec cluster accept-loss (docs/rollback.md).
+            {{ else if eq $labels.reason "rollback" }}A majority of the disks has lost committed writes. Restart the nodes on their latest disks, restore a backup, or run logvec cluster accept-loss (docs/operations/rollback.md).
             {{ else if eq $labels.reason "checkpoint" }}No other replica has replaced the damaged checkpoint. Start all nodes, or else restore the cluster from a backup.
             {{ else if eq $labels.reason "store" }}Restore the node's access to the object store. If no log disk was restored from a copy, logvec cluster resume --without-records also ends the wait.
             {{ else }}Start {{ $labels.awaited_nodes }}. If a disk is lost, use an empty one with the same name and address, unless the waiting node's disk was restored from an older copy.

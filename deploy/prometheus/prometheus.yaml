@@ -1,4 +1,4 @@
-# Scrapes the diagnostics port of each node in docs/deployment.md.
+# Scrapes the diagnostics port of each node in docs/operations/deployment.md.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

@@ -1,5 +1,5 @@
 // Package backup writes checkpoints of all shards to the object store, keeps the blobs that they refer to,
-// and restores them as a new cluster. docs/backup.md describes the procedure.
+// and restores them as a new cluster. docs/operations/backup.md describes the procedure.
 //
 // Invariants:
 //  1. The registry on the system shard decides which backups exist. An ID is never reused, and a dropped

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// checkRebalancing requires the times in docs/placement.md: no move for 45 s, no node above maxRate after a minute plus
+// checkRebalancing requires the times in docs/operations/placement.md: no move for 45 s, no node above maxRate after a minute plus
 // the duration of the moves, and no second move of a shard within 30 minutes.
 func (c *modelCluster) checkRebalancing(maxRate float64) {
 	c.Helper()

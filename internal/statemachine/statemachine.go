@@ -102,7 +102,7 @@ type LogStatus struct {
 	RestartTerm uint64
 }
 
-// HistoryNumber counts the losses of committed entries that the operator has accepted (docs/rollback.md).
+// HistoryNumber counts the losses of committed entries that the operator has accepted (docs/operations/rollback.md).
 type HistoryNumber uint32
 
 // Query is a read. Body is valid until its Reply is complete.

@@ -26,7 +26,7 @@ The script got 503 in eight of eight runs, four of them with `--write-count 1`.
 
 **Open.**
 
-- The script still fails, because it expects service without the procedure of `docs/log.md`. Both histories can hold acknowledged writes, so the operator must choose.
+- The script still fails, because it expects service without the procedure of `docs/internals/log.md`. Both histories can hold acknowledged writes, so the operator must choose.
 - With `--case record`, shards that had lost nothing stop until `commits/` is deleted. A record does not show that the entries which the latest disks lack were empty.
 - The erasure is still silent if the third replica crashed between the empty entry and that checkpoint, or runs an earlier release. Its disk then looks like that of an ordinary deposed leader.
   The check also misses latest disks that end in different terms, and a new history that changed the configuration.

@@ -15,4 +15,4 @@ A status that was requested before a further discard deletes nothing.
 **Cost and limit.** Such a quarantine is available for diagnosis only for seconds. It stays, with its deleted data, while any shard has no leader or an unfinished move, because it may then be the last copy.
 
 **A limit.** An independent test of this fix damaged all three replicas of one shard in a cell of five (`snapshot_deletes_last_copy_in_quarantine.py`). Another shard's snapshot then
-deleted each quarantine, as in `e462288` and as docs/log.md says. The shard answers 503 and needs a backup. A new sentence that promised more was removed.
+deleted each quarantine, as in `e462288` and as docs/internals/log.md says. The shard answers 503 and needs a backup. A new sentence that promised more was removed.

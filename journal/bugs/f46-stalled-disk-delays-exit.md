@@ -11,7 +11,7 @@
 **What remains.** The script still fails: Linux ends no process while one of its threads waits for a frozen file system. Only removing the file would
 avoid that write. The file stays, because the silent loss that it prevents is worse.
 
-The same test found two more costs of stored receipts, which `docs/log.md` states. Both are explicit refusals after a real loss of writes:
+The same test found two more costs of stored receipts, which `docs/internals/log.md` states. Both are explicit refusals after a real loss of writes:
 
 - After a restore of the bucket and all log directories, a kept cache directory stops the log nodes until `commits/` is deleted (`consistent_restore_stops_log_nodes.py`).
 - A query node that was stopped during an accepted loss gets 503 until a leader reaches the object store (`void_stored_receipt_refuses_query_node.py`).

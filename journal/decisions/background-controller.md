@@ -7,7 +7,7 @@ in a trace of `d32bbc6` at 1.5C, one indexed flush took 171 of 300 ms of both pr
 
 ## Design
 
-[The manual](../../docs/background-work.md) has the rules.
+[The manual](../../docs/internals/background-work.md) has the rules.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|

@@ -11,7 +11,7 @@ Loopback does not show that phase, and makes packets cheap. Three questions ther
 
 ## Nine machines
 
-[The manual](../../docs/performance.md#cell-size-and-faults) has the method and the summary. These are the query p99 per 5 s in ms, in the order of the runs. `d32bbc6` predates [self-reported faults](node-faults.md),
+[The manual](../../docs/operations/performance.md#cell-size-and-faults) has the method and the summary. These are the query p99 per 5 s in ms, in the order of the runs. `d32bbc6` predates [self-reported faults](node-faults.md),
 the load controller and other changes, so its row isolates none of them.
 
 | Run | Before the faults | From the kill | From the stalls |

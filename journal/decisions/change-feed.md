@@ -26,7 +26,7 @@ Only the last was built, so the comparison is by design.
 
 ## Cost
 
-[The guide](../../docs/change-feed.md#measurements) has the times. A page of changes scans the write offsets of the segments that end after its cursor, so a consumer that keeps up reads only the newest ones.
+[The guide](../../docs/guide/change-feed.md#measurements) has the times. A page of changes scans the write offsets of the segments that end after its cursor, so a consumer that keeps up reads only the newest ones.
 Tombstones are sorted by ID, so a page within one deletion of 400,000 rows needs one binary search instead of their IDs.
 
 ## What went wrong

@@ -7,7 +7,7 @@ precedes the acknowledgement. Periodic records lack the last 0.5 s, and a server
 shards. So a write waits for the rest of the current PUT and for its own, 1.5 PUTs on average if they all took equally long. A repeated command waits too. After 10 s the answer is ambiguous.
 Membership commands are exempt, so placement continues in an outage. The leader's record may be the only evidence, so the [start gate](start-gate.md) needs every voter's record in this mode.
 
-**Measured** with the command in [the manual](../../docs/rollback.md#synchronous-records). Other work kept the machine busy. No run had a failed write or a wrong answer.
+**Measured** with the command in [the manual](../../docs/operations/rollback.md#synchronous-records). Other work kept the machine busy. No run had a failed write or a wrong answer.
 
 | Mode; store | Write p50, ms | Write p99, ms | Query p99, ms | Server cores |
 |---|---|---|---|---|

@@ -56,7 +56,7 @@ Old (`d32bbc6`) and new alternately, three runs each, on a busy Zen 5 VM. The ga
 
 The median rose because a shared pass is due after 24 ms. A filtered query pays for 4 KiB pages and for a checksum per record. Ordering the rows by the filter key would remove the first, and is not built.
 With an empty page cache, `MADV_WILLNEED` took 13 µs of CPU per page, and one query read 40,000 pages/s.
-[The manual](../../docs/large-collections.md#queries) has 20 million rows through HTTP. There the AVX2 scan alone takes 1.3 ms per million rows, so only a scan of fewer bits could reach the target.
+[The manual](../../docs/operations/large-collections.md#queries) has 20 million rows through HTTP. There the AVX2 scan alone takes 1.3 ms per million rows, so only a scan of fewer bits could reach the target.
 
 With three query nodes, 1.2 million rows and 60 queries/s, `tools/large/failover.sh` had no failed query after the kill, and the slowest took 473 ms (one run).
 

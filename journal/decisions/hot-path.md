@@ -120,7 +120,7 @@ touched once beforehand. Every `totals` line that was obtained shows no wrong an
 logvec uses 3.2 times less CPU per step than PostgreSQL, but fills only about 6.5 of the 8 cores before its latency rises, where
 PostgreSQL fills 7.6. The best passing evidence is 9,500/s for 50 s in two of three runs (2.8 times, from a separate measurement), and 4,500/s
 for 170 s on the shared machine. No rate above that was confirmed for 120 s with 64 connections. With 256 per endpoint, on `4da41f7`, 9,000, 10,000 and 11,000 then passed and 12,000 failed
-([figures](../../docs/performance.md#one-machine)); the machine differed too, so the connections' own effect is not isolated. PostgreSQL with a quorum was not measured.
+([figures](../../docs/operations/performance.md#one-machine)); the machine differed too, so the connections' own effect is not isolated. PostgreSQL with a quorum was not measured.
 At 50 steps/s the median query takes 2.1 ms and the median write 3.1 ms; PostgreSQL takes 1.4 and 2.1.
 
 ## Fewer messages
@@ -155,7 +155,7 @@ Against `baseline` in the same way, at 3,000 steps/s: CPU 0.830, 0.827, 0.829, 0
 
 ## Side by side, in one run
 
-[The figures](../../docs/performance.md#one-machine) are from `9c3ed93`. The confirmations in order:
+[The figures](../../docs/operations/performance.md#one-machine) are from `9c3ed93`. The confirmations in order:
 
 | System | Rate: query p99 ms, CPU ms per step |
 |---|---|

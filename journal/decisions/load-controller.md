@@ -26,7 +26,7 @@ A poll cycle does not see a link, a disk or an object store. [`overload.Controll
 
 ## Measurements
 
-[Performance](../../docs/performance.md#overload) has the method and the result. Goodput and recovery meet their targets; the p99 of accepted requests met 150 ms in only two of seven runs.
+[Performance](../../docs/operations/performance.md#overload) has the method and the result. Goodput and recovery meet their targets; the p99 of accepted requests met 150 ms in only two of seven runs.
 A p99 that includes the start of an overload cannot meet it while a burst may wait for 1 s. Below, goodput is in requests/s at 3C, with that p99 in ms, and each figure is one run.
 
 | Change, alone | Without | With | Verdict |

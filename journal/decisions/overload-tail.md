@@ -20,7 +20,7 @@ A third processor also lowered the goodput at 58,000 requests/s from 18,900 to 1
 |---|---|---|---|
 | Those servers: 1 GB, 2,000 views | 1 to 3 s | 70 to 130 ms of CPU time | Half of it |
 | One server on 4 cores: 120,000 collections, 31,000 views, 2 million objects, 2.3 GB, 4,000 steps/s | 12 to 14 s | 240 to 310 ms; p99 per 5 s at most 27 ms | 2 to 3% of it |
-| [Full size](../../docs/performance.md#separate-machines): 9 to 11 GB of views | 50 s | Not recorded | |
+| [Full size](../../docs/operations/performance.md#separate-machines): 9 to 11 GB of views | 50 s | Not recorded | |
 
 An assist scans at least 64 KiB, so thousands of connections finish a small heap's marking themselves, whatever the pacing. Pointer-free or off-heap views were therefore not built.
 
@@ -66,7 +66,7 @@ still open, had a goodput of 4,650 in its first 3 s.
 
 ## Result
 
-[Performance](../../docs/performance.md#overload) has the comparison on an idle machine. There the start of an overload was as slow with 16 cores for HAProxy, so its CPU is not the whole cause.
+[Performance](../../docs/operations/performance.md#overload) has the comparison on an idle machine. There the start of an overload was as slow with 16 cores for HAProxy, so its CPU is not the whole cause.
 
 The comparison of [the background controller](background-controller.md) had 1,800 MiB per server, and a C of 10,600 requests/s:
 

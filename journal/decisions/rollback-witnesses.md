@@ -22,7 +22,7 @@ Only the last was built. The others were rejected by argument.
 | A restart always needs all peers | A power loss after which one node stays down stops the shard |
 | One bit, "ask all peers", in the marker or on the peers | While C is down, a restart of A waits for C |
 | No periodic record: name the witnesses once, and talk only to them | Two followers can commit an entry that their leader has not synced, so the named witness may lack it |
-| **Records that name their witnesses** | Chosen. `internal/multiraft/witness.go` has the rule, and `docs/guarantees.md` its cost |
+| **Records that name their witnesses** | Chosen. `internal/multiraft/witness.go` has the rule, and `docs/guide/guarantees.md` its cost |
 
 The remaining cost follows from the requirements. If A and B may continue with C down and no store, then A and C alone cannot
 tell "A crashed" from "the store failed, A and B continued, A was rolled back". They must wait for B. A timeout would make safety depend on a clock.

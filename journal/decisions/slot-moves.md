@@ -1,6 +1,6 @@
 # Slot moves
 
-A cluster that was founded on three servers had 30 shards for good, and so at most 30 leaders. [resharding.md](../../docs/resharding.md) describes the result.
+A cluster that was founded on three servers had 30 shards for good, and so at most 30 leaders. [resharding.md](../../docs/operations/resharding.md) describes the result.
 The options below were compared by reading the code. Only the chosen ones were built.
 
 | Question | Rejected | Chosen |

@@ -44,7 +44,7 @@ The leader now only confirms the head and the manifest's version. The page comes
 | Query p99 in ms, one figure per alternating run | Before | After |
 |---|---|---|
 | That setup, 14 s from a kill; only the local page and the shorter timeout below, on a busy machine. The last run hit a time limit | 383; 88; 332 | 61; 38 |
-| [Nine servers at the full rate](../../docs/performance.md#cell-size-and-faults), worst 5 s after a kill; `e52e0a3e` against all changes since | 930; 88; 48 | 35; 29; 34 |
+| [Nine servers at the full rate](../../docs/operations/performance.md#cell-size-and-faults), worst 5 s after a kill; `e52e0a3e` against all changes since | 930; 88; 48 | 35; 29; 34 |
 | The same, the 5 s in which stalls began | 57; 65; 50 | 48; 137; 42 |
 
 The run with 930 ms was slow before its kill too, and its machine lacked CPU. Stalls now show for 2 s instead of 3, but one handover took the p99 of a second to 414 ms. Its cause was not found.

@@ -141,5 +141,5 @@ These are single runs of 4 s on a shared machine.
 In `BenchmarkRequest` a small query takes 55 µs with both ends of its socket: 7 µs to parse, 5 µs to render, and about 3 µs for routing,
 authentication and accounting. It runs on its connection's goroutine from the first byte to the last. The two copies of its body were left alone.
 
-`get_or_create` is one read of the tenant's catalog, which a [routed](../../docs/routing.md) request finds on its own machine. It reads the data shard
+`get_or_create` is one read of the tenant's catalog, which a [routed](../../docs/operations/routing.md) request finds on its own machine. It reads the data shard
 only if the node has not cached the collection's dimension. That cache grew from 131,072 to 1,048,576 slots, so that it outlasts the pause between bursts.

@@ -36,7 +36,7 @@ The fields beyond 256 share one list, keyed by a hash of name and value. That re
 
 ## One core or eight
 
-10 million rows, with the method of [the route timings](../../docs/route-timings.md#search-ordering-and-counts), in ms. The later runs also store the largest value of each sparse list, sort strings by a cached prefix, and have the wider signatures.
+10 million rows, with the method of [the route timings](../../docs/operations/route-timings.md#search-ordering-and-counts), in ms. The later runs also store the largest value of each sparse list, sort strings by a cached prefix, and have the wider signatures.
 
 | Case | One core per request, three runs | Up to eight, two runs |
 |---|---|---|

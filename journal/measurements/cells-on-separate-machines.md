@@ -63,7 +63,7 @@ The same step costs less on loopback. No single item can close the gap to 0.4 ms
 ## Run 9
 
 36 servers of 6 cores form 12 cells, with `--wal-bytes 6GiB --disk-cache-bytes 15GiB --deletion-delay 30s --backup-interval 0`. 34 object stores and 16 generators have their own
-machines, and used 2 and 16 cores. The generators [route](../../docs/routing.md) as HAProxy does. No machine was replaced.
+machines, and used 2 and 16 cores. The generators [route](../../docs/operations/routing.md) as HAProxy does. No machine was replaced.
 
 ```sh
 logvec bench --route --scale 0.1 --large-scale 0 --rate 1 --duration 10m --warmup 80s --copies 16 --copy N --state FILE --endpoint ...

@@ -40,6 +40,6 @@ The [flush before a snapshot](../decisions/fast-replacement.md) caused no refusa
 
 ## Overload
 
-The figures of `7834df1` are in [the manual](../../docs/performance.md#overload). Earlier runs of admission per poll cycle, on another machine with a smaller data set and
+The figures of `7834df1` are in [the manual](../../docs/operations/performance.md#overload). Earlier runs of admission per poll cycle, on another machine with a smaller data set and
 a longer overload, were better. Through HAProxy they answered 19,500 to 22,400 requests/s in time, at a p99 of 128, 185 and 148 ms. Directly, and before the longer batches, they answered 17,400 to 17,700,
 at 165, 219 and 196 ms. The cause of the difference was not isolated.

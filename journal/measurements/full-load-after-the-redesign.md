@@ -12,7 +12,7 @@ These questions need the full data set of 600 GB, and therefore the 36 servers o
 
 ## Method
 
-[The manual](../../docs/performance.md#separate-machines) has the layout. Each generator host ran two processes: one for the small and medium collections, and one for the two large ones.
+[The manual](../../docs/operations/performance.md#separate-machines) has the layout. Each generator host ran two processes: one for the small and medium collections, and one for the two large ones.
 One shard's links limit the load of the largest collection, so the other collections could be measured meanwhile, with that load in the role of the bulk loader. Each figure is from one run.
 
 Without logvec, a round trip to two peers had a p99 of 6 to 46 ms at 10 MB/s (median 13), and of 7 to 79 ms at 40 MB/s (median 15). In the ten-minute run the hypervisor withheld 38 of the servers' 288 cores, up to 2.6 from one.

@@ -3,7 +3,7 @@
 ## Problem
 
 Cells had carried the full rate only with [a tenth of the collections, no large one, and 36 cell servers](cells-on-separate-machines.md#run-9). The goal allows 36 machines for cells and pool together.
-The pool needs 12 for its disks, which leaves 24, each with 1.5 times the earlier traffic. The [figures](../../docs/performance.md#separate-machines) miss the goal. This entry has the runs that preceded them,
+The pool needs 12 for its disks, which leaves 24, each with 1.5 times the earlier traffic. The [figures](../../docs/operations/performance.md#separate-machines) miss the goal. This entry has the runs that preceded them,
 and what failed. Each is a single run.
 
 ## Runs in order

@@ -1,7 +1,7 @@
 # The independent check
 
 The check was done by a model that had written none of the system's code. It listed the promises (now
-`docs/guarantees.md`), reviewed the history checker, built `test/chaos`, and fixed what it found. All runs shared 16 cores
+`docs/guide/guarantees.md`), reviewed the history checker, built `test/chaos`, and fixed what it found. All runs shared 16 cores
 with other work, at a load average of 40 to 140.
 
 ## Findings in the system
@@ -90,7 +90,7 @@ fault tests, and repeated the runs. It found no wrong answer, and fixed one wron
 | Two-round search | The distance of one version with the fields of another; a truncated partition | Both rounds read at one offset, and a partition whose whole answer is kept causes a repeat at the full limit |
 | Tombstone expiry | A delayed create after expiry; a restored catalog that is older than a data shard | The shard refuses creations below its finished sequence. A restore advances the catalog's sequence by 2^32 |
 | Cache feed | A read of a range that is being erased | The checksum fails, and the range is fetched again. A mapped file is removed only after its last close |
-| Backups' holds | A blob is deleted early, or never | Holds are replicated state. They do keep deleted bytes beyond `--purge-age`, which `docs/guarantees.md` had omitted |
+| Backups' holds | A blob is deleted early, or never | Holds are replicated state. They do keep deleted bytes beyond `--purge-age`, which `docs/guide/guarantees.md` had omitted |
 | Key cache expiry | A clock step extends a revoked key | The age is monotonic, and counts from when the refresh was sent |
 | Lazy DFA | A wrong match at an assertion or after an overflow | The state includes the previous rune's class, and an overflow falls back. A differential test covers both |
 | Float formatting | A changed embedding | `-float-stride 1` matched `strconv` on all 218 million magnitudes from 2^-21 to 32 |
@@ -131,7 +131,7 @@ The machine was shared, at a load average of 25 to 140. No run failed or was rep
 the read barrier (3 of 349). That run preceded `c55b82f`, and one of its detections of `new_incarnation` was a missing checkpoint,
 which that commit skips after a bit flip. Two later runs of that mutation, which had taken 80 s, were stopped after 75 and 35 s without a result.
 
-These runs do not exercise P6, which rests on the tests named in `docs/guarantees.md` and on the review above.
+These runs do not exercise P6, which rests on the tests named in `docs/guide/guarantees.md` and on the review above.
 
 **Finding 5: a connection that sent nothing for its first minute got `400 malformed HTTP request`.** Go's client logged it as
 an unsolicited response during a failover run. A client that uses a pooled connection at that instant reads it as the

@@ -34,7 +34,7 @@ tools/large/measure.sh load /data/large 20000000
 tools/large/measure.sh query /data/large 400:0.6 400:0:recall   # RATE:FILTERED_SHARE
 ```
 
-These runs predate the pool and the current [scan scheduler](../../docs/search.md). Two query nodes of 6 cores each, top 10 with documents and metadata, filters on one user, and no writes. CPU is that of both nodes, HTTP included.
+These runs predate the pool and the current [scan scheduler](../../docs/internals/search.md). Two query nodes of 6 cores each, top 10 with documents and metadata, filters on one user, and no writes. CPU is that of both nodes, HTTP included.
 Ranges cover three runs of 8 to 15 s. The scan's speed depends on the CPU, so there are two machines:
 
 - **AVX-512:** 12 cores of a Zen 5 VM that ran other work. The generator and all other nodes ran on the same 12 cores.

@@ -2,7 +2,7 @@
 
 The load tests send small writes and top-10 queries. To find what they miss, `tools/routes/time_routes.py` times every
 route on small and large inputs beside Chroma 1.5.9, and exceeds the stated limits. The table and the method are in
-[docs/route-timings.md](../../docs/route-timings.md). All figures are from 14 to 16 cores of a shared AMD EPYC at a load average of 25 to 140.
+[docs/operations/route-timings.md](../../docs/operations/route-timings.md). All figures are from 14 to 16 cores of a shared AMD EPYC at a load average of 25 to 140.
 
 Four changes came of it. Commits 203d575 (before) and 68ff6a6 (after) ran alternately, three times each, on a new
 cluster. Each row below depends mainly on one change.

@@ -1,5 +1,5 @@
 // Package chaos injects faults into real logvec processes under load, and checks the promises in
-// docs/guarantees.md from what clients send and receive. It has only tests, which need Linux.
+// docs/guide/guarantees.md from what clients send and receive. It has only tests, which need Linux.
 //
 // Invariants of the driver:
 //

@@ -13,7 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/tools/history"
 )
 
-// TestGrowthAndShrinkingFailNoRequest follows docs/resharding.md: 3 servers grow to -chaos.growth, and shrink to 6.
+// TestGrowthAndShrinkingFailNoRequest follows docs/operations/resharding.md: 3 servers grow to -chaos.growth, and shrink to 6.
 // With -chaos.previous-binary, that release founds the cluster.
 func TestGrowthAndShrinkingFailNoRequest(t *testing.T) {
 	const foundingServerCount, finalServerCount, shardsPerServer = 3, 6, 4

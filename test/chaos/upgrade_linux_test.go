@@ -66,7 +66,7 @@ func (l *load) requireNoFailedRequest(step string, target *node, probePaths []st
 	}
 }
 
-// TestRollingUpgradeFailsNoRequest follows docs/upgrade.md.
+// TestRollingUpgradeFailsNoRequest follows docs/operations/upgrade.md.
 func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	clients, paths := startPreviousRelease(t)
 	for _, target := range slices.Concat(clients.logNodes, clients.queryNodes, clients.compactors) {

@@ -56,7 +56,7 @@ func TestAlertsDashboardAndManualNameExportedMetrics(t *testing.T) {
 	load.stopLoad()
 
 	seriesPattern, matcherPattern := regexp.MustCompile(`\b((?:logvec|process)_\w+)(\{[^}]*\})?`), regexp.MustCompile(`(\w+)="[^"]*"`)
-	for _, path := range []string{"deploy/prometheus/alerts.yaml", "deploy/grafana/dashboard.json", "docs/monitoring.md"} {
+	for _, path := range []string{"deploy/prometheus/alerts.yaml", "deploy/grafana/dashboard.json", "docs/operations/monitoring.md"} {
 		references := seriesPattern.FindAllStringSubmatch(strings.ReplaceAll(readRepositoryFile(t, path), `\"`, `"`), -1)
 		if len(references) == 0 {
 			t.Errorf("%s names no metric", path)
@@ -202,7 +202,7 @@ func TestNodeIgnoresSIGHUP(t *testing.T) {
 func TestKubernetesRestartsNoPodByItself(t *testing.T) {
 	for _, role := range []string{"log", "query", "compactor"} {
 		if manifest := readRepositoryFile(t, "deploy/kubernetes/"+role+".yaml"); !strings.Contains(manifest, "updateStrategy: {type: OnDelete}") {
-			t.Errorf("role=%s has a rolling update, which ignores the order of docs/upgrade.md", role)
+			t.Errorf("role=%s has a rolling update, which ignores the order of docs/operations/upgrade.md", role)
 		}
 	}
 }

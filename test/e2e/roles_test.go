@@ -16,7 +16,7 @@ import (
 	"github.com/nerola/logvec/internal/node/nodetest"
 )
 
-// TestRolesStartAloneAndLogNodeIsReplaced follows the multi-host guide in docs/deployment.md.
+// TestRolesStartAloneAndLogNodeIsReplaced follows the multi-host guide in docs/operations/deployment.md.
 func TestRolesStartAloneAndLogNodeIsReplaced(t *testing.T) {
 	port, credentialsDirectory := findFreePorts(t), filepath.Join(t.TempDir(), "credentials")
 	formatAddress := func(offset int) string { return fmt.Sprint("127.0.0.1:", port+offset) }

@@ -17,7 +17,7 @@ const (
 	importPrefix    = "github.com/nerola/logvec/internal/"
 )
 
-// layers lists the directories below internal from the bottom up, as docs/architecture.md does from the top down.
+// layers lists the directories below internal from the bottom up, as docs/internals/architecture.md does from the top down.
 var layers = []string{
 	"platform", "model", "storage", "engine", "statemachine", "placement", "log",
 	"state", "backup", "compactor", "query", "gateway", "node", "tools",

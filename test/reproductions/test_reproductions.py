@@ -1,4 +1,4 @@
-"""Show each known issue of the README on real processes."""
+"""Show each known issue on real processes."""
 
 import os
 import re
@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-# The script, with its arguments, for each ID in the README's known issues. The slowest start first.
+# The script, with its arguments, for each ID in the README and docs/known-issues.md. The slowest start first.
 KNOWN_ISSUES = {
     "E16": "search/uncached_flush_holds_inherited_vectors.py",
     "F1": "operations/damaged_segment_blocks_purge_of_other_collections.py",
@@ -89,7 +89,10 @@ def test_promise_holds(script_results, command):
 
 
 def test_every_known_issue_has_a_script():
-    readme = (Path(__file__).parents[2] / "README.md").read_text()
-    assert set(re.findall(r"^\| ([A-Z]\d+) \|", readme, re.MULTILINE)) == set(
+    root = Path(__file__).parents[2]
+    text = "".join(
+        (root / name).read_text() for name in ("README.md", "docs/known-issues.md")
+    )
+    assert set(re.findall(r"^\| ([A-Z]\d+) \|", text, re.MULTILINE)) == set(
         KNOWN_ISSUES
     )

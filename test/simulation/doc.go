@@ -6,5 +6,5 @@
 //
 // A seed does not determine goroutine scheduling, select statements, map iteration or the random numbers
 // of the production code, such as election timeouts and IDs. It repeats a scenario, not an execution, so a
-// failure prints the events and logs of its run. docs/testing.md lists the faults and the checks.
+// failure prints the events and logs of its run. docs/internals/testing.md lists the faults and the checks.
 package simulation

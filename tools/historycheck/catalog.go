@@ -335,7 +335,7 @@ func (c *checker) checkCatalog(all []*Operation) {
 	var history []porcupine.Operation
 	var operations []*Operation
 	for _, o := range all {
-		// docs/replication.md lets reads see the parts of a running deletion in any order.
+		// docs/internals/replication.md lets reads see the parts of a running deletion in any order.
 		isExempt := (!o.isWrite() || (o.Kind == "create_tenant" && o.Status == 409)) && slices.ContainsFunc(deletions, func(times [2]int64) bool { return o.End >= times[0] && o.Start <= times[1] })
 		// Usage sums several shards, and no document promises a snapshot.
 		if !isExempt && (o.Kind != "usage" || o.IsAudit) && (isCatalogResult(o) || (o.isWrite() && o.isIndeterminate())) {

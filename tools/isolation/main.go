@@ -1,5 +1,5 @@
 // Command isolation measures one tenant's latency while another sends expensive requests. Each load gets a new
-// `logvec up` with default settings. docs/tenant-isolation.md has the results.
+// `logvec up` with default settings. docs/operations/tenant-isolation.md has the results.
 package main
 
 import (

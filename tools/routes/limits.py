@@ -1,4 +1,4 @@
-"""Sends requests that exceed the limits in docs/api.md."""
+"""Sends requests that exceed the limits in docs/guide/api.md."""
 
 import argparse
 import copy

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times requests, one at a time. The key is read from LOGVEC_ADMIN_KEY. See docs/route-timings.md.
+"""Times requests, one at a time. The key is read from LOGVEC_ADMIN_KEY. See docs/operations/route-timings.md.
 
 suite   creates a database at each endpoint (logvec or Chroma), and times every route on the same inputs
 bulk    times the collection that `logvec bench bulk` has loaded; it updates and deletes records,

@@ -1,6 +1,6 @@
 package payload
 
-// The limits lie well above what the official clients and agent frameworks send. docs/api.md lists them.
+// The limits lie well above what the official clients and agent frameworks send. docs/guide/api.md lists them.
 const (
 	// MaxBodyBytes holds a batch of MaxBatchBytes in base64.
 	MaxBodyBytes = 192 << 20

@@ -16,7 +16,7 @@
 //     other member has told it what it may have acknowledged (package restart).
 //   - A message is handled only by the node that it is meant for (rpc.FormatTarget).
 //
-// docs/log.md describes the formats and the recovery procedure.
+// docs/internals/log.md describes the formats and the recovery procedure.
 package multiraft
 
 import (

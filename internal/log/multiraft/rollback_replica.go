@@ -118,7 +118,7 @@ func (g rollbackGate) CheckRound(config groupConfig, answers map[string]replicaS
 		r.session.logger.Error(
 			"a replica has followed rolled-back disks, and would erase entries that a majority of the voters has",
 			"group", r.group, "nodes_to_empty", nodesToEmpty, "last_entry", r.getLastEntry(),
-			"remedy", "see docs/rollback.md, Returning to the latest disks")
+			"remedy", "see docs/operations/rollback.md, Returning to the latest disks")
 	}
 	if checker.IsDiverged() && len(nodesToEmpty) == 0 {
 		r.checkCommittedHistory(answers)
@@ -163,7 +163,7 @@ func (r *Replica) markDiverged(otherName string) {
 			"replica has committed entries that its leader lacks, because a majority of the disks has lost data",
 			"group", r.group, "commit_index", r.commitIndex, "other_node", otherName,
 			"remedy", "save a copy of this node's data directory, which may be the only one with those entries; "+
-				"then see docs/rollback.md")
+				"then see docs/operations/rollback.md")
 	}
 }
 

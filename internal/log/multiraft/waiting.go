@@ -36,7 +36,7 @@ const (
 const rollbackRemedy = "a majority of a shard's disks has lost committed writes, or the commit records were deleted; " +
 	"restart the nodes on their latest disks, or restore the cluster from a backup, or run 'logvec cluster accept-loss'; " +
 	"if a node logs that a replica has followed rolled-back disks, or has committed entries that its leader lacks, " +
-	"follow docs/rollback.md, Returning to the latest disks"
+	"follow docs/operations/rollback.md, Returning to the latest disks"
 
 const (
 	// waitReportTicks is the age of an incomplete round from which its replica is reported as waiting.

@@ -24,7 +24,7 @@ const (
 )
 
 // ErrRollbackReported is the result of CheckStoredNotice while a notice lasts.
-var ErrRollbackReported = errors.New("deletions of objects are suspended, because a log node reports a rollback; see docs/rollback.md")
+var ErrRollbackReported = errors.New("deletions of objects are suspended, because a log node reports a rollback; see docs/operations/rollback.md")
 
 func formatNoticeKey(history statemachine.HistoryNumber) string {
 	return formatHistoryKey(history) + ".notice"

@@ -1,5 +1,5 @@
 // Package rollback detects that a majority of a shard's disks has lost committed entries, which is beyond the fault
-// model of Raft and of the restart rule. docs/rollback.md describes the evidence and the operator's steps.
+// model of Raft and of the restart rule. docs/operations/rollback.md describes the evidence and the operator's steps.
 //
 // Detector (one per node) and Checker (one per replica) take events and return decisions, without I/O or a clock.
 // Recorder reads and uploads the commit records.

@@ -1,5 +1,5 @@
 // Package version numbers the changes to replicated commands and stored formats. A binary uses a change only after
-// the cluster has activated its Version (I14). docs/formats.md says how to add one.
+// the cluster has activated its Version (I14). docs/internals/extending.md says how to add one.
 package version
 
 import "github.com/nerola/logvec/internal/platform/errcode"

@@ -20,7 +20,7 @@ const (
 	// Rates follow an increase within riseDuration, and a decrease within decayDuration, so that a pause moves no data.
 	riseDuration, decayDuration = 3 * time.Second, time.Minute
 	// These estimate the CPU time of a read, and of each byte of Demand.MemoryBytes that it scans
-	// (docs/large-collections.md).
+	// (docs/operations/large-collections.md).
 	readSeconds, scannedByteSeconds = 1e-3, 27e-12
 	existenceCheckInterval          = time.Minute
 	// manifestTimeout keeps a shard without a leader from delaying the collections of other shards.

@@ -10,7 +10,7 @@
 //     log node also that it is no copy of a running one (registration.go).
 //  6. Only founders with one configuration create Raft groups on a prefix (founders.go).
 //
-// docs/identity.md lists each refusal with its remedy.
+// docs/operations/identity.md lists each refusal with its remedy.
 package identity
 
 import (

@@ -178,7 +178,7 @@ class Node(Process):
 
 
 class Cluster:
-    """The procedure "Several hosts" of docs/deployment.md, with one port range instead of one host per node."""
+    """The procedure "Several hosts" of docs/operations/deployment.md, with one port range instead of one host per node."""
 
     def __init__(self, directory, port, binary, latency="none", **variables):
         self.directory, self.binary, self.store_port, self.next_port = (

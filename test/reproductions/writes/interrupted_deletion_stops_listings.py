@@ -1,6 +1,6 @@
 """If disks become full during the deletion of a collection, every listing of its database gets 503 until there is space.
 
-Promise: DUR-16 and docs/log.md, "With a full majority, writes get 503 or 504. Reads continue".
+Promise: DUR-16 and docs/internals/log.md, "With a full majority, writes get 503 or 504. Reads continue".
 
 Trigger: each tenant creates and deletes a collection in a loop, while another program fills the disks of two of three log nodes.
 --control omits the deletions. The script runs under `unshare -rm` to mount the disks.

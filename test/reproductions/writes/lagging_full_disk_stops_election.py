@@ -1,6 +1,6 @@
 """A shard has no leader if its election needs a replica that has lagged since its disk became full, so its reads get 503.
 
-Promise: DUR-16 and docs/log.md, "With a full majority, writes get 503 or 504. Reads continue".
+Promise: DUR-16 and docs/internals/log.md, "With a full majority, writes get 503 or 504. Reads continue".
 
 Trigger: another program fills the disk of log-0. Each collection gets a write, which log-0 cannot store. Then the disk of log-1 is filled too, and log-2 is killed.
 --control fills both disks at once, without the writes. The script runs under `unshare -rm` to mount the disks.
