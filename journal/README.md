@@ -15,6 +15,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [A42: an accepted rollback damages the backups of the discarded history](bugs/a42-accepted-rollback-damages-backups.md)
 - Bug: [A query node accepted a revoked key after a rollback](bugs/tenant-cache-after-rollback.md)
 - Bug: [A rolled-back catalog reissued intent sequences](bugs/reissued-intent-sequences.md)
+- Bug: [A reused name revealed an unfinished deletion](bugs/reused-name-reveals-deletion.md)
 - Bug: [Three intermittent tests of the log](bugs/three-intermittent-log-tests.md)
 - Bug: [B9: one faulty log node stopped all backups](bugs/b9-backups-stop-on-one-node.md)
 - Bug: [B32: a backup failed if the previous one expired meanwhile](bugs/b32-backup-base-expires.md)

@@ -102,7 +102,11 @@ func (m *machine) applyCommand(command *statemachine.Command, execute commandFun
 	}
 	arguments.IsQuotaCached = arguments.IsQuotaCached && command.Version >= version.QuotaCopies
 	result := reply{Count: m.finishIntents(arguments.FinishedIntents)}
-	result.setError(execute(&arguments, &result, command))
+	if result.IsDeferred = m.isDeferred(&arguments, command); result.IsDeferred {
+		result.setError(errcode.Errorf(errcode.Fenced, "the command depends on an unfinished deletion or fork"))
+	} else {
+		result.setError(execute(&arguments, &result, command))
+	}
 	for _, blocking := range m.selectRevealedIntents(&arguments, false) {
 		isIncluded := func(listed *intent) bool { return listed == blocking || slices.Contains(listed.Forks, blocking) }
 		if !slices.ContainsFunc(result.Intents, isIncluded) {

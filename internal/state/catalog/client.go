@@ -263,17 +263,21 @@ func (c *Client) proposeCommand(ctx context.Context, kind statemachine.Kind, arg
 	if len(arguments.Collection.Metadata)+len(arguments.Collection.Configuration) > maxSmallMessageBytes {
 		cost = maxLargeReadCount / 2 // A command costs far more than a read, so a tenant sends one at a time.
 	}
-	result, err := c.limitRequest(ctx, arguments.Tenant, cost, func() (reply, error) {
-		arguments.FinishedIntents = c.deferred.takeSequences(shardID)
-		return sendRequest(ctx, statemachine.BindOrderKey(c.log, []byte(arguments.Tenant)), shardID, kind, arguments)
-	})
-	if err != nil {
-		return reply{}, err
+	for {
+		result, err := c.limitRequest(ctx, arguments.Tenant, cost, func() (reply, error) {
+			arguments.FinishedIntents = c.deferred.takeSequences(shardID)
+			return sendRequest(ctx, statemachine.BindOrderKey(c.log, []byte(arguments.Tenant)), shardID, kind, arguments)
+		})
+		if err != nil {
+			return reply{}, err
+		}
+		if err := c.completeIntents(ctx, shardID, result.Intents); err != nil {
+			return reply{}, newIncompleteError(result.ErrorCode == errcode.OK, err)
+		}
+		if !result.IsDeferred {
+			return result, result.getError()
+		}
 	}
-	if err := c.completeIntents(ctx, shardID, result.Intents); err != nil {
-		return reply{}, newIncompleteError(result.ErrorCode == errcode.OK, err)
-	}
-	return result, result.getError()
 }
 
 // sendRead is a linearizable read that completes the intents that its answer depends on.

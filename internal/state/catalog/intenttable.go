@@ -1,5 +1,10 @@
 package catalog
 
+import (
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
 // recordIntent adds an intent for a database, or for one of its entries if target is not nil. The caller may set
 // further fields of the result within the same command.
 func (m *machine) recordIntent(kind intentKind, database *databaseState, target *entry) *intent {
@@ -90,6 +95,18 @@ func (m *machine) selectRevealedIntents(arguments *request, includesAllCollectio
 			unfinished.CollectionName == arguments.OtherName
 		return matchesDatabase && (matchesCollection || includesAllCollections) && !unfinished.IsPurge
 	})
+}
+
+// isDeferred reports that a command must be repeated after the intents that its answer reveals. These commands also
+// change something that is found without the name that they take: another name, a bin entry or a fork count. A request
+// for that would reveal the deletion that freed the name, but would not execute it.
+func (m *machine) isDeferred(arguments *request, command *statemachine.Command) bool {
+	switch command.Kind {
+	case commandUpdateCollection, commandSwapCollections, commandForkCollection, commandRestoreCollection, commandRestoreDatabase:
+		return command.Version >= version.RecycleBin && len(m.selectRevealedIntents(arguments, false)) > 0
+	default:
+		return false
+	}
 }
 
 func (m *machine) selectBlockingIntents(incarnation uint64, isSelected func(*intent) bool) (selected []*intent) {

@@ -180,6 +180,8 @@ type reply struct {
 	NamesByIncarnation map[uint64]string `cbor:"40,keyasint,omitempty"`
 	// SkipTarget belongs to readIntents. If not 0, it asks for commandSkipIntents.
 	SkipTarget intentSequence `cbor:"26,keyasint,omitempty"`
+	// IsDeferred says that the command has changed nothing, and must be repeated after Intents.
+	IsDeferred bool `cbor:"27,keyasint,omitempty"`
 }
 
 func (r *reply) setError(err error) {

@@ -3,13 +3,11 @@ package catalog
 import (
 	"context"
 
-	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// swapCollections returns errcode.Fenced with the unfinished forks of the two collections, which readers find by name.
-func (m *machine) swapCollections(arguments *request, result *reply, _ *statemachine.Command) error {
+func (m *machine) swapCollections(arguments *request, _ *reply, _ *statemachine.Command) error {
 	first, err := m.findEntry(arguments)
 	if err != nil {
 		return err
@@ -20,12 +18,6 @@ func (m *machine) swapCollections(arguments *request, result *reply, _ *statemac
 	}
 	if first.id == second.id {
 		return nil
-	}
-	result.Intents = m.selectBlockingIntents(arguments.Incarnation, func(unfinished *intent) bool {
-		return unfinished.CollectionID == first.id || unfinished.CollectionID == second.id
-	})
-	if len(result.Intents) > 0 {
-		return errcode.Errorf(errcode.Fenced, "a swapped collection is an unfinished fork")
 	}
 	swapped := [...]*entry{first.detachEntry(), second.detachEntry()}
 	m.unlinkEntry(first)
@@ -41,12 +33,8 @@ func (m *machine) swapCollections(arguments *request, result *reply, _ *statemac
 
 // SwapCollections exchanges the names of two collections atomically.
 func (c *Client) SwapCollections(ctx context.Context, owner *tenant.Tenant, database string, names [2]string) error {
-	for {
-		arguments := newRequest(owner, database)
-		arguments.Collection.Name, arguments.OtherName = names[0], names[1]
-		_, err := c.proposeCommand(ctx, commandSwapCollections, arguments)
-		if errcode.GetCode(err) != errcode.Fenced {
-			return err
-		}
-	}
+	arguments := newRequest(owner, database)
+	arguments.Collection.Name, arguments.OtherName = names[0], names[1]
+	_, err := c.proposeCommand(ctx, commandSwapCollections, arguments)
+	return err
 }
