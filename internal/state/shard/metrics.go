@@ -39,8 +39,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Name: "logvec_shard_slots_total", Help: "Hash slots in the moves that this node has finished, by outcome.",
 	}, []string{"outcome"})
 	created.moveSeconds = promauto.With(registerer).NewHistogram(prometheus.HistogramOpts{
-		Name: "logvec_shard_move_seconds", Help: "Duration of a slot move, which bounds the wait of its writes.",
-		Buckets: []float64{0.01, 0.025, 0.05, 0.1, 0.25, 1},
+		Name: "logvec_shard_move_seconds", Help: "Time for which a slot move, also an aborted one, has refused writes.",
+		Buckets: []float64{0.01, 0.025, 0.05, 0.075, 0.1, 0.25, 1},
 	})
 	return created
 }

@@ -385,7 +385,7 @@ func TestAbortedMoveResumesWritesAndRefusesDelayedCopy(t *testing.T) {
 		_, err := f.client.OrderMove(f.Context(), source, f.makeOrder(reference.ID, target))
 		f.expectCode(err, errcode.OK)
 		install, startTime := <-delayedInstalls, time.Now()
-		if f.appendRecords(reference, 1); time.Since(startTime) > 2*installTimeout || f.findOwner(reference.ID) != source {
+		if f.appendRecords(reference, 1); time.Since(startTime) > 2*minInstallTimeout || f.findOwner(reference.ID) != source {
 			f.Fatalf("the write waited for %s, and has the owner %d", time.Since(startTime), f.findOwner(reference.ID))
 		}
 		_, err = install()
@@ -400,7 +400,7 @@ func TestSlotWithLargeTailIsFlushedBeforeItsMove(t *testing.T) {
 		f.expectCode(err, errcode.OK)
 		source, order := f.findOwner(reference.ID), f.makeOrder(reference.ID, f.getNextShard(reference.ID))
 		_, err = f.client.OrderMove(f.Context(), source, order)
-		plan, planErr := f.client.PlanMove(f.Context(), source)
+		plan, planErr := f.client.PlanMove(f.Context(), source, maxMoveTailBytes)
 		if f.expectCode(cmp.Or(err, planErr), errcode.OK); plan.Next != nil {
 			f.Fatalf("plan=%+v moves a tail above %d bytes", plan.Next, maxMoveTailBytes)
 		}

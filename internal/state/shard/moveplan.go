@@ -17,8 +17,10 @@ const (
 	// A move takes further slots up to targetMoveBytes, and to targetMoveCollections, which change their query node.
 	targetMoveBytes       = 512 << 10
 	targetMoveCollections = 256
-	// A slot with more than maxMoveTailBytes is flushed first. Under a bulk load it waits until that ends.
+	// A slot whose tails exceed the mover's limit is flushed first. After maxFlushWait it moves with up to
+	// maxMoveTailBytes. Under a bulk load it waits until that ends.
 	maxMoveTailBytes = 2 << 20
+	maxFlushWait     = statemachine.Time(5 * time.Second)
 	// maxJobWait is how long a slot waits for the drains and merges of its large collections, which a move cancels.
 	maxJobWait = statemachine.Time(30 * time.Second)
 
@@ -71,7 +73,7 @@ func (m *Machine) readSlots(poll shardproto.SlotPoll, query *statemachine.Query)
 	return status, nil
 }
 
-func (m *Machine) planMove(_ shardproto.Empty, query *statemachine.Query) (shardproto.MovePlan, error) {
+func (m *Machine) planMove(request shardproto.MovePlanRequest, query *statemachine.Query) (shardproto.MovePlan, error) {
 	plan, o := m.slots.GetMovePlan(), &m.moveOrder
 	plan.Borrowers = m.blobs.ListBorrowers()
 	// A shard that may have lost entries must not repeat their sequences and epochs.
@@ -90,7 +92,7 @@ func (m *Machine) planMove(_ shardproto.Empty, query *statemachine.Query) (shard
 			continue
 		}
 		next := o.order
-		next.Slots, plan.ByteCount = m.selectMovableSlotsLocked(run.GetRange(), table.GetAllSlots().GetLength(), query.Time)
+		next.Slots, plan.ByteCount = m.selectMovableSlotsLocked(run.GetRange(), table.GetAllSlots().GetLength(), request.MaxBytes, query.Time)
 		if plan.HasOrder = true; next.Slots.GetLength() > 0 {
 			plan.Next = &next
 		}
@@ -123,14 +125,14 @@ func (m *Machine) measureSlot(slot collection.HashSlot, slotCount int) (load slo
 // selectMovableSlotsLocked returns the last slots of candidates that fit into one move. That is none while the last
 // one waits for a flush or a merge.
 func (m *Machine) selectMovableSlotsLocked(
-	candidates slottable.Range, slotCount int, now statemachine.Time,
+	candidates slottable.Range, slotCount, maxBytes int, now statemachine.Time,
 ) (_ slottable.Range, byteCount int) {
 	o, selected := &m.moveOrder, slottable.Range{Start: candidates.End - 1, End: candidates.End}
 	if o.waitStartTime == nil || o.waitingSlot != selected.Start {
 		o.waitStartTime, o.waitingSlot = &now, selected.Start
 	}
 	load, waitTime := m.measureSlot(selected.Start, slotCount), now-*o.waitStartTime
-	if load.tailBytes > maxMoveTailBytes {
+	if load.tailBytes > maxMoveTailBytes || load.tailBytes > maxBytes && waitTime < maxFlushWait {
 		o.flushIndex = load.lastTailIndex + 1
 		return slottable.Range{}, 0
 	}
@@ -138,10 +140,11 @@ func (m *Machine) selectMovableSlotsLocked(
 		return slottable.Range{}, 0
 	}
 	byteCount, collectionCount := load.stateBytes+load.tailBytes, load.collectionCount
+	maxBytes = min(maxBytes, targetMoveBytes)
 	for ; selected.Start > candidates.Start; selected.Start-- {
 		load = m.measureSlot(selected.Start-1, slotCount)
 		slotBytes := load.stateBytes + load.tailBytes
-		if byteCount+slotBytes > targetMoveBytes || collectionCount+load.collectionCount > targetMoveCollections || load.hasLargeJob {
+		if byteCount+slotBytes > maxBytes || collectionCount+load.collectionCount > targetMoveCollections || load.hasLargeJob {
 			break
 		}
 		byteCount, collectionCount = byteCount+slotBytes, collectionCount+load.collectionCount

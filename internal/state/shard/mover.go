@@ -15,10 +15,6 @@ import (
 )
 
 const (
-	// installTimeout is how long the writes of frozen slots wait for a target that does not answer. It doubles after
-	// each abort up to maxInstallTimeout, so that a move also succeeds on a slow link.
-	installTimeout    = 250 * time.Millisecond
-	maxInstallTimeout = 4 * time.Second
 	// movePauseFactor leaves a source idle for that many times the duration of each move, so load slows the moves.
 	movePauseFactor = 4
 	minMovePause    = 20 * time.Millisecond
@@ -32,19 +28,19 @@ const (
 
 // mover executes the moves of a shard while this node leads it, and ends the grants that are no longer needed.
 type mover struct {
-	shardID        statemachine.ShardID
-	shards         *shardclient.Client
-	metrics        *metrics
-	flow           *overload.Flow
-	onStep         func(policy.MoveStep)
-	grantInterval  time.Duration
-	nextGrantTime  time.Time
-	installTimeout time.Duration
+	shardID       statemachine.ShardID
+	shards        *shardclient.Client
+	metrics       *metrics
+	flow          *overload.Flow
+	onStep        func(policy.MoveStep)
+	grantInterval time.Duration
+	nextGrantTime time.Time
+	limits        moveLimits
 }
 
 func newMover(shardID statemachine.ShardID, client statemachine.Client, config *policy.Config, metrics *metrics) *mover {
 	return &mover{
-		shardID: shardID, shards: shardclient.NewClient(client), metrics: metrics, installTimeout: installTimeout,
+		shardID: shardID, shards: shardclient.NewClient(client), metrics: metrics, limits: newMoveLimits(),
 		flow:   config.MoveFlow,
 		onStep: config.OnMoveStep, grantInterval: min(max(config.PurgeAge/grantIntervalDivisor, minGrantInterval), maxGrantInterval),
 	}
@@ -53,14 +49,14 @@ func newMover(shardID statemachine.ShardID, client statemachine.Client, config *
 // runMoves returns when the shard has neither a move nor an order, or ctx ends.
 func (m *mover) runMoves(ctx context.Context) {
 	for {
-		plan, err := m.shards.PlanMove(ctx, m.shardID)
+		plan, err := m.shards.PlanMove(ctx, m.shardID, m.limits.maxBytes)
 		if err != nil {
 			return // The next maintenance poll starts again.
 		}
 		delay := moveRetryDelay
 		switch {
 		case plan.Move != nil:
-			_ = m.finishMove(ctx, *plan.Move, plan.FoundingShardCount, false) // The next plan repeats it.
+			_, _ = m.finishMove(ctx, *plan.Move, plan.FoundingShardCount, false) // The next plan repeats it.
 		case plan.Next != nil:
 			// The wait precedes the freeze, because no write may wait for background work.
 			_ = m.flow.AcquireBytesWithin(ctx, plan.ByteCount, maxMovePause) // It fails only if ctx has ended.
@@ -83,7 +79,7 @@ func (m *mover) executeMove(ctx context.Context, order shardproto.MoveOrder) tim
 		return 5 * moveRetryDelay
 	}
 	// The preparation may have taken long enough for the tails to grow, or for the order to end.
-	plan, err := m.shards.PlanMove(ctx, m.shardID)
+	plan, err := m.shards.PlanMove(ctx, m.shardID, m.limits.maxBytes)
 	if err != nil || plan.Next == nil || plan.Next.Target != order.Target || plan.Next.Slots.End != order.Slots.End {
 		return moveRetryDelay
 	}
@@ -92,31 +88,46 @@ func (m *mover) executeMove(ctx context.Context, order shardproto.MoveOrder) tim
 	if err != nil {
 		return minMovePause
 	}
+	freezeTime := time.Now()
 	m.reportStep(policy.MoveStepFrozen)
-	installContext, cancel := context.WithTimeout(ctx, m.installTimeout)
-	request := shardproto.TransferRequest{Sequence: move.Sequence, Target: target}
-	isInstalled := m.shards.CopySlots(installContext, m.shardID, order.Target, &request) == nil
-	cancel()
+	installDuration, err := m.installCopy(ctx, order.Target, &shardproto.TransferRequest{Sequence: move.Sequence, Target: target})
+	isInstalled := err == nil
 	m.reportStep(policy.MoveStepInstalled)
-	if m.finishMove(ctx, move, order.FoundingShardCount, isInstalled) != nil {
+	resumeTime, err := m.finishMove(ctx, move, order.FoundingShardCount, isInstalled)
+	if err != nil {
 		return 0
 	}
-	m.installTimeout = min(2*m.installTimeout, maxInstallTimeout)
+	m.metrics.moveSeconds.Observe(resumeTime.Sub(freezeTime).Seconds())
 	if isInstalled {
-		m.installTimeout = min(max(installTimeout, 2*time.Since(startTime)), maxInstallTimeout)
-		m.metrics.moveSeconds.Observe(time.Since(startTime).Seconds())
+		m.limits.recordSuccess(plan.ByteCount, installDuration)
+	} else {
+		m.limits.recordAbort(plan.ByteCount)
 	}
 	return min(max(movePauseFactor*time.Since(startTime), minMovePause), maxMovePause)
 }
 
-// finishMove takes steps 3 to 5.
-func (m *mover) finishMove(ctx context.Context, move shardproto.Move, foundingShardCount int, isInstalled bool) (err error) {
+// installCopy takes step 2. The timeout is no deadline of the command, because the client's estimate of the target's
+// clock can be off by more than that. A late copy is harmless: step 4 discards or fences it.
+func (m *mover) installCopy(ctx context.Context, target statemachine.ShardID, request *shardproto.TransferRequest) (time.Duration, error) {
+	ctx, cancel := context.WithCancel(statemachine.AllowReordering(ctx))
+	defer cancel()
+	defer time.AfterFunc(m.limits.installTimeout, cancel).Stop()
+	startTime := time.Now()
+	err := m.shards.CopySlots(ctx, m.shardID, target, request)
+	return time.Since(startTime), err
+}
+
+// finishMove takes steps 3 to 5, and returns the time from which the source or the target has accepted writes again.
+func (m *mover) finishMove(
+	ctx context.Context, move shardproto.Move, foundingShardCount int, isInstalled bool,
+) (resumeTime time.Time, err error) {
 	if move.Phase == shardproto.PhaseFrozen {
 		move, err = m.shards.DecideMove(ctx, m.shardID, shardproto.Decision{Sequence: move.Sequence, IsInstalled: isInstalled})
 		if err != nil {
-			return err
+			return resumeTime, err
 		}
 	}
+	resumeTime = time.Now()
 	m.reportStep(policy.MoveStepDecided)
 	assignment := shardproto.Assignment{
 		DecidedSequences:   map[statemachine.ShardID]shardproto.MoveSequence{m.shardID: move.Sequence},
@@ -127,11 +138,14 @@ func (m *mover) finishMove(ctx context.Context, move shardproto.Move, foundingSh
 		assignment.Runs, outcome = []slottable.Run{move.Run}, "moved"
 	}
 	if err := m.shards.AssignSlots(ctx, move.Run.Owner, assignment); err != nil {
-		return err
+		return resumeTime, err
+	}
+	if move.Phase == shardproto.PhaseReleased {
+		resumeTime = time.Now()
 	}
 	m.reportStep(policy.MoveStepAssigned)
 	m.metrics.slotCounts.WithLabelValues(outcome).Add(float64(move.Run.GetRange().GetLength()))
-	return m.shards.FinishMove(ctx, m.shardID, move.Sequence)
+	return resumeTime, m.shards.FinishMove(ctx, m.shardID, move.Sequence)
 }
 
 func (m *mover) reportStep(step policy.MoveStep) {

@@ -41,8 +41,11 @@ func (h *hashIndex) removeCollection(c *Collection) {
 
 func (t *collectionTable) buildHashIndex() {
 	t.byHash.buckets = map[collection.HashSlot][]Slot{}
-	for index := range t.byID.IterateValues() {
-		t.byHash.addCollection(t.getSlot(index).ID, index)
+	// The writes of a move may wait for this, so it reads the chunks in order.
+	for index := Slot(1); index < t.slotCount; index++ {
+		if c := t.getSlot(index); c.table != nil {
+			t.byHash.addCollection(c.ID, index)
+		}
 	}
 }
 

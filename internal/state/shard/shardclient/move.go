@@ -35,8 +35,9 @@ func (c *Client) SampleSlotLoads(
 }
 
 // PlanMove returns the next step of source. Package slots describes the steps that the other methods take.
-func (c *Client) PlanMove(ctx context.Context, source statemachine.ShardID) (shardproto.MovePlan, error) {
-	return shardproto.CallControl[shardproto.MovePlan](ctx, c.log.ReadHint, source, shardproto.ReadMovePlan, shardproto.Empty{})
+func (c *Client) PlanMove(ctx context.Context, source statemachine.ShardID, maxBytes int) (shardproto.MovePlan, error) {
+	request := shardproto.MovePlanRequest{MaxBytes: maxBytes}
+	return shardproto.CallControl[shardproto.MovePlan](ctx, c.log.ReadHint, source, shardproto.ReadMovePlan, request)
 }
 
 // PrepareTarget checks that the target of order can receive its slots. It gives it the deleted databases and the

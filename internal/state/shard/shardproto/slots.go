@@ -26,7 +26,7 @@ const (
 // The reads of a slot move.
 const (
 	ReadSlots          statemachine.Kind = iota + 70 // SlotPoll -> SlotStatus
-	ReadMovePlan                                     // Empty -> MovePlan
+	ReadMovePlan                                     // MovePlanRequest -> MovePlan
 	ReadSlotTransfer                                 // TransferRequest -> EncodeTransfer and the tails
 	ReadDatabaseMarks                                // DatabaseDigest -> DatabaseMarks
 	ReadTargetStatus                                 // MoveOrder -> TargetStatus
@@ -117,6 +117,12 @@ type SlotStatus struct {
 // HasLostMove reports whether a move of an earlier history is not running in its source. s may be nil.
 func (s *SlotStatus) HasLostMove(sequence MoveSequence) bool {
 	return s != nil && slottable.Epoch(sequence).GetHistory() < s.History && (s.Move == nil || s.Move.Sequence != sequence)
+}
+
+// MovePlanRequest is the request of ReadMovePlan.
+type MovePlanRequest struct {
+	// MaxBytes limits the copy of a move. One slot may exceed it by its manifests, or by a tail that a flush does not shorten.
+	MaxBytes int
 }
 
 // MovePlan is the next step of a shard's leader.
