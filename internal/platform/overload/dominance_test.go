@@ -10,11 +10,13 @@ import (
 	"time"
 )
 
-// runSlowClients runs one closed-loop client per tenant, whose requests take 100 ms, and counts those in progress.
-func runSlowClients(t *testing.T, s *Scheduler, clientCount int) (inProgressCount *atomic.Int64, stop func()) {
+// runSlowClients runs closed-loop clients whose requests take 100 ms, and counts those in progress.
+func runSlowClients(
+	t *testing.T, s *Scheduler, clientCount int, getTenant func(clientIndex int) string,
+) (inProgressCount *atomic.Int64, stop func()) {
 	inProgressCount = new(atomic.Int64)
 	return inProgressCount, runWorkers(t, clientCount, func(ctx context.Context, clientIndex int) {
-		request, err := s.AdmitRequest(ctx, formatTenant(clientIndex))
+		request, err := s.AdmitRequest(ctx, getTenant(clientIndex))
 		if err == nil {
 			inProgressCount.Add(1)
 			time.Sleep(100 * time.Millisecond)
@@ -50,6 +52,23 @@ func runOpenLoop(t *testing.T, s *Scheduler, requestsPerMillisecond int) (counts
 	}
 }
 
+func TestDominantTenantIsLimitedWithinABurstBesideAnIdleTenant(t *testing.T) {
+	runWithScheduler(t, saturatedConfig, func(t *testing.T, s *Scheduler) {
+		measureBurstDelay(t, s, "other", 1)
+		inProgressCount, stop := runSlowClients(t, s, 2000, func(int) string { return "dominant" })
+		defer stop()
+		time.Sleep(300 * time.Millisecond)
+		synctest.Wait()
+		if count := inProgressCount.Load(); count != 48 {
+			t.Errorf("in_progress_count=%d, expected 48", count)
+		}
+		time.Sleep(sharingTimeout)
+		if count := inProgressCount.Load(); count < 150 {
+			t.Errorf("in_progress_count=%d without the other tenant, expected at least 150", count)
+		}
+	})
+}
+
 func TestExcessIsLimitedWithinItsFirstSecondBesideAnIdleTenant(t *testing.T) {
 	runWithScheduler(t, saturatedConfig, func(t *testing.T, s *Scheduler) {
 		measureBurstDelay(t, s, "other", 1)
@@ -69,7 +88,7 @@ func TestExcessIsLimitedWithinItsFirstSecondBesideAnIdleTenant(t *testing.T) {
 
 func TestBurstOfALargeTenantBelowCapacityDrains(t *testing.T) {
 	runWithScheduler(t, saturatedConfig, func(t *testing.T, s *Scheduler) {
-		_, stopOther := runSlowClients(t, s, 1)
+		_, stopOther := runSlowClients(t, s, 1, formatTenant)
 		defer stopOther()
 		counts, stop := runOpenLoop(t, s, 1)
 		defer stop()
@@ -86,7 +105,7 @@ func TestDominantTenantYieldsToWaitingTenants(t *testing.T) {
 	runWithScheduler(t, saturatedConfig, func(t *testing.T, s *Scheduler) {
 		counts, stopDominant := runOpenLoop(t, s, 20)
 		defer stopDominant()
-		_, stopOthers := runSlowClients(t, s, 1200)
+		_, stopOthers := runSlowClients(t, s, 1200, formatTenant)
 		defer stopOthers()
 		time.Sleep(500 * time.Millisecond)
 		if count := counts[0].Load(); count > 4 {

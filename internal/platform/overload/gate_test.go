@@ -328,7 +328,7 @@ func TestSlowLogDoesNotReduceTheBudgetOfIdleProcessors(t *testing.T) {
 	config := saturatedConfig
 	config.AreProcessorsIdle = func() bool { return true }
 	runWithScheduler(t, config, func(t *testing.T, s *Scheduler) {
-		inProgressCount, stop := runSlowClients(t, s, 2000)
+		inProgressCount, stop := runSlowClients(t, s, 2000, formatTenant)
 		defer stop()
 		time.Sleep(2 * time.Second)
 		if count := inProgressCount.Load(); count < 900 {
