@@ -279,7 +279,8 @@ Each file records one design decision, bug or measurement, with the options that
 ## Tenants and overload
 
 - Decision: [Limits that span nodes: keys, request rate and connections](decisions/tenant-limits.md)
-- [Scopes of API keys](decisions/key-scopes.md)
+- Decision: [Scopes of API keys](decisions/key-scopes.md)
+- Decision: [Finding the top tenants](decisions/top-tenants.md)
 - Decision: [Charging work to the tenant that causes it](decisions/tenant-scheduling.md)
 - Decision: [One controller for admission and background work](decisions/load-controller.md)
 - Decision: [The tail near and above capacity](decisions/overload-tail.md)

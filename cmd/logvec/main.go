@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 		newClusterCommand(),
 		newTenantCommand(),
 		newKeyCommand(),
+		newTopCommand(),
 		newImportCommand(),
 		newExportCommand(),
 		newBackupCommand(),

@@ -108,6 +108,7 @@ func (g *Gateway) handleExchange(e *exchange) {
 	g.finishProcessing(e)
 	duration := time.Since(startTime)
 	e.route.metrics.observeResponse(e.status, duration)
+	g.accountExchange(e, duration)
 	g.logExchange(e, duration, err)
 }
 

@@ -79,6 +79,8 @@ type Gateway struct {
 	buffers    bufferPools
 	schemas    schemaCache
 	server     server
+
+	slowLogLimiter *rate.Limiter
 }
 
 // New returns a Gateway that is ready for Serve.
@@ -98,6 +100,8 @@ func New(config Config) (*Gateway, error) {
 		scheduler:    config.Queries.GetScheduler(),
 		unknownRoute: route{name: "unknown"},
 		logLimiter:   rate.NewLimiter(maxLogsPerSecond, maxLogsPerSecond),
+
+		slowLogLimiter: rate.NewLimiter(maxSlowLogsPerSecond, slowLogBurst),
 	}
 	config.Catalog.SetScheduler(g.scheduler)
 	g.server.initialize(g)

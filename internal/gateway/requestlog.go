@@ -33,10 +33,15 @@ func (g *Gateway) logExchange(e *exchange, duration time.Duration, err error) {
 	if err != nil && (e.status < http.StatusInternalServerError || e.status == http.StatusNotImplemented) {
 		err = errRequestRefused
 	}
-	g.config.Logger.LogAttrs(context.Background(), level, "request",
+	g.config.Logger.LogAttrs(context.Background(), level, "request", append(g.describeExchange(e, duration), slog.Any("error", err))...)
+}
+
+func (g *Gateway) describeExchange(e *exchange, duration time.Duration) []slog.Attr {
+	return []slog.Attr{
 		slog.String("request_id", string(e.requestID[:])), slog.String("route", e.route.name),
 		slog.String("path", g.formatLoggedPath(e)),
-		slog.String("key_id", e.principal.KeyID), slog.Int("status", e.status), slog.Duration("duration", duration), slog.Any("error", err))
+		slog.String("key_id", e.principal.KeyID), slog.Int("status", e.status), slog.Duration("duration", duration),
+	}
 }
 
 // keyIDPattern excludes a secret that a client sent instead of its ID.

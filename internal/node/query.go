@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/nerola/logvec/internal/placement/routetable"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query"
+	"github.com/nerola/logvec/internal/query/accounting"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -85,6 +87,7 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	service := query.NewService(settings)
 	startedService.Store(service)
 	node.addClose(service.Close)
+	service.GetRecorder().RegisterHandler(server)
 	server.Serve(listener)
 	node.addClose(server.Close)
 
@@ -115,6 +118,10 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 		NodeName: config.Name, GetClusterStatus: membership.NewClient(client).GetStatus,
 		GetShardCount:      func() int { return max(client.GetShardCount(), member.GetMap().GetShardCount()) },
 		GetShardStatistics: shards.GetStatistics,
+		FetchTopReport: func(ctx context.Context) accounting.Report {
+			current := member.GetMap()
+			return accounting.FetchReport(ctx, config.Network, slices.Concat(current.QueryNodes, current.PoolNodes))
+		},
 	})
 	// Leaving comes first in a shutdown, so that peers stop routing here while the gateway drains.
 	node.addLeave(member, config.Logger)

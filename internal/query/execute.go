@@ -12,6 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/query/accounting"
 	"github.com/nerola/logvec/internal/query/poolagent"
 	"github.com/nerola/logvec/internal/query/prefetch"
 	"github.com/nerola/logvec/internal/query/routing"
@@ -46,6 +47,7 @@ type executor struct {
 	earlierTableLimiter, excerptLimiter *overload.Limiter
 	searchWorkerSlots                   *semaphore.Weighted
 	recall                              recallSampler
+	recorder                            accounting.Recorder
 	distances                           distanceHistory
 	metrics                             *metrics
 }

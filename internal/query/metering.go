@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/query/accounting"
 	"github.com/nerola/logvec/internal/query/plan"
 )
 
@@ -38,6 +39,9 @@ const (
 
 // GetScheduler returns the accounting of this node's requests.
 func (s *Service) GetScheduler() *overload.Scheduler { return s.scheduler }
+
+// GetRecorder returns the recent costs of this node's tenants and collections.
+func (s *Service) GetRecorder() *accounting.Recorder { return &s.executor.recorder }
 
 // readWithReservation calls read, which runs op. If another node has a large result, that node only reports its size.
 // read is then called again once the request has reserved the memory. op.expectedBytes avoids that repetition.
@@ -81,7 +85,9 @@ func (e *executor) admitAndExecuteOperation(ctx context.Context, op *operation) 
 		return answer{}, err
 	}
 	defer request.Close()
-	return e.executeOperation(request.AttachTo(ctx), op)
+	answered, err := e.executeOperation(request.AttachTo(ctx), op)
+	e.recorder.RecordForwardedWork(op.key.Collection, request.GetCPUTime())
+	return answered, err
 }
 
 // meteredRead charges the CPU time and the memory of one read of tables.

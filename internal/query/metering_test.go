@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,4 +40,18 @@ func TestForwardedReadIsRepeatedOnlyIfItsDeadlineAllows(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOwnerRecordsTheCPUTimeOfForwardedReads(t *testing.T) {
+	runClusterTest(t, clusterOptions{nodeCount: 2}, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createCollection("tenant", 1)
+		model.insertRows(10)
+		owner, other := cluster.findOwner(model)
+		request := GetRequest{Collection: model.reference, Limit: 1}
+		request.IDs = slices.Repeat([][]byte{[]byte("missing")}, 1000)
+		requireNoError(t, other.Get(t.Context(), &request, new(Result)))
+		if rows := owner.GetRecorder().CreateReport().Collections; len(rows) != 1 || rows[0].CPUTime == 0 || rows[0].RequestCount != 0 {
+			t.Errorf("rows=%+v, expected one with CPU time and no request", rows)
+		}
+	})
 }

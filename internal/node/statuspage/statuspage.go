@@ -18,11 +18,15 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/query/accounting"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // readTimeout exceeds a leader change, and is below the page's refresh interval.
 const readTimeout = 2 * time.Second
+
+// topRowCount is the number of tenants and of collections for each accounting.Ranking.
+const topRowCount = 5
 
 //go:embed page.html
 var pageText string
@@ -34,6 +38,7 @@ type Config struct {
 	GetClusterStatus   func(context.Context) (*membership.Status, error)
 	GetShardCount      func() int
 	GetShardStatistics func(context.Context, statemachine.ShardID) (map[string]float64, error)
+	FetchTopReport     func(context.Context) accounting.Report
 }
 
 type page struct {
@@ -44,6 +49,7 @@ type page struct {
 	Problems            []string
 	NodesByRole         map[string][]membership.NodeStatus
 	Shards              []shardRow
+	Top                 accounting.Report
 }
 
 type shardRow struct {
@@ -82,6 +88,7 @@ func (c *Config) collectPage(ctx context.Context) page {
 		collected.Shards[shard].Shard = shard
 		readers.Go(func() { collected.Shards[shard].Statistics, shardErrors[shard] = c.GetShardStatistics(ctx, shard) })
 	}
+	readers.Go(func() { collected.Top = c.FetchTopReport(ctx).SelectTop(topRowCount, accounting.Rankings...) })
 	readers.Wait()
 	if status != nil {
 		collected.Version, collected.Resharding = status.DescribeVersion(), status.DescribeResharding()

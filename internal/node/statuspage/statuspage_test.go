@@ -12,6 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/query/accounting"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -21,6 +22,10 @@ func requirePage(t *testing.T, status *membership.Status, statusErr error, expec
 	NewHandler(Config{
 		NodeName: "<i>", GetShardCount: func() int { return 2 },
 		GetClusterStatus: func(context.Context) (*membership.Status, error) { return status, statusErr },
+		FetchTopReport: func(context.Context) accounting.Report {
+			rows := []accounting.Row{{Target: accounting.Target{Tenant: "refused<i>", Database: "<i>"}, Totals: accounting.Totals{RefusalCount: 1}}}
+			return accounting.Report{Tenants: rows, Collections: rows, MissingNodes: []string{"silent<i>"}}
+		},
 		GetShardStatistics: func(_ context.Context, shard statemachine.ShardID) (map[string]float64, error) {
 			if shard == 2 {
 				return nil, errors.New("no leader <i>")
@@ -29,7 +34,8 @@ func requirePage(t *testing.T, status *membership.Status, statusErr error, expec
 		},
 	}).ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
 	body := recorder.Body.String()
-	for _, part := range append(expectedParts, "1.5 MiB", "1m1.5s", "Shard 2 did not answer: no leader &lt;i&gt;", "</html>") {
+	for _, part := range append(expectedParts, "1.5 MiB", "1m1.5s", "Shard 2 did not answer: no leader &lt;i&gt;", "</html>",
+		"refused&lt;i&gt;", "did not report: silent&lt;i&gt;") {
 		if !strings.Contains(body, part) || strings.Contains(body, "<i>") {
 			t.Fatalf("expected %q and no <i> element in:\n%s", part, body)
 		}

@@ -46,6 +46,8 @@ type Meter struct {
 	sequence int64
 	slotTime time.Time
 	usedTime time.Duration
+	// unreportedTime is the time in slots that Stop has not yet added to the Request.
+	unreportedTime time.Duration
 }
 
 type meterKey struct{}
@@ -156,6 +158,7 @@ func (m *Meter) WaitForDelegatedWork(ctx context.Context, done <-chan struct{}) 
 func (m *Meter) AddDelegatedTime(duration time.Duration) {
 	if m != nil {
 		m.delegatedTime += duration
+		GetRequest(m.Context).addCPUTime(duration)
 	}
 }
 
@@ -186,9 +189,12 @@ func (m *Meter) Stop() {
 	if m.owner == nil {
 		return
 	}
+	request := GetRequest(m.Context)
 	m.pool.mutex.Lock()
 	defer m.pool.mutex.Unlock()
 	m.returnSlotLocked()
+	request.addCPUTime(m.unreportedTime)
+	m.unreportedTime = 0
 	m.pool.closeAccountLocked(m.owner)
 	m.owner = nil
 	m.pool.meterCount.Add(-1)
@@ -254,6 +260,7 @@ func (m *Meter) returnSlotLocked() {
 	if m.hasSlot.Swap(false) {
 		usedTime := max(quantum, time.Since(m.slotTime))
 		m.usedTime += usedTime
+		m.unreportedTime += usedTime
 		m.pool.returnSlotLocked(m.owner, usedTime)
 	}
 }

@@ -2,6 +2,7 @@ package overload
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +15,8 @@ type Request struct {
 	// admitted is nil after FinishProcessing.
 	admitted *account
 	memory   reservation
+	// cpuTime is a time.Duration.
+	cpuTime atomic.Int64
 }
 
 type requestKey struct{}
@@ -66,6 +69,20 @@ func (r *Request) Value(key any) any {
 
 // IsForwarded reports whether r comes from AdmitForwardedRequest.
 func (r *Request) IsForwarded() bool { return r != nil && r.memory.isForwarded }
+
+// GetCPUTime returns the time that the request's stopped Meters held a slot or delegated. It omits computations below one quantum.
+func (r *Request) GetCPUTime() time.Duration {
+	if r == nil {
+		return 0
+	}
+	return time.Duration(r.cpuTime.Load())
+}
+
+func (r *Request) addCPUTime(duration time.Duration) {
+	if r != nil {
+		r.cpuTime.Add(int64(duration))
+	}
+}
 
 // ReserveMemory waits, within ctx, until the request may allocate sizeBytes more. It is safe for concurrent use.
 func (r *Request) ReserveMemory(ctx context.Context, sizeBytes int) error {
