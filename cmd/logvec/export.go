@@ -18,7 +18,6 @@ import (
 	"github.com/nerola/logvec/internal/platform/atomicfile"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/tenant"
-	"github.com/nerola/logvec/internal/storage/blobcache"
 	"github.com/nerola/logvec/internal/tools/transfer"
 )
 
@@ -121,26 +120,17 @@ func runWithSnapshot(ctx context.Context, cluster backup.Cluster, target *transf
 	if err != nil {
 		return err
 	}
-	directory, err := os.MkdirTemp("", "logvec-export-")
-	if err != nil {
-		return err
-	}
-	defer func() { _ = os.RemoveAll(directory) }()
-	// The segments of the snapshot stay open, so nothing could be evicted.
-	cache, err := blobcache.Open(blobcache.Config{Directory: directory, CapacityBytes: 1 << 50, Store: cluster.Store})
-	if err != nil {
-		return err
-	}
-	defer func() { _ = cache.Close() }() // It is disposable.
-	reference := collection.Reference{Tenant: target.tenant, Database: target.database, ID: found.ID}
-	snapshot, err := transfer.OpenSnapshot(ctx, cluster, table.CacheFetcher{Cache: cache}, reference, timeout)
-	if err != nil {
-		return err
-	}
-	defer snapshot.Close()
-	snapshot.SettingsText, err = transfer.EncodeSettings(&found)
-	if err != nil {
-		return err
-	}
-	return run(snapshot)
+	return transfer.RunWithFetcher(cluster.Store, "logvec-export-", func(fetcher table.Fetcher) error {
+		reference := collection.Reference{Tenant: target.tenant, Database: target.database, ID: found.ID}
+		snapshot, err := transfer.OpenSnapshot(ctx, cluster, fetcher, reference, timeout)
+		if err != nil {
+			return err
+		}
+		defer snapshot.Close()
+		snapshot.SettingsText, err = transfer.EncodeSettings(&found)
+		if err != nil {
+			return err
+		}
+		return run(snapshot)
+	})
 }

@@ -114,37 +114,56 @@ type clusterImage struct {
 	followsAcceptedLoss bool
 }
 
-// loadClusterImage loads a backup, and makes its checkpoints agree although they differ in time. What any
-// of them has deleted is deleted everywhere; of the rest, the catalog decides which collections exist.
-func loadClusterImage(ctx context.Context, store objectstore.Store, manifest *Manifest) (*clusterImage, error) {
+// newClusterImage returns an image without a loaded shard.
+func newClusterImage(manifest *Manifest) (*clusterImage, error) {
 	slots, err := manifest.getSlotTable()
+	return &clusterImage{
+		slots: slots, shards: make([]*shardImage, len(manifest.Checkpoints)), incarnations: map[uint64]bool{},
+		omitted: map[collection.ID]bool{}, followsAcceptedLoss: manifest.ID >= shardproto.HoldIDsPerHistory,
+	}, err
+}
+
+// loadClusterImage loads all checkpoints of a backup, and reconciles them.
+func loadClusterImage(ctx context.Context, store objectstore.Store, manifest *Manifest) (*clusterImage, error) {
+	image, err := newClusterImage(manifest)
+	if err == nil {
+		err = image.loadShards(ctx, store, manifest, func(statemachine.ShardID) bool { return true })
+	}
 	if err != nil {
 		return nil, err
 	}
-	image := &clusterImage{slots: slots, shards: make([]*shardImage, len(manifest.Checkpoints)), incarnations: map[uint64]bool{}, omitted: map[collection.ID]bool{}}
-	image.followsAcceptedLoss = manifest.ID >= shardproto.HoldIDsPerHistory
+	return image, image.reconcileShards(manifest)
+}
+
+// loadShards loads the selected shards that are not loaded yet.
+func (c *clusterImage) loadShards(ctx context.Context, store objectstore.Store, manifest *Manifest, isSelected func(statemachine.ShardID) bool) error {
 	loads, ctx := errgroup.WithContext(ctx)
 	loads.SetLimit(loadConcurrency)
 	for index, checkpoint := range manifest.Checkpoints {
-		loads.Go(func() (err error) {
-			image.shards[index], err = loadShardImage(ctx, store, statemachine.ShardID(index), checkpoint.Keys, manifest.EndTime)
-			return err
-		})
+		if shardID := statemachine.ShardID(index); c.shards[index] == nil && isSelected(shardID) {
+			loads.Go(func() (err error) {
+				c.shards[index], err = loadShardImage(ctx, store, shardID, checkpoint.Keys, manifest.EndTime)
+				return err
+			})
+		}
 	}
-	if err := loads.Wait(); err != nil {
-		return nil, err
+	return loads.Wait()
+}
+
+// reconcileShards makes the checkpoints agree although they differ in time. What any of them has deleted is deleted
+// everywhere; of the rest, the catalog decides which collections exist.
+func (c *clusterImage) reconcileShards(manifest *Manifest) error {
+	if err := c.raiseVersions(); err != nil {
+		return err
 	}
-	if err := image.raiseVersions(); err != nil {
-		return nil, err
-	}
-	image.shards[statemachine.SystemShard].tenants.AbortRestores()
+	c.shards[statemachine.SystemShard].tenants.AbortRestores()
 	tenantNames, owners := map[string]bool{}, map[string]*tenant.Tenant{}
-	for _, owner := range image.shards[statemachine.SystemShard].tenants.ListTenants() {
-		image.incarnations[owner.Incarnation], tenantNames[owner.Name], owners[owner.Name] = true, true, owner
+	for _, owner := range c.shards[statemachine.SystemShard].tenants.ListTenants() {
+		c.incarnations[owner.Incarnation], tenantNames[owner.Name], owners[owner.Name] = true, true, owner
 	}
 	// The data shards count usage by name, so a name that changed its tenant during the backup starts from zero too.
-	for _, dataShard := range image.shards[1:] {
-		for _, name := range dataShard.catalog.ListDeletedTenants(image) {
+	for _, dataShard := range c.shards[1:] {
+		for _, name := range dataShard.catalog.ListDeletedTenants(c) {
 			delete(tenantNames, name)
 		}
 		for _, info := range dataShard.collections.ListCollections() {
@@ -153,8 +172,8 @@ func loadClusterImage(ctx context.Context, store objectstore.Store, manifest *Ma
 			}
 		}
 	}
-	if err := image.applyDeletions(); err != nil {
-		return nil, err
+	if err := c.applyDeletions(); err != nil {
+		return err
 	}
 	newTenantNames := map[string]bool{}
 	for name := range tenantNames {
@@ -162,10 +181,10 @@ func loadClusterImage(ctx context.Context, store objectstore.Store, manifest *Ma
 			newTenantNames[name] = true
 		}
 	}
-	for _, dataShard := range image.shards[1:] {
+	for _, dataShard := range c.shards[1:] {
 		dataShard.retainUsage(tenantNames, newTenantNames)
 	}
-	return image, nil
+	return nil
 }
 
 // raiseVersions gives the cluster's version to the checkpoints that preceded a finalization, because their edits may

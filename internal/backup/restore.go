@@ -62,7 +62,7 @@ func Restore(ctx context.Context, source, destination objectstore.Store, manifes
 	}
 	if policy == OmitDamaged {
 		if result.Omitted, err = image.omitDamagedCollections(ctx, source); err == nil && len(result.Omitted) > 0 {
-			err = checkRetained(ctx, source, manifest.ID)
+			err = CheckRetained(ctx, source, manifest.ID)
 		}
 		if err != nil {
 			return result, err
@@ -111,8 +111,8 @@ func Restore(ctx context.Context, source, destination objectstore.Store, manifes
 	return result, putDocument(ctx, destination, initialStateKey, state)
 }
 
-// checkRetained distinguishes damage from the deletion of a backup's objects, which follows that of its manifest.
-func checkRetained(ctx context.Context, store objectstore.Store, id ID) error {
+// CheckRetained distinguishes damage from the deletion of a backup's objects, which follows that of its manifest.
+func CheckRetained(ctx context.Context, store objectstore.Store, id ID) error {
 	_, err := store.GetObject(ctx, formatManifestKey(id))
 	if errcode.GetCode(err) == errcode.NotFound {
 		return errcode.Errorf(errcode.NotFound, "backup %d expired or was deleted while it was read", id)
@@ -210,7 +210,7 @@ func (f *entryFile) AppendPayload(destination []byte, location statemachine.Payl
 func Verify(ctx context.Context, store objectstore.Store, manifest *Manifest) (verify.Report, error) {
 	report, err := checkObjects(ctx, store, manifest)
 	if verify.IsDamage(err) || len(report.Damages) > 0 {
-		if err := checkRetained(ctx, store, manifest.ID); err != nil {
+		if err := CheckRetained(ctx, store, manifest.ID); err != nil {
 			return verify.Report{}, err
 		}
 	}

@@ -86,6 +86,15 @@ func TestFixturesOfEarlierReleasesOpen(t *testing.T) {
 					waitUntilIndexed(t, api, getFixturePath(t, api, name))
 				}
 				requireCollections(t, newAPI(c.Endpoints[1], expected.TenantKey), collections)
+				if dataDirectory == restoredDirectory {
+					api.Key = c.AdminKey
+					api.DeletePermanently(t, fixtureTenant)
+					output := requireCommand(t, "restore", "--from-data-dir", directory, "--backup=1", "--data-dir", dataDirectory,
+						"--tenant=fixture-tenant", "--to-tenant=fixture-tenant")
+					if requireCollections(t, api, collections); !strings.Contains(output, "deletes after") {
+						t.Errorf("the output does not mention later deletes: %s", output)
+					}
+				}
 				c.supervisor.stopProcess(syscall.SIGTERM)
 			}
 		})

@@ -243,7 +243,12 @@ func newRequest(owner *tenant.Tenant, database string) *request {
 }
 
 func (c *Client) selectShard(tenantName string) statemachine.ShardID {
-	return statemachine.SelectShard(xxhash.Sum64String(tenantName), c.log.GetShardCount())
+	return SelectShard(tenantName, c.log.GetShardCount())
+}
+
+// SelectShard returns the shard with the catalog of a tenant.
+func SelectShard(tenantName string, foundingShardCount int) statemachine.ShardID {
+	return statemachine.SelectShard(xxhash.Sum64String(tenantName), foundingShardCount)
 }
 
 // requireVersion keeps a request from a leader of release 52382ff, which would log a command that it does not know.

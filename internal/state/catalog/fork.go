@@ -163,11 +163,30 @@ func (m *machine) restoreCollection(arguments *request, result *reply, _ *statem
 // collection quota. It transfers no records.
 func (c *Client) ForkCollection(
 	ctx context.Context, owner *tenant.Tenant, database string, source collection.ID, name string,
+) (Collection, error) {
+	return c.runFork(ctx, owner, database, source, func(fork *Collection) { fork.Name = name })
+}
+
+// ForkWithMetadata is ForkCollection, except that the fork has metadata, which may be nil, instead of the source's.
+func (c *Client) ForkWithMetadata(
+	ctx context.Context, owner *tenant.Tenant, database string, source collection.ID, name string, metadata []byte,
+) (Collection, error) {
+	if HasTTL(metadata) {
+		if err := c.data.EnableTTL(ctx, collection.Reference{Tenant: owner.Name, Database: database, ID: source}); err != nil {
+			return Collection{}, err
+		}
+	}
+	return c.runFork(ctx, owner, database, source, func(fork *Collection) { fork.Name, fork.Metadata = name, metadata })
+}
+
+// runFork calls editAttributes with a copy of the source's attributes.
+func (c *Client) runFork(
+	ctx context.Context, owner *tenant.Tenant, database string, source collection.ID, editAttributes func(*Collection),
 ) (fork Collection, _ error) {
 	err := deletelock.RunDeletion(ctx, func(ctx context.Context, lockTimeout time.Duration) (err error) {
 		arguments := newRequest(owner, database)
 		arguments.Collection.ID, arguments.MaxCollections = source, owner.Quota.MaxCollections
-		fork, err = c.attemptFork(ctx, arguments, name, lockTimeout)
+		fork, err = c.attemptFork(ctx, arguments, editAttributes, lockTimeout)
 		return err
 	})
 	return fork, err
@@ -175,7 +194,7 @@ func (c *Client) ForkCollection(
 
 // attemptFork forks arguments.Collection.ID. It returns errcode.Fenced if its lock was aborted.
 func (c *Client) attemptFork(
-	ctx context.Context, arguments *request, name string, lockTimeout time.Duration,
+	ctx context.Context, arguments *request, editAttributes func(*Collection), lockTimeout time.Duration,
 ) (Collection, error) {
 	source := arguments.Collection.ID
 	found, err := c.lookUpCollection(ctx, readCollection, *arguments)
@@ -190,7 +209,8 @@ func (c *Client) attemptFork(
 	if err != nil {
 		return Collection{}, err
 	}
-	c.describeFork(arguments, found.Collections[0], name)
+	editAttributes(&found.Collections[0])
+	c.describeFork(arguments, found.Collections[0], found.Collections[0].Name)
 	arguments.LockedID, arguments.Epoch = arguments.Collection.ID, found.Epoch
 	lock := arguments.createLock(lockTimeout)
 	lock.ForkSource = source

@@ -34,6 +34,25 @@ func (i *Image) GetCollectionName(id collection.ID) string {
 	return ""
 }
 
+// ListCollections returns the collections of a tenant by the name of their database, without those in the recycle bin.
+func (i *Image) ListCollections(incarnation uint64) (collectionsByDatabase map[string][]Collection, err error) {
+	collectionsByDatabase = map[string][]Collection{}
+	state := i.machine.tenants[incarnation]
+	if state == nil {
+		return collectionsByDatabase, nil
+	}
+	for _, database := range state.databases.Values() {
+		collections := make([]Collection, database.entries.Len())
+		for index, handle := range database.entries.Items() {
+			if collections[index], err = i.machine.getEntry(handle).detachEntry().readCollection(nil); err != nil {
+				return nil, err
+			}
+		}
+		collectionsByDatabase[database.Name] = collections
+	}
+	return collectionsByDatabase, nil
+}
+
 // Deletions reports what the other checkpoints of a backup have deleted.
 type Deletions interface {
 	// IsTenantDeleted is also true for a tenant that IsTenantRecycled.

@@ -75,12 +75,17 @@ func exportPages[Page any](
 	var rowCount int64
 	readPages := func(ctx context.Context, emit func(rowPage) error) error {
 		pageCount := 0
-		return s.readPages(ctx, func(rows []table.Row) error {
+		return s.ReadPages(ctx, func(rows []table.Row) error {
 			pageCount++
 			return emit(rowPage{rows, pageCount == 1})
 		})
 	}
-	encodePage := func(page rowPage) encodedPage { return encodedPage{encode(page), len(page.rows)} }
+	encodePage := func(page rowPage) encodedPage {
+		for index := range page.rows {
+			page.rows[index].Metadata = payload.EscapeMetadata(page.rows[index].Metadata)
+		}
+		return encodedPage{encode(page), len(page.rows)}
+	}
 	return convertInOrder(ctx, readPages, encodePage, func(encoded encodedPage) error {
 		if rowCount += int64(encoded.rowCount); progress != nil {
 			progress(rowCount, rowCount, s.RowCount)

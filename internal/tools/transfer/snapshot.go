@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -13,11 +14,12 @@ import (
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/table"
-	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/storage/blobcache"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 const (
@@ -62,6 +64,32 @@ func OpenSnapshot(ctx context.Context, cluster backup.Cluster, fetcher table.Fet
 			return nil, err
 		}
 	}
+}
+
+// LoadSnapshot downloads the segments of tail, which has a manifest and ends at its head. The caller keeps them in the store.
+func LoadSnapshot(ctx context.Context, fetcher table.Fetcher, tail *shardproto.Tail) (*Snapshot, error) {
+	snapshot := &Snapshot{Space: tail.Space, Offset: tail.HeadOffset, releaseHold: func() {}}
+	if err := snapshot.loadPartitions(ctx, fetcher, tail, []shardproto.Tail{*tail}); err != nil {
+		snapshot.Close()
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+// RunWithFetcher passes a fetcher whose files are in a directory in TMPDIR, and removes that afterwards.
+func RunWithFetcher(store objectstore.Store, directoryPrefix string, run func(table.Fetcher) error) error {
+	directory, err := os.MkdirTemp("", directoryPrefix)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(directory) }()
+	// The segments of a snapshot stay open, so nothing could be evicted.
+	cache, err := blobcache.Open(blobcache.Config{Directory: directory, CapacityBytes: 1 << 50, Store: store})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = cache.Close() }() // It is disposable.
+	return run(table.CacheFetcher{Cache: cache})
 }
 
 func (s *Snapshot) downloadCollection(
@@ -270,7 +298,6 @@ func (s *Snapshot) readPartition(ctx context.Context, partition *table.Table, pa
 		}
 		rows := make([]table.Row, 0, request.Limit)
 		for row := range encoded.IterateRows() {
-			row.Metadata = payload.EscapeMetadata(row.Metadata)
 			rows = append(rows, row)
 		}
 		select {
@@ -285,8 +312,8 @@ func (s *Snapshot) readPartition(ctx context.Context, partition *table.Table, pa
 	}
 }
 
-// readPages emits all rows in insertion order. Each partition fetches its next page meanwhile.
-func (s *Snapshot) readPages(ctx context.Context, emit func([]table.Row) error) error {
+// ReadPages emits all rows in insertion order, with their stored metadata. Each partition fetches its next page meanwhile.
+func (s *Snapshot) ReadPages(ctx context.Context, emit func([]table.Row) error) error {
 	readers, ctx := errgroup.WithContext(ctx)
 	cursors := make([]*partitionCursor, len(s.partitions))
 	for index, partition := range s.partitions {

@@ -100,6 +100,27 @@ func (i *Image) ListCollections() (infos []shardproto.CollectionInfo) {
 	return infos
 }
 
+// HasTail reports whether a collection of the shard has uncompacted records.
+func (i *Image) HasTail(id collection.ID) bool {
+	c := i.registry.FindCollection(id)
+	return c.Stored.CompactedOffset < c.Stored.HeadOffset
+}
+
+// ReadTail returns the manifest and all uncompacted records of a collection of the shard. payloads may be nil unless HasTail.
+func (i *Image) ReadTail(id collection.ID, payloads statemachine.PayloadReader) (tail shardproto.Tail, err error) {
+	c := i.registry.FindCollection(id)
+	reader := wire.NewReader(c.AppendManifest(nil))
+	tail = shardproto.Tail{
+		HeadOffset: c.Stored.HeadOffset, CompactedOffset: c.Stored.CompactedOffset, PartitionBits: c.Stored.PartitionBits,
+		Space: c.Stored.Space, Dimension: int(c.Stored.Dimension), Manifest: new(manifest.ReadManifest(&reader)),
+		Offsets: collection.OffsetRange{Start: c.Stored.CompactedOffset, End: c.Stored.HeadOffset},
+	}
+	if batches, _ := c.FindBatches(c.Stored.CompactedOffset); len(batches) > 0 {
+		tail.Batches, err = i.machine.AppendBatches(nil, batches, payloads)
+	}
+	return tail, err
+}
+
 // ListBlobs returns the size of each blob that a manifest refers to.
 func (i *Image) ListBlobs() map[collection.ObjectID]uint64 { return i.machine.ListBlobs() }
 

@@ -1,0 +1,142 @@
+package tenantrestore
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/nerola/logvec/internal/gateway/payload"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/state/catalog"
+	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// featureName is the subject of the error that a cluster gets before its upgrade is finalized.
+const featureName = "the restore of a tenant"
+
+// validateName applies a parser of the HTTP API to name.
+func validateName(flagName, name string, parse func(*payload.Parser, []byte) (string, error)) error {
+	body, _ := json.Marshal(map[string]string{"name": name}) // It cannot fail.
+	if parsed, err := parse(&payload.Parser{}, body); err != nil {
+		return fmt.Errorf("--%s=%.600q: %w", flagName, name, err)
+	} else if parsed != name {
+		return fmt.Errorf("--%s=%.600q is not UTF-8", flagName, name)
+	}
+	return nil
+}
+
+func (r *restorer) selectTargetNames() error {
+	suffix := fmt.Sprintf("-restored-%d", r.Manifest.ID)
+	if r.isWholeTenant() {
+		r.result.TargetTenant = cmp.Or(r.TargetTenant, r.Selection.Tenant+suffix)
+		return validateName("to-tenant", r.result.TargetTenant, (*payload.Parser).ParseTenantName)
+	}
+	r.result.TargetTenant = cmp.Or(r.TargetTenant, r.Selection.Tenant)
+	r.result.TargetCollection = cmp.Or(r.TargetCollection, r.Selection.Collection+suffix)
+	return validateName("to-collection", r.result.TargetCollection, (*payload.Parser).ParseDatabaseName)
+}
+
+// requireFinalizedCluster ensures forks, and every format that a record of the backup can have.
+func (r *restorer) requireFinalizedCluster(ctx context.Context) error {
+	return r.callCluster(ctx, errcode.OK, func(ctx context.Context) error {
+		return new(statemachine.VersionCache).RequireVersion(ctx, r.log, statemachine.SystemShard, version.Binary, featureName)
+	})
+}
+
+// getMarkerName returns the name of the empty database that a tenant has while it is being restored.
+func (r *restorer) getMarkerName() string { return r.formatTemporaryName() }
+
+// prepareTarget sets owner, and creates the databases.
+func (r *restorer) prepareTarget(ctx context.Context) error {
+	prepareTenant, databaseNames := r.findExistingTenant, r.image.DatabaseNames
+	if r.isWholeTenant() {
+		prepareTenant, databaseNames = r.claimEmptyTenant, slices.Concat([]string{r.getMarkerName()}, databaseNames)
+	}
+	if err := r.callCluster(ctx, errcode.OK, prepareTenant); err != nil {
+		return err
+	}
+	for _, name := range databaseNames {
+		if err := r.callCluster(ctx, errcode.AlreadyExists, func(ctx context.Context) error {
+			return r.names.CreateDatabase(ctx, r.owner, name)
+		}); err != nil {
+			return fmt.Errorf("create database %q: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// findExistingTenant refuses a successor of the backup's tenant unless the operator has named it: it may be another customer.
+func (r *restorer) findExistingTenant(ctx context.Context) (err error) {
+	r.owner, err = r.tenants.ReadTenant(ctx, r.result.TargetTenant)
+	if errcode.GetCode(err) == errcode.NotFound {
+		return fmt.Errorf("%w; create it, or name another one with --to-tenant", err)
+	}
+	if err == nil && r.TargetTenant == "" && r.owner.Incarnation != r.image.Owner.Incarnation {
+		return fmt.Errorf("tenant %q was deleted after the backup, and its name is in use again; to restore into it, set --to-tenant", r.owner.Name)
+	}
+	return err
+}
+
+// claimEmptyTenant creates the tenant unless it exists. An existing one must have no database, or the marker.
+func (r *restorer) claimEmptyTenant(ctx context.Context) (err error) {
+	name := r.result.TargetTenant
+	if r.owner, err = r.tenants.ReadTenant(ctx, name); errcode.GetCode(err) == errcode.NotFound {
+		if err = r.names.CreateTenant(ctx, r.tenants, name); err == nil || errcode.GetCode(err) == errcode.AlreadyExists {
+			r.owner, err = r.tenants.ReadTenant(ctx, name)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	databases, err := r.names.ListDatabases(ctx, r.owner, 0, -1)
+	isMarker := func(database catalog.Database) bool { return database.Name == r.getMarkerName() }
+	if len(databases) > 0 && !slices.ContainsFunc(databases, isMarker) {
+		return errcode.Errorf(errcode.AlreadyExists,
+			"tenant %q has databases, and no unfinished restore of this backup and tenant; name another one with --to-tenant", name)
+	}
+	if limit := r.owner.Quota.MaxCollections; limit > 0 && limit < int64(len(r.image.Collections)) {
+		return errcode.Errorf(errcode.QuotaExceeded,
+			"tenant %q has max_collections=%d, but the backup has collection_count=%d", name, limit, len(r.image.Collections))
+	}
+	return err
+}
+
+// getUnlimitedOwner returns owner without its quota, for a collection that replaces a temporary one or was already counted.
+func (r *restorer) getUnlimitedOwner() *tenant.Tenant {
+	return &tenant.Tenant{Name: r.owner.Name, Incarnation: r.owner.Incarnation}
+}
+
+// checkMarker fails once another run has finished the tenant, whose clients may then have deleted collections.
+func (r *restorer) checkMarker(ctx context.Context) error {
+	if !r.isWholeTenant() {
+		return nil
+	}
+	_, err := r.names.GetDatabase(ctx, r.owner, r.getMarkerName())
+	return err
+}
+
+// finishTarget gives a restored tenant the quota of the backup, unless it has one, and deletes the marker.
+func (r *restorer) finishTarget(ctx context.Context) error {
+	if !r.isWholeTenant() {
+		return nil
+	}
+	if err := r.callCluster(ctx, errcode.OK, func(ctx context.Context) error {
+		current, err := r.tenants.ReadLatestVersion(ctx, r.owner)
+		if err == nil && current.Quota == (tenant.Quota{}) {
+			err = r.tenants.SetQuota(ctx, current, r.image.Owner.Quota)
+		}
+		if err != nil {
+			return err
+		}
+		return r.names.PublishQuota(ctx, r.tenants, current)
+	}); err != nil {
+		return fmt.Errorf("set the quota: %w", err)
+	}
+	return r.callCluster(ctx, errcode.NotFound, func(ctx context.Context) error {
+		return r.names.DeleteDatabase(ctx, r.owner, r.getMarkerName())
+	})
+}
