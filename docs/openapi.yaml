@@ -240,7 +240,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
     get:
       operationId: getUsage
-      summary: Get usage for billing
+      summary: Get the present totals of a tenant
       x-access: read
       responses:
         "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Usage"}}}}
@@ -713,6 +713,20 @@ paths:
       responses:
         "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v2/usage:
+    get:
+      operationId: listUsage
+      summary: List the usage of all tenants by UTC day, for billing
+      x-access: admin
+      parameters:
+        - {name: tenant, in: query, description: Only the present and deleted tenants with this name, schema: {type: string}}
+        - {name: from, in: query, description: The first day, schema: {type: string, format: date}}
+        - {name: to, in: query, description: The last day, schema: {type: string, format: date}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: cursor, in: query, description: The next_cursor of the previous page, schema: {type: string}}
+      responses:
+        "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/UsagePage"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v2/deleted_tenants:
     get:
       operationId: listDeletedTenants
@@ -892,6 +906,28 @@ components:
     Usage:
       type: object
       properties: {collection_count: {type: integer}, stored_bytes: {type: integer}, records_written: {type: integer}}
+    UsagePage:
+      type: object
+      properties:
+        next_cursor: {type: [string, "null"]}
+        usage:
+          type: array
+          items:
+            type: object
+            properties:
+              tenant: {type: [string, "null"], description: Null after the deletion}
+              tenant_id: {type: string}
+              tenant_hash: {type: string}
+              deleted: {type: boolean}
+              day: {type: string, format: date}
+              reads: {type: integer}
+              rows_scanned: {type: integer}
+              writes: {type: integer}
+              records_written: {type: integer}
+              live_rows: {type: integer}
+              live_bytes: {type: integer}
+              unindexed_operations: {type: integer}
+              peak_live_bytes: {type: integer}
     Database:
       type: object
       properties: {id: {type: string, format: uuid}, name: {type: string}, tenant: {type: string}}

@@ -281,6 +281,7 @@ Each file records one design decision, bug or measurement, with the options that
 
 - Decision: [Limits that span nodes: keys, request rate and connections](decisions/tenant-limits.md)
 - Decision: [Scopes of API keys](decisions/key-scopes.md)
+- Decision: [Usage for billing](decisions/usage.md)
 - Decision: [Finding the top tenants](decisions/top-tenants.md)
 - Decision: [Charging work to the tenant that causes it](decisions/tenant-scheduling.md)
 - Decision: [One controller for admission and background work](decisions/load-controller.md)

@@ -78,15 +78,25 @@ func (a *adminAPI) loadCredentials() (err error) {
 
 // sendRequest calls the route whose path is /api/v2/tenants and then segments. A nil body is omitted, and an empty
 // response gives nil.
-func (a *adminAPI) sendRequest(ctx context.Context, method string, body any, segments ...string) (_ any, err error) {
-	address := strings.TrimSuffix(a.endpoint, "/") + "/api/v2/tenants"
+func (a *adminAPI) sendRequest(ctx context.Context, method string, body any, segments ...string) (any, error) {
+	path := "/tenants"
 	for _, segment := range segments {
 		// A proxy may resolve these to the path of the parent.
 		if segment == "" || segment == "." || segment == ".." {
 			return nil, fmt.Errorf("argument %q is not a name or an ID", segment)
 		}
-		address += "/" + url.PathEscape(segment)
+		path += "/" + url.PathEscape(segment)
 	}
+	text, err := a.callRoute(ctx, method, path, body)
+	if err != nil || string(text) == "{}" {
+		return nil, err
+	}
+	return text, nil
+}
+
+// callRoute returns the body of a response with status 200. path follows /api/v2.
+func (a *adminAPI) callRoute(ctx context.Context, method, path string, body any) (_ json.RawMessage, err error) {
+	address := strings.TrimSuffix(a.endpoint, "/") + "/api/v2" + path
 	var encodedBody []byte
 	if body != nil {
 		if encodedBody, err = json.Marshal(body); err != nil {
@@ -111,8 +121,5 @@ func (a *adminAPI) sendRequest(ctx context.Context, method string, body any, seg
 		_ = json.Unmarshal(text, &failure) // A proxy's response is quoted instead.
 		return nil, &responseError{response.StatusCode, cmp.Or(failure.Message, fmt.Sprintf("%.200q", text))}
 	}
-	if string(text) == "{}" {
-		return nil, nil
-	}
-	return json.RawMessage(text), nil
+	return text, nil
 }

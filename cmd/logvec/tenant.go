@@ -44,7 +44,7 @@ func newTenantCommand() *cobra.Command {
 	var api adminAPI
 	var databaseName string
 	var allowsExisting bool
-	group, quota := api.createCommandGroup("tenant", "Create, list, limit, suspend and delete tenants"), newQuotaFlags()
+	group, quota := api.createCommandGroup("tenant", "Create, list, limit, suspend and delete tenants, and list their usage"), newQuotaFlags()
 	flags := api.addSubcommand(group, "create NAME", "Create a tenant with a quota, a database and an application key, and print that key",
 		func(ctx context.Context, arguments []string) (any, error) {
 			return api.onboardTenant(ctx, arguments[0], databaseName, quota.collectChanges(), allowsExisting)
@@ -69,6 +69,7 @@ func newTenantCommand() *cobra.Command {
 	api.addSubcommand(group, "delete NAME", "Delete a tenant with its keys and data", func(ctx context.Context, arguments []string) (any, error) {
 		return api.sendRequest(ctx, http.MethodDelete, nil, arguments[0])
 	})
+	api.addUsageCommand(group)
 	return group
 }
 

@@ -28,6 +28,9 @@ import (
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/state/usage"
+	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/slottable"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -238,9 +241,15 @@ func TestQueryNodeOfTheSourceRefusesTheRestoredCluster(t *testing.T) {
 func TestScheduleSharesUnchangedShardsAndExpiresBackups(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := startCluster(t, nil, backup.Policy{Interval: 10 * time.Second, Retention: 25 * time.Second})
-		source.writeRecords("notes", 0, 10, "first")
-		time.Sleep(65 * time.Second)
-		source.writeRecords("notes", 5, 15, "second")
+		// A write also changes the shard with its tenant's usage, at the next report and the next sample.
+		name, slots := "", slottable.NewFoundingTable(3)
+		for id := (uuid.UUID{}); name == "" || slots.FindOwner(collection.ID(id)) != statemachine.SelectShard(usage.HashName(tenant.DefaultName), 3); {
+			name += "abc"
+			id = uuid.MustParse(path.Base(source.api.GetOrCreateCollection(t, name)))
+		}
+		source.writeRecords(name, 0, 10, "first")
+		time.Sleep(usage.MinSampleInterval + 65*time.Second)
+		source.writeRecords(name, 5, 15, "second")
 		time.Sleep(10 * time.Second)
 		manifests, err := backup.ListManifests(t.Context(), source.Store)
 		requireNoError(t, err)

@@ -66,7 +66,7 @@ func isBackupKey(shardID statemachine.ShardID, key []byte) bool {
 	switch statemachine.ServiceID(key[0]) {
 	case statemachine.ServiceCollections:
 		return checkpoint.IsBackupKey(key[1:])
-	case statemachine.ServiceCatalog, statemachine.ServiceTenants:
+	case statemachine.ServiceCatalog, statemachine.ServiceTenants, statemachine.ServiceUsage:
 		return true
 	default:
 		return string(key) == lognode.VersionKey || string(key) == lognode.HeaderKey && shardID != statemachine.SystemShard

@@ -21,6 +21,7 @@ import (
 	"github.com/nerola/logvec/internal/state/shard/shardimage"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/state/usage"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/slottable"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -55,6 +56,7 @@ func loadShardImage(
 			image.catalog, image.collections = catalog.NewImage(now, endTime), shardimage.New(shardID, now)
 			image.machines = map[statemachine.ServiceID]statemachine.Machine{
 				statemachine.ServiceCatalog: image.catalog, statemachine.ServiceCollections: image.collections,
+				statemachine.ServiceUsage: usage.NewLedger(),
 			}
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/state/usage"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -51,5 +52,18 @@ func TestRestoreDropsUsageOfReplacedTenantWithoutDatabases(t *testing.T) {
 		restored.requireRecordsWritten("replaced", 0)
 		restored.requireRecordsWritten("kept", 1)
 		restored.requireRecordsWritten("new", 1)
+	})
+}
+
+func TestRestoreKeepsTheLedgerOfUsage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startCluster(t, nil, backup.Policy{})
+		source.createTenantWithRecord("acme")
+		time.Sleep(usage.ReportInterval + time.Second)
+		var page struct{ Usage []usage.Counts }
+		source.restoreBackup(source.createBackup(time.Hour).ID).api.RequireSuccess(t, http.MethodGet, "/usage?tenant=acme", nil, &page)
+		if len(page.Usage) != 1 || page.Usage[0] != (usage.Counts{WriteCount: 1, WrittenRecordCount: 1}) {
+			t.Errorf("records=%+v, expected one write of one record", page.Usage)
+		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/query/accounting"
+	"github.com/nerola/logvec/internal/state/usage"
 )
 
 const (
@@ -21,6 +22,9 @@ func (g *Gateway) accountExchange(e *exchange, duration time.Duration) {
 	if e.owner == nil || e.route.access == accessAdmin {
 		return
 	}
+	if e.status < http.StatusMultipleChoices {
+		g.countUsage(e)
+	}
 	target := e.reference
 	if target.Tenant != e.owner.Name {
 		target = collection.Reference{Tenant: e.owner.Name}
@@ -33,5 +37,17 @@ func (g *Gateway) accountExchange(e *exchange, duration time.Duration) {
 	if duration >= minLoggedDuration && g.slowLogLimiter.Allow() {
 		g.config.Logger.LogAttrs(context.Background(), slog.LevelInfo, "slow request",
 			append(g.describeExchange(e, duration), slog.Duration("cpu_time", cost.CPUTime), slog.String("cache", e.cacheTier))...)
+	}
+}
+
+// countUsage counts a request that has succeeded, if it reads or writes records.
+func (g *Gateway) countUsage(e *exchange) {
+	switch e.route.name {
+	case "add", "upsert", "update", "delete", "patch", commitRoute:
+		g.config.Usage.AddCounts(e.owner, usage.Counts{WriteCount: 1, WrittenRecordCount: e.writtenRecordCount})
+	default:
+		if e.route.access == accessRead && (e.route.hasBody || e.route.name == "count") {
+			g.config.Usage.AddCounts(e.owner, usage.Counts{ReadCount: 1, ScannedRowCount: uint64(e.admitted.GetScannedRowCount())})
+		}
 	}
 }

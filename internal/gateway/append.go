@@ -59,6 +59,7 @@ func (g *Gateway) appendRecords(
 		write := g.config.Queries.BeginWrite(e.reference, batch)
 		if offsets, err = g.config.Shards.AppendWithOptions(ctx, e.reference, batch, options); err == nil {
 			g.config.Queries.FinishWrite(write, offsets)
+			e.writtenRecordCount += uint64(offsets.End - offsets.Start)
 		}
 		if errcode.GetCode(err) != errcode.CheckRequired {
 			return offsets, err

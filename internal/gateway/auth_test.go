@@ -94,7 +94,8 @@ func TestReadOnlyKeyChangesNothing(t *testing.T) {
 		switch {
 		case r.method == anyMethod:
 		case r.name == "query" || r.name == "get" || r.name == "search" || r.name == "count_matches" || r.name == "changes" || r.name == snapshotGetRoute ||
-			(method == "GET" && !strings.HasSuffix(r.name, "_tenants") && r.name != "list_keys" && r.name != "routes"):
+			(method == "GET" && !strings.HasSuffix(r.name, "_tenants") && r.name != "list_keys" && r.name != "list_usage" &&
+				r.name != "routes"):
 			s.requireResponse(owner.readOnlyKey, method, path, body, 200)
 		default:
 			s.requireResponse(owner.readOnlyKey, method, path, body, 403)

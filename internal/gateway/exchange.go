@@ -65,6 +65,8 @@ type response struct {
 	cacheTier string
 	// bodyStream, if not nil, replaces responseBody.
 	bodyStream io.ReadCloser
+	// writtenRecordCount is what the request has logged.
+	writtenRecordCount uint64
 	// hasRouteTable marks the only response that is not JSON.
 	hasRouteTable bool
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/state/usage"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -65,11 +66,12 @@ func startServerOn(t testing.TB, config Config, listener net.Listener, transport
 
 func startServerAtVersion(t testing.TB, active version.Version, config Config, listener net.Listener, transport *http.Transport) *testServer {
 	log := statemachinetest.NewClusterAtVersion(active, 2, shard.NewService(shard.Config{}),
-		catalog.NewService(time.Hour), catalog.NewTenantService(time.Hour))
+		catalog.NewService(time.Hour), catalog.NewTenantService(time.Hour), usage.NewService())
 	blobs, err := blobcache.Open(blobcache.Config{Store: objectstore.NewMemory()})
 	requireNoError(t, err)
 	config.AdminKey, config.Shards, config.Catalog = testAdminKey, shardclient.NewClient(log), catalog.NewClient(log)
 	config.Tenants = tenant.NewClient(tenant.Config{Client: log, GetStoredBytes: config.Catalog.GetStoredBytes})
+	config.Usage = usage.NewMeter(log, func() bool { return config.Tenants.IsVersionActive(version.Usage) })
 	config.Queries = query.NewService(query.Config{Shards: config.Shards, Blobs: blobs})
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)

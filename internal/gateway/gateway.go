@@ -23,6 +23,7 @@ import (
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/state/usage"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -33,12 +34,13 @@ const (
 	maxLogsPerSecond = 50
 )
 
-// Config configures a Gateway. The four clients are required; other zero fields get defaults.
+// Config configures a Gateway. The four clients and Usage are required; other zero fields get defaults.
 type Config struct {
 	Tenants *tenant.Client
 	Catalog *catalog.Client
 	Shards  *shardclient.Client
 	Queries *query.Service
+	Usage   *usage.Meter
 
 	// AdminKey may act for any tenant. It is required unless NoAuth is set.
 	AdminKey string

@@ -21,6 +21,7 @@ var parameterNamesByRoute = map[string][]string{
 	"list_deleted_collections": pageParameterNames,
 	"list_deleted_databases":   pageParameterNames,
 	"list_deleted_tenants":     pageParameterNames,
+	"list_usage":               {"tenant", "from", "to", "limit", "cursor"},
 	"routes":                   {"version"},
 	// Version 2 of the JavaScript client repeats n_results.
 	"query": {"limit"},

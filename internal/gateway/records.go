@@ -61,9 +61,11 @@ func (g *Gateway) applyDelete(ctx context.Context, e *exchange) (deletedCount in
 		if err := g.requireUnusedKey(ctx, e); err != nil {
 			return 0, err
 		}
-		return g.config.Queries.DeleteWhere(ctx, &query.DeleteRequest{
+		deletedCount, err = g.config.Queries.DeleteWhere(ctx, &query.DeleteRequest{
 			Collection: e.reference, Selector: selection.Selector, Limit: selection.Limit, Key: e.writeKey,
 		})
+		e.writtenRecordCount = uint64(deletedCount)
+		return deletedCount, err
 	}
 	batch, err := e.parser.EncodeDelete(selection.IDs, e.getAppendOverhead())
 	if err != nil {

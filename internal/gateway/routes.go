@@ -114,6 +114,7 @@ func (g *Gateway) createRoutes() []route {
 	addRoute("PUT", tenantPath+"/quota", "set_quota", accessAdmin, g.setQuota)
 	addRoute("PATCH", tenantPath+"/quota", "update_quota", accessAdmin, g.updateQuota)
 	addRoute("GET", tenantPath+"/usage", "get_usage", accessRead, g.getUsage)
+	addRoute("GET", apiPath+"/usage", "list_usage", accessAdmin, g.listUsage)
 
 	addRoute("GET", collectionBinPath, "list_deleted_collections", accessRead, g.listDeletedCollections)
 	addRoute("POST", collectionBinPath+"/{deleted_id}/restore", "restore_collection", accessWrite, g.restoreCollection)

@@ -20,6 +20,7 @@ import (
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/reshard"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/usage"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/identity"
 )
@@ -108,6 +109,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		Clocks: config.Clocks,
 		Services: []statemachine.Service{
 			shard.NewService(config.Policy), catalog.NewService(recycleAge), catalog.NewTenantService(recycleAge), backups,
+			usage.NewService(),
 		},
 		RunResharding:   resharding.RunController,
 		LoadInitialKeys: restored.LoadKeys,

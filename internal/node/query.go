@@ -16,11 +16,14 @@ import (
 	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/placement/routetable"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/query/accounting"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/state/usage"
+	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 	"github.com/nerola/logvec/internal/storage/identity"
 )
@@ -74,6 +77,13 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 		}
 		return nil
 	})
+	collections := catalog.NewClient(client)
+	tenants := tenant.NewClient(tenant.Config{
+		Client: client, ReadPeriodically: member.GetUplink().Read, KeyCacheTimeout: config.KeyCacheTimeout, Logger: config.Logger,
+		GetStoredBytes: collections.GetStoredBytes,
+	})
+	node.addClose(tenants.Close)
+	isUsageActive := func() bool { return tenants.IsVersionActive(version.Usage) }
 	shards, server, peers := shardclient.NewClient(client), rpc.NewServer(), rpc.NewClient(config.Network, rpc.ClientOptions{})
 	server.SetIdentity(config.Name, config.Address)
 	node.store.RegisterNonceHandler(server)
@@ -81,7 +91,7 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	settings := config.Query
 	settings.Address, settings.GetMap, settings.Server, settings.Peers = config.Address, member.GetMap, server, peers
 	settings.Shards, settings.Blobs, settings.Logger, settings.Registerer = shards, cache, config.Logger, config.Registerer
-	settings.Scheduling.Controller = config.controller
+	settings.Scheduling.Controller, settings.IsUsageActive = config.controller, isUsageActive
 	settings.BulkPeers = rpc.NewClient(config.Network, rpc.ClientOptions{IsPaced: true, Fallback: peers})
 	node.addClose(settings.BulkPeers.Close)
 	service := query.NewService(settings)
@@ -91,18 +101,13 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	server.Serve(listener)
 	node.addClose(server.Close)
 
-	collections := catalog.NewClient(client)
-	tenants := tenant.NewClient(tenant.Config{
-		Client: client, ReadPeriodically: member.GetUplink().Read, KeyCacheTimeout: config.KeyCacheTimeout, Logger: config.Logger,
-		GetStoredBytes: collections.GetStoredBytes,
-	})
-	node.addClose(tenants.Close)
 	node.isReady = func() bool {
 		return hasJoined.Load() && tenants.IsFresh() && (config.hasLogRecovered == nil || config.hasLogRecovered())
 	}
 
 	api := config.Gateway
 	api.Tenants, api.Catalog, api.Shards, api.Queries = tenants, collections, shards, service
+	api.Usage = node.startUsageMeter(client, isUsageActive)
 	api.IsReady, api.Logger, api.Registerer = node.IsReady, config.Logger, config.Registerer
 	api.GetMap, api.NodeName = member.GetMap, routetable.GetNodeName(membership.Node{Name: config.Name, Machine: config.Machine})
 	httpServer, err := gateway.New(api)
@@ -126,6 +131,20 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	// Leaving comes first in a shutdown, so that peers stop routing here while the gateway drains.
 	node.addLeave(member, config.Logger)
 	return node, nil
+}
+
+// startUsageMeter sends a last report in a graceful shutdown, after the gateway has finished its requests.
+func (n *Node) startUsageMeter(client statemachine.Client, isActive func() bool) *usage.Meter {
+	const lastReportTimeout = 2 * time.Second
+	meter := usage.NewMeter(client, isActive)
+	n.addStop(func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, lastReportTimeout)
+		defer cancel()
+		meter.ReportCounts(ctx)
+		return nil
+	})
+	n.startTask(meter.RunReports)
+	return meter
 }
 
 func (n *Node) serveGateway(server *gateway.Gateway, listener net.Listener) {

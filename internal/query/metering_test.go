@@ -55,3 +55,23 @@ func TestOwnerRecordsTheCPUTimeOfForwardedReads(t *testing.T) {
 		}
 	})
 }
+
+func TestScannedRowsCoverAllPartitions(t *testing.T) {
+	options := partitionedOptions
+	options.query.IsUsageActive = func() bool { return true }
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createCollection("tenant", 4)
+		cluster.growUntilSplit(model, 2, func() {})
+		cluster.waitUntilMoved(model)
+		_, rows := model.selectRows(allGroups, nil)
+		for _, node := range cluster.nodes {
+			request, err := node.GetScheduler().AdmitRequest(t.Context(), "tenant")
+			requireNoError(t, err)
+			search := SearchRequest{Collection: model.reference, Vectors: [][]float32{{1, 2, 3, 4}, {4, 3, 2, 1}}, ResultCount: 3}
+			requireNoError(t, node.Search(request.AttachTo(t.Context()), &search, new(Result)))
+			if request.Close(); request.GetScannedRowCount() != int64(2*len(rows)) {
+				t.Errorf("scanned_row_count=%d, expected twice row_count=%d", request.GetScannedRowCount(), len(rows))
+			}
+		}
+	})
+}

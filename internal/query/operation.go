@@ -49,6 +49,8 @@ type operation struct {
 type answer struct {
 	plan.Output
 	tier Tier
+	// heldRowCount is the number of live rows in the tables that were read.
+	heldRowCount int
 }
 
 // appendSnapshot appends: uvarint head offset, manifest version and batch offset; length-prefixed batches; uint8 partition
@@ -183,18 +185,20 @@ func decodeOperation(body []byte) (operation, error) {
 	return op, nil
 }
 
-// encodeAnswer returns: uint8 tier, uvarint count, the lists, two reserved zero bytes, and the summary.
+// encodeAnswer returns: uint8 tier, uvarint count, the lists, uvarint heldRowCount, a reserved zero byte, and the summary.
+// Below version.Usage, heldRowCount must be 0.
 func encodeAnswer(answered *answer) []byte {
 	body := make([]byte, 0, answered.GetSizeBytes()+8*len(answered.Lists)+16)
 	body = appendByteStrings(wire.AppendUvarint(append(body, byte(answered.tier)), uint64(answered.RowCount)), answered.Lists)
-	return append(append(body, 0, 0), answered.Summary...)
+	return append(append(wire.AppendUvarint(body, uint64(answered.heldRowCount)), 0), answered.Summary...)
 }
 
 // decodeAnswer returns an answer that aliases body.
 func decodeAnswer(body []byte) (answer, error) {
 	reader := wire.NewReader(body)
 	answered := answer{tier: Tier(reader.ReadUint8()), Output: plan.Output{RowCount: int(reader.ReadUvarint()), Lists: readByteStrings[table.Rows](&reader)}}
-	if reserved := string(reader.ReadFixed(2)); reader.Err() != nil || answered.tier >= view.TierCount || reserved != "\x00\x00" {
+	answered.heldRowCount = int(min(reader.ReadUvarint(), maxRowCount))
+	if reserved := reader.ReadUint8(); reader.Err() != nil || answered.tier >= view.TierCount || reserved != 0 {
 		return answer{}, errcode.Errorf(errcode.Internal, "malformed query answer: tier=%d, length=%d", uint8(answered.tier), len(body))
 	}
 	answered.Summary = reader.PeekRemaining()

@@ -80,6 +80,7 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 	if len(op.Vectors) > 0 && !op.isOnSnapshot {
 		e.sampleRecall(tables[rand.IntN(len(tables))], &op.Plan, selector.Filter)
 	}
+	answered.heldRowCount = rowCount
 	return answered, nil
 }
 

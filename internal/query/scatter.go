@@ -49,6 +49,8 @@ type scatter struct {
 	assignment *pool.Assignment
 	// tier is the slowest tier of any answer so far.
 	tier Tier
+	// heldRowCount is the largest sum over the answers of one round.
+	heldRowCount int
 	// hasRoundedDistances is set once a list of a search lacked ranking distances.
 	hasRoundedDistances bool
 	// isHedge gives every call the limits of a hedge. The calls are still hedged and fail over, because the node
@@ -94,7 +96,7 @@ func (e *executor) waitForAssignment(ctx context.Context, key view.Key, partitio
 }
 
 func (s *scatter) createAnswer(output plan.Output, err error) (answer, error) {
-	merged := answer{tier: s.tier, Output: output}
+	merged := answer{tier: s.tier, heldRowCount: s.heldRowCount, Output: output}
 	if sizeBytes := merged.GetSizeBytes(); err == nil && sizeBytes > MaxResultBytes {
 		err = errcode.Errorf(errcode.TooLarge, "result of %d bytes exceeds the limit of %d", sizeBytes, MaxResultBytes)
 	}
@@ -152,8 +154,10 @@ func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]nodeAnswe
 	}
 	s.forwarder.metrics.roundCount.Inc()
 	s.forwarder.metrics.partitionCallCount.Add(float64(len(answers)))
+	heldRowCount := 0
 	for index := range answers {
 		answered := &answers[index]
+		heldRowCount += answered.heldRowCount
 		if listCount := len(answered.Lists); listCount != op.GetListCount() {
 			return nil, errcode.Errorf(errcode.Internal, "a node returned %d lists, expected %d", listCount, op.GetListCount())
 		}
@@ -162,6 +166,7 @@ func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]nodeAnswe
 			s.hasRoundedDistances = true
 		}
 	}
+	s.heldRowCount = max(s.heldRowCount, heldRowCount)
 	return answers, nil
 }
 

@@ -51,7 +51,7 @@ func (e *executor) runSearches(ctx context.Context, root *view.View, state view.
 			step.maxUnreservedBytes = op.maxUnreservedBytes
 		}
 		stepAnswer, err := e.readCollection(ctx, root, &state, &step)
-		answered.tier = max(answered.tier, stepAnswer.tier)
+		answered.tier, answered.heldRowCount = max(answered.tier, stepAnswer.tier), max(answered.heldRowCount, stepAnswer.heldRowCount)
 		return stepAnswer.Output, err
 	}
 	if answered.Output, err = runner.RunSearches(ctx, op.Searches); err == nil {

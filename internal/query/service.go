@@ -52,6 +52,8 @@ type Config struct {
 	Peers  *rpc.Client
 	// BulkPeers carries large requests and results, so that small ones do not wait behind them. The default is Peers.
 	BulkPeers *rpc.Client
+	// IsUsageActive, if not nil, reports whether the cluster has version.Usage.
+	IsUsageActive func() bool
 	// MemoryBytes is the budget of all views. The default is 1 GiB.
 	MemoryBytes int64
 	// WatchHeap, if not nil, registers a function for the size of the process's heap after each garbage collection.
@@ -251,6 +253,7 @@ func (s *Service) admitAndRouteOperation(ctx context.Context, route routing.Rout
 		s.metrics.observeError(err)
 		return answer{}, err
 	}
+	overload.GetRequest(ctx).AddScannedRows(op.CountScannedRows(answered.heldRowCount))
 	s.metrics.observeAnswer(answered.tier, time.Since(startTime))
 	return answered, nil
 }

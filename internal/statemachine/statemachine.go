@@ -48,6 +48,8 @@ const (
 	ServiceUplink
 	// ServiceVersion holds the shard's version, on every shard. Release 52382ff stops at its first command.
 	ServiceVersion
+	// ServiceUsage holds the tenants' usage per day, on data shards.
+	ServiceUsage
 )
 
 // Kind selects a command or a read within a service. Command kinds are stored.

@@ -16,7 +16,7 @@ type Request struct {
 	admitted *account
 	memory   reservation
 	// cpuTime is a time.Duration.
-	cpuTime atomic.Int64
+	cpuTime, scannedRowCount atomic.Int64
 }
 
 type requestKey struct{}
@@ -82,6 +82,21 @@ func (r *Request) addCPUTime(duration time.Duration) {
 	if r != nil {
 		r.cpuTime.Add(int64(duration))
 	}
+}
+
+// AddScannedRows counts a read that has succeeded. It is safe for concurrent use.
+func (r *Request) AddScannedRows(rowCount int) {
+	if r != nil {
+		r.scannedRowCount.Add(int64(rowCount))
+	}
+}
+
+// GetScannedRowCount returns the sum of AddScannedRows.
+func (r *Request) GetScannedRowCount() int64 {
+	if r == nil {
+		return 0
+	}
+	return r.scannedRowCount.Load()
 }
 
 // ReserveMemory waits, within ctx, until the request may allocate sizeBytes more. It is safe for concurrent use.

@@ -52,6 +52,8 @@ const (
 	CoveringIndexes
 	// KeyRestrictions adds the names, expiry times and scopes of API keys, and the suspension of tenants.
 	KeyRestrictions
+	// Usage adds the ledger of usage, and the number of held rows in the answers between query nodes.
+	Usage
 
 	endOfList
 )

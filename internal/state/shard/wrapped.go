@@ -74,7 +74,7 @@ func (m *Machine) readWrapped(query *statemachine.Query) (statemachine.Reply, er
 }
 
 func isShardWideRead(kind statemachine.Kind) bool {
-	return kind == shardproto.ReadUsage || kind == shardproto.ReadStoredBytes
+	return kind == shardproto.ReadUsage || kind == shardproto.ReadStoredBytes || kind == shardproto.ReadLiveData
 }
 
 // wrapReply lists only the shard's own runs, because the deduplication table keeps the result.

@@ -116,10 +116,28 @@ func (c *Client) GetTenant(ctx context.Context, name string) (*Tenant, error) {
 	return c.ReadTenant(ctx, name)
 }
 
+// IsVersionActive reports whether the cache has been refreshed since the cluster reached clusterVersion.
+func (c *Client) IsVersionActive(clusterVersion version.Version) bool {
+	return c.cache.clusterVersion.Load() >= uint32(clusterVersion)
+}
+
+// ReadNamesByIncarnation returns the names of all live tenants, as of a linearizable read.
+func (c *Client) ReadNamesByIncarnation(ctx context.Context) (map[uint64]string, error) {
+	if err := c.cache.waitForRefresh(ctx); err != nil {
+		return nil, err
+	}
+	names := map[uint64]string{}
+	for _, value := range c.cache.tenants.Range {
+		cached, _ := value.(*Tenant)
+		names[cached.Incarnation] = cached.Name
+	}
+	return names, nil
+}
+
 // FindCachedSince returns the cached version of one incarnation. It returns nil if the cache lacks it, or has not been
 // refreshed since the cluster reached clusterVersion.
 func (c *Client) FindCachedSince(clusterVersion version.Version, earlier *Tenant) *Tenant {
-	if c.cache.clusterVersion.Load() < uint32(clusterVersion) {
+	if !c.IsVersionActive(clusterVersion) {
 		return nil
 	}
 	if cached := c.cache.lookUpTenant(earlier.Name); !cached.isSuccessorOf(earlier.Incarnation) {

@@ -69,6 +69,12 @@ func ReadVersionHint(ctx context.Context, client statemachine.Client) (uint64, e
 	return changes.Version, err
 }
 
+// ReadAllTenants returns the tenants that are not being deleted, from one linearizable read.
+func ReadAllTenants(ctx context.Context, client statemachine.Client) ([]*Tenant, error) {
+	changes, err := readChangeSet(ctx, client.ReadBulk, request{})
+	return changes.Tenants, err
+}
+
 // ReadKeyHashes returns the hash of every valid key, with the result of ReadVersion, from one linearizable read.
 func ReadKeyHashes(ctx context.Context, client statemachine.Client) (hashes []KeyHash, version uint64, _ error) {
 	changes, err := readChangeSet(ctx, client.ReadBulk, request{})

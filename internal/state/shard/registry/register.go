@@ -26,6 +26,7 @@ func (r *Registry) Register(table *dispatch.Table) {
 	dispatch.AddRead(table, shardproto.ReadDescriptions, r.describeCollections)
 	dispatch.AddRead(table, shardproto.ReadUsage, r.GetUsage)
 	dispatch.AddRead(table, shardproto.ReadStoredBytes, r.getStoredBytes)
+	dispatch.AddRead(table, shardproto.ReadLiveData, r.readLiveData)
 	dispatch.AddRead(table, shardproto.ReadCollectionPage, r.scanCollections)
 	table.AddRawRead(shardproto.ReadResetSupport, func(*statemachine.Query) (statemachine.Reply, error) {
 		return statemachine.Reply{}, nil
