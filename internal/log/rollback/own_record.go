@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -26,11 +27,19 @@ type ownRecord struct {
 	id             uint64
 	points         Points
 	needsUpload    bool
-	key            string
-	tag            objectstore.ETag
-	uploadCount    int // to key
-	keyTime        time.Time
 	supersededKeys []string
+	// recordObject receives the next upload. Once isRateLimited, it alternates with otherObject, so that each key is
+	// written less than once per second. Readers merge all objects of a node.
+	recordObject
+	otherObject   recordObject
+	isRateLimited atomic.Bool
+}
+
+type recordObject struct {
+	key         string
+	tag         objectstore.ETag
+	uploadCount int // to key
+	keyTime     time.Time
 }
 
 // newOwnRecord merges the node's stored records, so that a rolled-back disk does not erase the evidence.
@@ -58,7 +67,7 @@ func (o *ownRecord) uploadPoints(ctx context.Context, store objectstore.Store) e
 		}
 		o.key, o.tag, o.uploadCount, o.keyTime = generateRecordKey(o.nodeName, o.history), "", 0, time.Now()
 	}
-	o.id = cmp.Or(o.id, rand.Uint64())
+	o.id, ctx = cmp.Or(o.id, rand.Uint64()), objectstore.ObserveRateLimit(ctx, &o.isRateLimited)
 	data := encodeRecord(o.id, o.points)
 	tag, err := store.PutObjectIfMatch(ctx, o.key, data, o.tag)
 	if errcode.GetCode(err) == errcode.Fenced { // The reply to an earlier upload was lost, or the record was deleted.
@@ -69,6 +78,9 @@ func (o *ownRecord) uploadPoints(ctx context.Context, store objectstore.Store) e
 	}
 	if err == nil {
 		o.tag, o.needsUpload, o.uploadCount = tag, false, o.uploadCount+1
+		if o.isRateLimited.Load() {
+			o.recordObject, o.otherObject = o.otherObject, o.recordObject
+		}
 	}
 	return err
 }

@@ -136,6 +136,7 @@ func runAttempts(ctx context.Context, stallTimeout time.Duration, send func(atte
 			stallTimeout *= 2
 		}
 		lastErr = err
+		reportRateLimit(ctx, err)
 		backoff := retry.Backoff{Initial: initialRetryDelay, Max: maxRetryDelay}.GetDelay(attemptIndex)
 		if delay := backoff/2 + rand.N(backoff/2); time.Until(deadline) < delay || !clock.SleepFor(ctx, delay) {
 			return errors.Join(err, ctx.Err())
@@ -159,4 +160,20 @@ func isRetryable(err error) bool {
 	status := response.HTTPStatusCode()
 	return status < http.StatusMultipleChoices || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests ||
 		(status >= http.StatusInternalServerError && status != http.StatusNotImplemented)
+}
+
+type rateLimitKey struct{}
+
+// ObserveRateLimit returns a context whose requests set isLimited when an attempt gets status 429. Cloudflare R2 sends
+// it for the second write of one key within a second. S3 itself throttles with 503.
+func ObserveRateLimit(ctx context.Context, isLimited *atomic.Bool) context.Context {
+	return context.WithValue(ctx, rateLimitKey{}, isLimited)
+}
+
+func reportRateLimit(ctx context.Context, err error) {
+	isLimited, isObserved := ctx.Value(rateLimitKey{}).(*atomic.Bool)
+	if response, hasResponse := errors.AsType[*awshttp.ResponseError](err); isObserved && hasResponse &&
+		response.HTTPStatusCode() == http.StatusTooManyRequests {
+		isLimited.Store(true)
+	}
 }
