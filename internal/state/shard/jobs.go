@@ -236,7 +236,7 @@ func (m *Machine) installOutput(
 	if task.IsFlush() {
 		m.registry.AdvanceCompactedOffset(c, compactedOffset, now)
 		m.uploads.RemoveFlushedUploads(c)
-		c.Schedule.IsPurgeRequested = false
+		c.Schedule.IsPurgeRequested, c.Schedule.IsFlushRequested = c.Schedule.IsFlushRequested, false
 	} else if c.Derived.DeltaSize.Records < oldBacklog {
 		m.queues.ChargeIndexing(c, oldBacklog-c.Derived.DeltaSize.Records, now)
 	}

@@ -324,8 +324,9 @@ func (p *planBuilder) planPackFlush() {
 	p.queues.visitQueue(queueFlush, math.MaxUint64, func(c *registry.Collection) bool {
 		batches, _ := c.FindBatches(c.Stored.CompactedOffset)
 		age := p.now - batches[0].Time
-		if !p.isFlushDue(&batches[0], p.now) && (!isReclaiming || age < statemachine.Time(p.config.FlushAge/2)) {
-			return false
+		isDue := p.isFlushDue(&batches[0], p.now) || isRequestedFlushDue(c, &batches[0], p.now)
+		if !isDue && (!isReclaiming || age < statemachine.Time(p.config.FlushAge/2)) {
+			return c.Schedule.IsFlushRequested // Older tails may follow.
 		}
 		awaitsDrain := c.Schedule.QueueKeys[queueLargeTail] != notQueued &&
 			age < statemachine.Time(p.config.FlushAge)+drainGracePeriod &&
@@ -385,7 +386,7 @@ func (p *planBuilder) planLargeFlush(c *registry.Collection) (shardproto.Task, s
 	cutoffTime := p.getCutoffTime(c)
 	full, _ := c.CutBatches(batches, p.config.GetDrainSize())
 	isFull := c.GetTailSize(offset).ReachesLimit(p.config.GetDrainSize()) && full[len(full)-1].Time <= cutoffTime
-	isOld := flushCount == 0 && p.isFlushDue(&batches[0], cutoffTime)
+	isOld := flushCount == 0 && (p.isFlushDue(&batches[0], cutoffTime) || isRequestedFlushDue(c, &batches[0], cutoffTime))
 	if !isOld && !isFull {
 		return shardproto.Task{}, 0, false
 	}

@@ -18,7 +18,7 @@ type queueID int
 const (
 	// queueRetention holds every collection with a tail, by the Raft index of its oldest batch.
 	queueRetention queueID = iota
-	// queueFlush is the part of queueRetention without a running flush. Index order is age order.
+	// queueFlush is the part of queueRetention without a running flush. Index order is age order. Requested flushes are first.
 	queueFlush
 	// queueLargeTail holds collections whose unclaimed tail deserves its own job, by that part's Raft index.
 	queueLargeTail
@@ -92,7 +92,9 @@ func (q *Queues) UpdateTailQueues(c *registry.Collection) {
 	if tail, _ := c.FindBatches(c.Stored.CompactedOffset); len(tail) > 0 {
 		retentionKey = makeQueueKey(tail[0].Location.Index)
 		offset, flushCount, isExtensible := c.GetFlushProgress()
-		if flushCount == 0 {
+		if flushCount == 0 && c.Schedule.IsFlushRequested {
+			flushKey = makeQueueKey(statemachine.RaftIndex(0))
+		} else if flushCount == 0 {
 			flushKey = retentionKey
 		}
 		size := c.GetTailSize(offset)

@@ -94,6 +94,8 @@ type ScheduleState struct {
 	IndexedUntil                          statemachine.Time
 	FailureCount                          uint8
 	IsIndexingRequested, IsPurgeRequested bool
+	// IsFlushRequested makes the tail due at once, and becomes IsPurgeRequested with its flush.
+	IsFlushRequested bool
 }
 
 // queueKeyCount is the number of the planner's queues.
