@@ -926,7 +926,7 @@ components:
               records_written: {type: integer}
               live_rows: {type: integer}
               live_bytes: {type: integer}
-              unindexed_operations: {type: integer}
+              unmerged_operations: {type: integer}
               peak_live_bytes: {type: integer}
     Database:
       type: object

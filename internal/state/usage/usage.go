@@ -114,13 +114,13 @@ func readCounts(reader *wire.Reader) Counts {
 
 // Storage is one sample of a tenant's collections.
 type Storage struct {
-	LiveRowCount            uint64 `json:"live_rows"`
-	LiveBytes               uint64 `json:"live_bytes"`
-	UnindexedOperationCount uint64 `json:"unindexed_operations"`
+	LiveRowCount           uint64 `json:"live_rows"`
+	LiveBytes              uint64 `json:"live_bytes"`
+	UnmergedOperationCount uint64 `json:"unmerged_operations"`
 }
 
 func appendStorage(destination []byte, storage Storage) []byte {
-	return appendUvarints(destination, storage.LiveRowCount, storage.LiveBytes, storage.UnindexedOperationCount)
+	return appendUvarints(destination, storage.LiveRowCount, storage.LiveBytes, storage.UnmergedOperationCount)
 }
 
 func readStorage(reader *wire.Reader) Storage {

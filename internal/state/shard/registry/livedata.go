@@ -32,12 +32,15 @@ func (r *Registry) readLiveData(request shardproto.LiveDataRequest, _ *statemach
 func (c *Collection) measureLiveData() shardproto.LiveData {
 	entries := c.GetEntries()
 	measured := shardproto.LiveData{
-		LiveRowCount: uint64(max(0, manifest.EstimateRowCount(entries))), UnindexedOperationCount: c.GetBacklog().Records,
+		LiveRowCount: uint64(max(0, manifest.EstimateRowCount(entries))), UnmergedOperationCount: c.GetBacklog().Records,
 	}
 	var storedRowCount, storedBytes uint64
 	for index := range entries {
 		if entry := &entries[index]; entry.Kind == collection.SegmentIndexed {
 			storedRowCount, storedBytes = storedRowCount+entry.GetShare(uint64(entry.RowCount)), storedBytes+entry.GetByteShare()
+			if entry.Offsets.Start > 0 { // The manifest does not say whether these shadow an older row.
+				measured.UnmergedOperationCount += entry.GetShare(uint64(entry.RowCount-entry.OverwriteCount) + uint64(entry.TombstoneCount))
+			}
 		}
 	}
 	measured.LiveBytes = uint64(float64(storedBytes) * (float64(measured.LiveRowCount) / float64(max(1, storedRowCount))))

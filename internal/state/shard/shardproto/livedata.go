@@ -23,12 +23,12 @@ type LiveDataPage struct {
 
 // LiveData describes collections that are not deleted. The rows and the bytes are those of their indexed segments.
 type LiveData struct {
-	LiveRowCount            uint64 `cbor:"1,keyasint,omitempty"`
-	LiveBytes               uint64 `cbor:"2,keyasint,omitempty"`
-	UnindexedOperationCount uint64 `cbor:"3,keyasint,omitempty"`
+	LiveRowCount           uint64 `cbor:"1,keyasint,omitempty"`
+	LiveBytes              uint64 `cbor:"2,keyasint,omitempty"`
+	UnmergedOperationCount uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // AddLiveData returns the sum of d and added.
 func (d LiveData) AddLiveData(added LiveData) LiveData {
-	return LiveData{d.LiveRowCount + added.LiveRowCount, d.LiveBytes + added.LiveBytes, d.UnindexedOperationCount + added.UnindexedOperationCount}
+	return LiveData{d.LiveRowCount + added.LiveRowCount, d.LiveBytes + added.LiveBytes, d.UnmergedOperationCount + added.UnmergedOperationCount}
 }
