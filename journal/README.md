@@ -13,6 +13,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [A15: a restore re-created deleted collections without a name](bugs/a15-restored-deleted-collections.md)
 - Bug: [A18: overlapping exports published a corrupt file](bugs/a18-overlapping-exports.md)
 - Bug: [A38: with reordered endpoints, `restore --backup latest` restored an older backup](bugs/a38-restore-with-reordered-endpoints.md)
+- Bug: [An accepted loss discarded undeleted data](bugs/accepted-loss-discards-undeleted-data.md)
 - Bug: [A42: an accepted rollback damages the backups of the discarded history](bugs/a42-accepted-rollback-damages-backups.md)
 - Bug: [A query node accepted a revoked key after a rollback](bugs/tenant-cache-after-rollback.md)
 - Bug: [A rolled-back catalog reissued intent sequences](bugs/reissued-intent-sequences.md)

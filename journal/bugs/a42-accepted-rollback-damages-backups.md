@@ -124,4 +124,5 @@ Refusing IDs of another incarnation in the gateway purges nothing, misses IDs of
 
 **Open.** No other shard has evidence of a revoked key. A lost tenant's collections stay usable by ID until a loss is accepted and all shards run.
 Below the cluster version `RecycleBin`, the controller retries their move at each step until the finalization. A lost purge or undelete leaves an empty tenant in the recycle bin until it expires.
+[One rule](accepted-loss-discards-undeleted-data.md) has since replaced the repeated deletions, and removes those entries.
 Below cluster version 2, a rollback still reissues incarnations.

@@ -85,6 +85,11 @@ func (m *machine) registerCommands() {
 		commandForkCollection:    m.forkCollection,
 		commandSwapCollections:   m.swapCollections,
 		commandSkipIntents:       m.skipIntents,
+
+		commandRecycleMarkedDatabase: m.recycleMarkedDatabase,
+		commandSalvageCollection:     m.salvageCollection,
+		commandRetireDatabase:        m.retireDatabase,
+		commandAddMissingParents:     m.addMissingParents,
 	} {
 		m.AddCommand(kind, getCommandVersion(kind), func(command *statemachine.Command) ([]byte, error) {
 			return m.applyCommand(command, execute)
@@ -191,7 +196,7 @@ func (m *machine) deleteDatabasePermanently(database *databaseState) {
 // them to the bin, and commandDeleteTenant also purges the bin. The caller repeats it until it returns no intent.
 func (m *machine) deleteTenant(arguments *request, result *reply, command *statemachine.Command) error {
 	incarnation, isPermanent := arguments.Incarnation, command.Kind == commandDeleteTenant
-	m.refuseTenant(incarnation)
+	m.refuseTenant(incarnation, isPermanent)
 	state := m.getOrCreateTenant(incarnation)
 	for _, running := range m.listRestores(incarnation) {
 		m.abortRestore(running)
@@ -208,7 +213,7 @@ func (m *machine) deleteTenant(arguments *request, result *reply, command *state
 		if purged == nil {
 			break
 		}
-		m.purgeBinEntry(purged)
+		m.purgeBinEntry(purged).AssumesCopy = true
 	}
 	if state.blockingIntents.Len() == 0 {
 		delete(m.tenants, incarnation)
@@ -217,8 +222,8 @@ func (m *machine) deleteTenant(arguments *request, result *reply, command *state
 	return nil
 }
 
-func (m *machine) refuseTenant(incarnation uint64) {
-	m.deletedTenants[incarnation] = struct{}{}
+func (m *machine) refuseTenant(incarnation uint64, isPermanent bool) {
+	m.deletedTenants[incarnation] = m.deletedTenants[incarnation] || isPermanent
 	m.markDirty(keyDeletedTenant, encodeKeyNumber(incarnation))
 	if _, exists := m.quotaCopies[incarnation]; exists {
 		delete(m.quotaCopies, incarnation)

@@ -149,7 +149,7 @@ func (m *machine) appendValue(value []byte, kind byte, identifier [identifierLen
 			value = append(value, wire.Marshal(unfinished)...)
 		}
 	case keyDeletedTenant:
-		value = append(value, 1)
+		value = wire.AppendBool(value, m.deletedTenants[decodeKeyNumber(identifier)])
 	case keyDeletionEpoch:
 		if epoch, exists := m.deletionEpochs[decodeKeyNumber(identifier)]; exists {
 			value = wire.AppendUvarint(value, uint64(epoch))
@@ -225,7 +225,7 @@ func (m *machine) loadValue(reader *wire.Reader, kind byte, identifier [identifi
 		}
 		m.insertIntent(loaded)
 	case keyDeletedTenant:
-		m.deletedTenants[decodeKeyNumber(identifier)] = struct{}{}
+		m.deletedTenants[decodeKeyNumber(identifier)] = reader.ReadBool()
 	case keyDeletionEpoch:
 		m.deletionEpochs[decodeKeyNumber(identifier)] = deletelock.Epoch(reader.ReadUvarint())
 	case keyQuotaCopy:

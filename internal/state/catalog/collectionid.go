@@ -53,5 +53,13 @@ func stampCollectionID(id uuid.UUID, incarnation uint64) collection.ID {
 // NamesOtherIncarnation reports whether id was generated for another tenant than owner. It is false for an ID of version 4,
 // which names no incarnation.
 func NamesOtherIncarnation(id collection.ID, owner *tenant.Tenant) bool {
-	return uuid.UUID(id).Version() == collectionIDVersion && binary.BigEndian.Uint32(id[12:])^binary.BigEndian.Uint32(id[:]) != uint32(owner.Incarnation)
+	incarnationBits, namesIncarnation := getIncarnationBits(id)
+	return namesIncarnation && incarnationBits != uint32(owner.Incarnation)
+}
+
+func getIncarnationBits(id collection.ID) (lowBits uint32, namesIncarnation bool) {
+	if uuid.UUID(id).Version() != collectionIDVersion {
+		return 0, false
+	}
+	return binary.BigEndian.Uint32(id[12:]) ^ binary.BigEndian.Uint32(id[:]), true
 }

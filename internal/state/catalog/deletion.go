@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -51,23 +50,19 @@ func (c *Client) deleteCollection(
 
 // DeleteDatabase deletes a database and its collections permanently, also those in its recycle bin.
 func (c *Client) DeleteDatabase(ctx context.Context, owner *tenant.Tenant, name string) error {
-	return c.deleteDatabase(ctx, owner, Database{Name: name}, 0)
+	return c.deleteDatabase(ctx, owner, name, 0)
 }
 
 // RecycleDatabase moves a database to the recycle bin.
 func (c *Client) RecycleDatabase(ctx context.Context, owner *tenant.Tenant, name string) error {
-	return c.deleteDatabase(ctx, owner, Database{Name: name}, time.Now().Unix())
+	return c.deleteDatabase(ctx, owner, name, time.Now().Unix())
 }
 
-// deleteDatabase does nothing if target has an ID, and its name belongs to another database.
-func (c *Client) deleteDatabase(ctx context.Context, owner *tenant.Tenant, target Database, deletedAt int64) error {
+func (c *Client) deleteDatabase(ctx context.Context, owner *tenant.Tenant, name string, deletedAt int64) error {
 	return deletelock.RunDeletion(ctx, func(ctx context.Context, lockTimeout time.Duration) error {
-		arguments := newRequest(owner, target.Name)
+		arguments := newRequest(owner, name)
 		arguments.DeletedAt = deletedAt
 		found, err := c.sendRead(ctx, readDatabase, arguments)
-		if err == nil && target.ID != (collection.DatabaseID{}) && target.ID != found.DatabaseID {
-			return nil
-		}
 		if err == nil {
 			arguments.LockedID, arguments.Epoch = found.DatabaseID, found.Epoch
 			err = c.data.AcquireLockInAllSlots(ctx, arguments.createLock(lockTimeout))
@@ -114,7 +109,7 @@ func (c *Client) lockTenant(ctx context.Context, lock deletelock.Lock) error {
 
 // NewTenantService returns the system shard's tenant service, which keeps a deleted tenant for recycleAge.
 func NewTenantService(recycleAge time.Duration) statemachine.Service {
-	operations := tenant.DataOperations{Delete: deleteTenantData, Purge: deleteTenantDatabases, Restore: restoreTenantData}
+	operations := tenant.DataOperations{Delete: deleteTenantData, Purge: purgeTenantData, Restore: restoreTenantData}
 	return tenant.NewService(operations, recycleAge)
 }
 
@@ -129,6 +124,14 @@ func deleteTenantDatabases(ctx context.Context, log statemachine.Client, owner *
 		return tenant.ErrDataRemains
 	}
 	return err
+}
+
+// purgeTenantData is tenant.DataOperations.Purge.
+func purgeTenantData(ctx context.Context, log statemachine.Client, job *tenant.BinEntry) error {
+	if err := newIntentClient(log).admitBinJob(ctx, job); err != nil {
+		return err
+	}
+	return deleteTenantDatabases(ctx, log, job.Tenant)
 }
 
 // deleteTenantData is deleteTenantDatabases that finally releases the locks.

@@ -15,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -36,6 +37,8 @@ type lineage struct {
 	Tree collection.ID `cbor:"3,keyasint,omitzero"`
 	// LatestFork is the sequence of the last fork of this collection, or 0.
 	LatestFork intentSequence `cbor:"4,keyasint,omitempty"`
+	// Origin is zero unless IsRestored.
+	Origin shardproto.Origin `cbor:"5,keyasint,omitzero"`
 }
 
 // forkTree exists while it has a member. Only forkCount is stored.
@@ -91,7 +94,7 @@ func (m *machine) removeLineage(id collection.ID) {
 }
 
 // addFork inserts arguments.Collection as a fork of arguments.Source.
-func (m *machine) addFork(arguments *request, result *reply) error {
+func (m *machine) addFork(arguments *request, origin shardproto.Origin, result *reply) error {
 	database, err := m.findDatabase(arguments)
 	if err != nil {
 		return err
@@ -103,7 +106,8 @@ func (m *machine) addFork(arguments *request, result *reply) error {
 	if err != nil {
 		return err
 	}
-	m.recordIntent(intentForkCollection, database, added).Source = arguments.Source
+	recorded := m.recordIntent(intentForkCollection, database, added)
+	recorded.Source, recorded.Origin = arguments.Source, origin
 	result.DatabaseID = database.ID
 	return nil
 }
@@ -127,7 +131,7 @@ func (m *machine) forkCollection(arguments *request, result *reply, _ *statemach
 		return err
 	}
 	sequence := m.nextIntent
-	if err := m.addFork(arguments, result); err != nil {
+	if err := m.addFork(arguments, shardproto.Origin{}, result); err != nil {
 		return err
 	}
 	tree.ForkCount++
@@ -149,12 +153,12 @@ func (m *machine) restoreCollection(arguments *request, result *reply, _ *statem
 	if err != nil {
 		return err
 	}
-	if err := m.addFork(arguments, result); err != nil {
+	origin := m.lineages[arguments.Source].Origin.CountUndelete(arguments.Source)
+	if err := m.addFork(arguments, origin, result); err != nil {
 		return err
 	}
 	m.recordRestore()
-	origin := lineage{Source: arguments.Source, IsRestored: true}
-	m.setLineage(arguments.Collection.ID, origin, m.getForkTree(arguments.Source))
+	m.setLineage(arguments.Collection.ID, lineage{Source: arguments.Source, IsRestored: true, Origin: origin}, m.getForkTree(arguments.Source))
 	result.Intents = []*intent{m.purgeBinEntry(restored)}
 	return nil
 }

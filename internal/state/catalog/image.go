@@ -119,7 +119,7 @@ func (i *Image) ApplyDeletions(shardID statemachine.ShardID, deletions Deletions
 			continue
 		}
 		database, recycled, origin := stored.database, m.bin.byDatabaseID[stored.database.ID], m.lineages[id]
-		spec := shardproto.ForkSpec{StaysHidden: recycled != nil, CollectionSpec: shardproto.CollectionSpec{
+		spec := shardproto.ForkSpec{StaysHidden: recycled != nil, Origin: origin.Origin, CollectionSpec: shardproto.CollectionSpec{
 			Reference:  collection.Reference{Tenant: database.tenantName, Database: database.Name, ID: id},
 			DatabaseID: database.ID, Space: stored.space, Position: position,
 		}}

@@ -41,6 +41,12 @@ type intent struct {
 	// IsPurge marks the deletion of something that no request can reach, so no other request waits for it.
 	IsPurge bool        `cbor:"12,keyasint,omitempty"`
 	Restore *restoreJob `cbor:"13,keyasint,omitempty"`
+	// Origin belongs to the fork of an undelete. IsSalvage hides its source first, and the fork too.
+	Origin    shardproto.Origin `cbor:"14,keyasint,omitzero"`
+	IsSalvage bool              `cbor:"15,keyasint,omitempty"`
+	// AssumesCopy marks a deletion that is safe only while another catalog or database has the records: that of an
+	// aborted restore's forks, or the purge of a tenant, which may have been restored. A rollback can remove that copy.
+	AssumesCopy bool `cbor:"16,keyasint,omitempty"`
 	// HasTTL belongs to a creation.
 	HasTTL bool `cbor:"20,keyasint,omitempty"`
 }
@@ -177,6 +183,9 @@ func (c *Client) executePredecessors(ctx context.Context, successor *intent) err
 			return err
 		}
 	}
+	if successor.IsSalvage {
+		return c.data.HideCollection(ctx, shardproto.DeleteIntent{ID: successor.Source, Position: c.getPosition(successor.Tenant, successor.Sequence)})
+	}
 	switch successor.Kind {
 	case intentHideCollection:
 		return c.finishCreations(ctx, successor.Tenant, []collection.ID{successor.CollectionID})
@@ -214,7 +223,9 @@ func (c *Client) executeIntent(ctx context.Context, executed *intent) error {
 		return c.data.HideDatabase(ctx, hidden)
 	case intentForkCollection:
 		spec := c.createSpec(executed.Tenant, executed.Database, executed.CollectionID, executed.Space, executed.Sequence+1)
-		err := c.data.ForkCollections(ctx, []shardproto.ForkSpec{{CollectionSpec: spec, Source: executed.Source}})
+		err := c.data.ForkCollections(ctx, []shardproto.ForkSpec{
+			{CollectionSpec: spec, Source: executed.Source, Origin: executed.Origin, StaysHidden: executed.IsSalvage},
+		})
 		if errcode.GetCode(err) == errcode.NotFound {
 			return nil // The fork or its database was deleted in the meantime.
 		}

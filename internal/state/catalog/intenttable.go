@@ -55,7 +55,7 @@ func (m *machine) finishIntents(sequences []intentSequence) (remainingCount int)
 			continue
 		}
 		if database := m.databases[finished.Database.ID]; finished.Kind == intentDeleteDatabase && database != nil {
-			if !m.purgeDatabase(database, &purgeBudget) {
+			if !m.purgeDatabase(database, finished.AssumesCopy, &purgeBudget) {
 				remainingCount++
 				continue
 			}
@@ -66,7 +66,7 @@ func (m *machine) finishIntents(sequences []intentSequence) (remainingCount int)
 }
 
 // purgeDatabase spends budget on the entries and the bin of a deleted database, and reports whether it is removed.
-func (m *machine) purgeDatabase(database *databaseState, budget *int) bool {
+func (m *machine) purgeDatabase(database *databaseState, assumesCopy bool, budget *int) bool {
 	for ; ; *budget-- {
 		handle, hasEntry := database.entries.Max()
 		recycled := m.bin.findNewestEntry(database.incarnation, database.binID)
@@ -79,7 +79,7 @@ func (m *machine) purgeDatabase(database *databaseState, budget *int) bool {
 		case hasEntry:
 			m.removeEntry(m.getEntry(handle))
 		default:
-			m.purgeBinEntry(recycled)
+			m.purgeBinEntry(recycled).AssumesCopy = assumesCopy
 		}
 	}
 }

@@ -1,10 +1,13 @@
 package catalog
 
+// Step 6 of the reconciliation (see reconcile.go). The system shard commits each change of a tenant before its catalog,
+// so only a rollback leaves one of the differences below.
+
 import (
 	"context"
 	"errors"
-
-	"golang.org/x/sync/errgroup"
+	"maps"
+	"slices"
 
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -13,55 +16,125 @@ import (
 // listDatabaseOwners returns the tenants with a database that is live, in the recycle bin or being restored.
 func (m *machine) listDatabaseOwners() (namesByIncarnation map[uint64]string) {
 	namesByIncarnation = map[uint64]string{}
-	for id, database := range m.databases {
-		if !database.isDeleted || m.bin.byDatabaseID[id] != nil || len(m.listRestores(database.incarnation)) > 0 {
+	for _, database := range m.databases {
+		if _, isListed := m.describeDatabase(database); isListed {
 			namesByIncarnation[database.incarnation] = database.tenantName
 		}
 	}
 	return namesByIncarnation
 }
 
-// recycleLostTenants moves each tenant to the recycle bin that has data in a catalog and is unknown to the system shard.
-// That shard commits an incarnation before a catalog can get it, and is read last, so no concurrent creation counts as lost.
-func (c *Client) recycleLostTenants(ctx context.Context, tenants *tenant.Client) error {
+// selectDeletedTenants counts a purged tenant as recycled while it has a bin entry, so that no salvaged data is purged.
+func (m *machine) selectDeletedTenants(incarnations []uint64) (isRecycledByIncarnation map[uint64]bool) {
+	isRecycledByIncarnation = map[uint64]bool{}
+	for _, incarnation := range incarnations {
+		if isPermanent, isDeleted := m.deletedTenants[incarnation]; isDeleted {
+			isRecycledByIncarnation[incarnation] = !isPermanent || m.bin.countTenantEntries(incarnation) > 0
+		}
+	}
+	return isRecycledByIncarnation
+}
+
+// readDeletedTenants returns reply.IsRecycledByIncarnation from the catalogs of owners.
+func (r *reconciliation) readDeletedTenants(ctx context.Context, owners ...*tenant.Tenant) (map[uint64]bool, error) {
+	incarnationsByShard, isRecycledByIncarnation := map[statemachine.ShardID][]uint64{}, map[uint64]bool{}
+	for _, owner := range owners {
+		shardID := r.selectShard(owner.Name)
+		incarnationsByShard[shardID] = append(incarnationsByShard[shardID], owner.Incarnation)
+	}
+	for shardID, incarnations := range incarnationsByShard {
+		for page := range slices.Chunk(incarnations, resumeBatchSize) {
+			result, err := sendRequest(ctx, r.log.ReadBulk, shardID, readDeletedTenants, &request{Incarnations: page})
+			if err != nil {
+				return nil, err
+			}
+			maps.Copy(isRecycledByIncarnation, result.IsRecycledByIncarnation)
+		}
+	}
+	return isRecycledByIncarnation, nil
+}
+
+func (r *reconciliation) reconcileTenants(ctx context.Context) error {
 	var owners []*tenant.Tenant
-	for shardID := statemachine.ShardID(1); int(shardID) <= c.log.GetShardCount(); shardID++ {
-		result, err := sendRequest(ctx, c.log.ReadBulk, shardID, readDatabaseOwners, &request{})
+	for _, catalogID := range r.catalogIDs {
+		result, err := sendRequest(ctx, r.log.ReadBulk, catalogID, readDatabaseOwners, &request{})
 		if err != nil {
 			return err
 		}
-		for incarnation, name := range result.NamesByIncarnation {
-			owners = append(owners, &tenant.Tenant{Name: name, Incarnation: incarnation, IsRecycled: true})
-		}
+		owners = appendTenants(owners, result.NamesByIncarnation)
 	}
-	incarnations, err := tenants.ReadIncarnations(ctx)
+	// The system shard is read last, so no concurrent creation counts as lost.
+	incarnations, err := r.tenants.ReadIncarnations(ctx)
 	if err != nil {
 		return err
 	}
-	var deletions errgroup.Group
-	deletions.SetLimit(repeatedDeletionConcurrency)
-	for _, owner := range owners {
-		if incarnations.IsUnowned(owner.Incarnation) {
-			deletions.Go(func() error { return c.recycleLostTenant(ctx, tenants, owner) })
-		}
-	}
-	return deletions.Wait()
+	owners = slices.DeleteFunc(owners, func(owner *tenant.Tenant) bool { return !incarnations.IsUnowned(owner.Incarnation) })
+	return errors.Join(
+		callEach(owners, func(lost *tenant.Tenant) error { return r.recycleLostTenant(ctx, lost) }),
+		r.reconcileTenantBin(ctx, appendTenants(nil, incarnations.RecycledNames)), r.repeatTenantDeletions(ctx))
 }
 
-// recycleLostTenant is idempotent. It acquires no deletion lock, because a lock applies to every tenant with lost.Name.
-func (c *Client) recycleLostTenant(ctx context.Context, tenants *tenant.Client, lost *tenant.Tenant) error {
-	err := tenant.ErrDataRemains
-	for errors.Is(err, tenant.ErrDataRemains) {
-		err = deleteTenantDatabases(ctx, c.log, lost)
+func appendTenants(tenants []*tenant.Tenant, namesByIncarnation map[uint64]string) []*tenant.Tenant {
+	for incarnation, name := range namesByIncarnation {
+		tenants = append(tenants, &tenant.Tenant{Name: name, Incarnation: incarnation})
 	}
+	return tenants
+}
+
+// repeatTenantDeletions deletes each live tenant that its catalog has deleted.
+func (r *reconciliation) repeatTenantDeletions(ctx context.Context) error {
+	owners, err := r.tenants.ListTenants(ctx, 0, -1)
 	if err != nil {
 		return err
 	}
-	// A tenant that was permanently deleted after readDatabaseOwners is unowned too, but has no bin entry.
-	arguments := &request{Incarnations: []uint64{lost.Incarnation}}
-	result, err := sendRequest(ctx, c.log.ReadBulk, c.selectShard(lost.Name), readDeletedTenants, arguments)
-	if err != nil || !result.IsRecycledByIncarnation[lost.Incarnation] {
+	isRecycledByIncarnation, err := r.readDeletedTenants(ctx, owners...)
+	if err != nil {
 		return err
 	}
-	return tenants.RecycleLostTenant(ctx, lost)
+	return callEach(owners, func(owner *tenant.Tenant) error {
+		if isRecycled, isDeleted := isRecycledByIncarnation[owner.Incarnation]; isRecycled {
+			return ignoreNotFound(r.RecycleTenant(ctx, r.tenants, owner))
+		} else if isDeleted {
+			return ignoreNotFound(r.DeleteTenant(ctx, r.tenants, owner))
+		}
+		return nil
+	})
+}
+
+// reconcileTenantBin repeats the deletions of recycled tenants that a catalog has lost, and the purges that it has kept.
+func (r *reconciliation) reconcileTenantBin(ctx context.Context, recycled []*tenant.Tenant) error {
+	isRecycledByIncarnation, err := r.readDeletedTenants(ctx, recycled...)
+	if err != nil {
+		return err
+	}
+	return callEach(recycled, func(owner *tenant.Tenant) error {
+		if isRecycled, isDeleted := isRecycledByIncarnation[owner.Incarnation]; !isDeleted {
+			return r.recycleTenantDatabases(ctx, owner)
+		} else if !isRecycled {
+			return ignoreNotFound(r.tenants.PurgeIncarnation(ctx, owner.Incarnation))
+		}
+		return nil
+	})
+}
+
+// recycleTenantDatabases is idempotent. It acquires no deletion lock, because that applies to every tenant with owner.Name.
+func (c *Client) recycleTenantDatabases(ctx context.Context, owner *tenant.Tenant) error {
+	err := tenant.ErrDataRemains
+	for errors.Is(err, tenant.ErrDataRemains) {
+		err = deleteTenantDatabases(ctx, c.log, &tenant.Tenant{Name: owner.Name, Incarnation: owner.Incarnation, IsRecycled: true})
+	}
+	return err
+}
+
+// recycleLostTenant lists a tenant in the recycle bin that has data in a catalog, and is unknown to the system shard.
+func (r *reconciliation) recycleLostTenant(ctx context.Context, lost *tenant.Tenant) error {
+	if err := r.recycleTenantDatabases(ctx, lost); err != nil {
+		return err
+	}
+	// A tenant that was permanently deleted after readDatabaseOwners is unowned too.
+	isRecycledByIncarnation, err := r.readDeletedTenants(ctx, lost)
+	if err != nil || !isRecycledByIncarnation[lost.Incarnation] {
+		return err
+	}
+	return r.tenants.RecycleLostTenant(ctx, lost)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/deletelock"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -34,6 +35,11 @@ const (
 	commandCopyQuota
 	// commandSkipIntents needs version.Histories. It raises the next sequence to request.StartIntent.
 	commandSkipIntents
+	// These belong to the reconciliation, and need version.RecycleBin.
+	commandRecycleMarkedDatabase
+	commandSalvageCollection
+	commandRetireDatabase
+	commandAddMissingParents
 )
 
 // Reads. Each takes a CBOR request and returns a CBOR reply.
@@ -55,6 +61,9 @@ const (
 	readLostDeletions
 	readDeletedTenants
 	readDatabaseOwners
+	readListedEntries
+	readUndeletedEntries
+	readEntryAttributes
 )
 
 func getCommandVersion(kind statemachine.Kind) version.Version {
@@ -96,10 +105,12 @@ type request struct {
 	// StartIntent and EndIntent are the half-open range of readIntents. StartIntent is also that of commandRestorePage.
 	StartIntent intentSequence `cbor:"12,keyasint,omitempty"`
 	EndIntent   intentSequence `cbor:"13,keyasint,omitempty"`
-	// SelectedIDs, if not empty, limits readIntents to those collections and databases. It has the databases of readLostDeletions.
+	// SelectedIDs, if not empty, limits readIntents to those collections and databases. readLostDeletions and readListedEntries require it.
 	SelectedIDs map[[16]byte]bool `cbor:"40,keyasint,omitempty"`
 	// Incarnations belongs to readDeletedTenants.
 	Incarnations []uint64 `cbor:"41,keyasint,omitempty"`
+	// Salvage belongs to the commands of the reconciliation.
+	Salvage salvageRequest `cbor:"42,keyasint,omitzero"`
 	// LockedID is the collection or database that a deletion has locked with Epoch, or zero if it found none.
 	LockedID [16]byte         `cbor:"14,keyasint,omitzero"`
 	Epoch    deletelock.Epoch `cbor:"15,keyasint,omitempty"`
@@ -176,6 +187,12 @@ type reply struct {
 	QuotaCopy quotaCopy `cbor:"24,keyasint,omitzero"`
 	// IsRecycledByIncarnation has the deleted ones of request.Incarnations.
 	IsRecycledByIncarnation map[uint64]bool `cbor:"25,keyasint,omitempty"`
+	// Origins has an element for each of the Collections of readRecycledPage.
+	Origins []shardproto.Origin `cbor:"41,keyasint,omitempty"`
+	// Listed belongs to readLostDeletions, readListedEntries and readUndeletedEntries.
+	Listed []listedEntry `cbor:"42,keyasint,omitempty"`
+	// PendingIDs belongs to readListedEntries. It has the selected IDs that an unfinished intent deletes, hides or restores.
+	PendingIDs [][16]byte `cbor:"43,keyasint,omitempty"`
 	// NamesByIncarnation belongs to readDatabaseOwners.
 	NamesByIncarnation map[uint64]string `cbor:"40,keyasint,omitempty"`
 	// SkipTarget belongs to readIntents. If not 0, it asks for commandSkipIntents.

@@ -69,7 +69,15 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	case readRecycledPage:
 		return m.readSourcePage(&arguments, result)
 	case readLostDeletions:
-		result.Intents = m.listLostDeletions(&arguments)
+		result.Listed = m.listLostDeletions(arguments.SelectedIDs)
+	case readListedEntries:
+		result.Listed, result.PendingIDs = m.listSelectedEntries(arguments.SelectedIDs), m.listPendingIDs(arguments.SelectedIDs)
+	case readUndeletedEntries:
+		result.Listed, result.SkipTarget = m.listUndeletedEntries(), m.getSkipTarget(query.Log, query.Version)
+	case readEntryAttributes:
+		if found := m.findEntryByID(arguments.Collection.ID); found != nil {
+			return m.createEntryReply(result, found.detachEntry()), nil
+		}
 	case readDeletedTenants:
 		result.IsRecycledByIncarnation = m.selectDeletedTenants(arguments.Incarnations)
 	case readDatabaseOwners:
@@ -116,6 +124,7 @@ func (m *machine) readEntryPage(database *databaseState, arguments *request, res
 			page, pageBytes = append(page, listed.detachEntry()), pageBytes+listed.getReplyBytes()
 			if database.isDeleted {
 				result.ForkTrees = append(result.ForkTrees, m.getForkTree(listed.id))
+				result.Origins = append(result.Origins, m.lineages[listed.id].Origin)
 			}
 			return pageBytes <= maxListingBytes && len(page) != arguments.Limit
 		})

@@ -62,11 +62,11 @@ func (c *Client) forkPage(ctx context.Context, running *intent, command *request
 	var page []restoredCollection
 	var forks []shardproto.ForkSpec
 	for index, source := range sources.Collections {
-		fork := source
+		fork, origin := source, sources.Origins[index].CountUndelete(source.ID)
 		fork.ID = deriveForkID(source.ID, job.Seed, running.Incarnation, c.log.GetShardCount())
-		page = append(page, restoredCollection{Collection: fork, Source: source.ID, Tree: sources.ForkTrees[index]})
+		page = append(page, restoredCollection{Collection: fork, Source: source.ID, Tree: sources.ForkTrees[index], Origin: origin})
 		spec := c.createSpec(running.Tenant, running.Database, fork.ID, fork.Space, running.Sequence+1)
-		forks = append(forks, shardproto.ForkSpec{CollectionSpec: spec, Source: source.ID, StaysHidden: job.StaysInBin})
+		forks = append(forks, shardproto.ForkSpec{CollectionSpec: spec, Source: source.ID, StaysHidden: job.StaysInBin, Origin: origin})
 	}
 	if err := c.data.ForkCollections(ctx, forks); err != nil {
 		return err
@@ -97,9 +97,16 @@ func (c *Client) visitTenantBin(ctx context.Context, owner *tenant.Tenant, visit
 	}
 }
 
-// restoreTenantData is the tenant.RestoreDataFunc.
+// restoreTenantData is tenant.DataOperations.Restore.
 func restoreTenantData(ctx context.Context, log statemachine.Client, restored *tenant.BinEntry) error {
 	client := newIntentClient(log)
+	if err := client.admitBinJob(ctx, restored); err != nil {
+		return err
+	}
+	// The catalog may have lost the deletion, and only its bin is imported.
+	if err := client.recycleTenantDatabases(ctx, restored.Tenant); err != nil {
+		return err
+	}
 	err := client.visitTenantBin(ctx, restored.Tenant, func(page *reply) error {
 		var imports errgroup.Group
 		imports.SetLimit(importConcurrency)

@@ -20,8 +20,9 @@ import (
 type machine struct {
 	statemachine.Registry
 	// tenants is keyed by incarnation. An entry is created by its first database.
-	tenants        map[uint64]*tenantState
-	deletedTenants map[uint64]struct{}
+	tenants map[uint64]*tenantState
+	// deletedTenants is true for a permanent deletion or a purge, and false for a tenant in the recycle bin.
+	deletedTenants map[uint64]bool
 	// deletionEpochs is keyed by incarnation. An entry is created by the tenant's first aborted deletion.
 	deletionEpochs map[uint64]deletelock.Epoch
 	// quotaCopies is keyed by incarnation.
@@ -102,7 +103,7 @@ type configuration struct {
 func newMachine() *machine {
 	m := &machine{
 		tenants:          map[uint64]*tenantState{},
-		deletedTenants:   map[uint64]struct{}{},
+		deletedTenants:   map[uint64]bool{},
 		deletionEpochs:   map[uint64]deletelock.Epoch{},
 		quotaCopies:      map[uint64]quotaCopy{},
 		databases:        map[collection.DatabaseID]*databaseState{},

@@ -223,9 +223,12 @@ func (c *controller) finishSurvey(
 		repairs[shardID].FoundingShardCount = c.log.GetShardCount()
 		_ = c.shards.AssignSlots(ctx, shardID, *repairs[shardID]) // The next survey repeats it.
 	})
-	if len(statuses) == shardCount && len(repairs) == 0 && c.repairedHistory < growth.History &&
-		errors.Join(catalog.ReconcileTenants(ctx, c.log), repeatDatabaseDeletions(ctx, c.log, shardCount)) == nil {
-		c.repairedHistory = growth.History
+	if len(statuses) == shardCount && len(repairs) == 0 && c.repairedHistory < growth.History {
+		if err := catalog.Reconcile(ctx, c.log, shardCount); err == nil {
+			c.repairedHistory = growth.History
+		} else {
+			c.Logger.Debug("the reconciliation after the accepted loss is incomplete; retrying", "error", err)
+		}
 	}
 	// A lost shard must exist again, to answer PrepareHistory and to delete its blobs.
 	ctx, cancel := statemachine.LimitDeadline(ctx)

@@ -9,9 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/platform/version"
-	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
-	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/slottable"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -81,40 +79,4 @@ func recoverMoves(
 		}
 	}
 	return nil
-}
-
-// repeatDatabaseDeletions completes each deletion that some shards or a catalog have lost, and other shards have kept.
-// Otherwise the database would stay listed, and accept writes until a slot move spreads its deletion.
-func repeatDatabaseDeletions(ctx context.Context, log statemachine.Client, shardCount int) error {
-	const collector = 1
-	callEachShard := func(first statemachine.ShardID, last int, call func(context.Context, statemachine.ShardID) error) error {
-		var calls errgroup.Group
-		calls.SetLimit(requestConcurrency)
-		for shardID := first; int(shardID) <= last; shardID++ {
-			calls.Go(func() error {
-				ctx, cancel := statemachine.LimitDeadline(ctx)
-				defer cancel()
-				return call(ctx, shardID)
-			})
-		}
-		return calls.Wait()
-	}
-	shards := shardclient.NewClient(log)
-	err := callEachShard(collector+1, shardCount, func(ctx context.Context, other statemachine.ShardID) error {
-		return shards.CopyDatabaseDeletions(ctx, other, collector)
-	})
-	if err != nil {
-		return err
-	}
-	marks, err := shards.ReadDatabaseMarks(ctx, collector, &shardproto.DatabaseDigest{})
-	if err != nil {
-		return err
-	}
-	return callEachShard(collector, shardCount, func(ctx context.Context, shardID statemachine.ShardID) error {
-		err := shards.CopyDatabaseDeletions(ctx, collector, shardID)
-		if hasCatalog := int(shardID) <= log.GetShardCount(); err == nil && hasCatalog {
-			err = catalog.RepeatDatabaseDeletions(ctx, log, shardID, &marks)
-		}
-		return err
-	})
 }

@@ -56,7 +56,31 @@ func (m *Machine) startHistory(history statemachine.HistoryNumber, now statemach
 		m.revokeAllJobs(now)
 		m.jobs.SkipToEpoch(m.jobs.GetNextEpoch() + collection.FencingEpoch(history-current)*epochsPerHistory)
 		m.blobs.StartHistory(history, now)
+		m.blobs.SetNeedsReconciliation(m.registry.GetCollectionCount() > 0)
 		m.changeFeeds.RemoveAllFeeds()
+	}
+	return shardproto.Empty{}, nil
+}
+
+// needsReconciliation is false below version.RecycleBin, at which no reconciliation can run.
+func (m *Machine) needsReconciliation(log statemachine.LogStatus, shardVersion version.Version) bool {
+	return shardVersion >= version.RecycleBin && m.config.PrepareHistory != nil &&
+		(m.isHistoryPending(log) || m.blobs.NeedsReconciliation())
+}
+
+// admitCommand delays permanent deletions until the reconciliation has read the shard. The purge of an undelete's
+// source would otherwise remove the only copy of a collection whose fork is lost.
+func (m *Machine) admitCommand(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
+	isDeletion := command.Kind == shardproto.CommandExecuteDeleteIntent || command.Kind == shardproto.CommandDeleteDatabase
+	if isDeletion && m.needsReconciliation(log, command.Version) {
+		return statemachine.Admission{Retry: true, Delay: historyPollInterval}, nil
+	}
+	return m.admitter.Admit(command, log)
+}
+
+func (m *Machine) finishReconciliation(history statemachine.HistoryNumber, _ statemachine.Time) (shardproto.Empty, error) {
+	if history == m.blobs.GetHistory() {
+		m.blobs.SetNeedsReconciliation(false)
 	}
 	return shardproto.Empty{}, nil
 }

@@ -146,7 +146,7 @@ func (m *Machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 		if err != nil {
 			return statemachine.Admission{}, err
 		}
-		return m.admitter.Admit(inner, log)
+		return m.admitCommand(inner, log)
 	case shardproto.CommandInstallSlots, shardproto.CommandDecideMove, shardproto.CommandAssignSlots:
 		return statemachine.Admission{IsUrgent: true}, nil // The writes of the frozen slots wait for these.
 	case shardproto.CommandExpireRecords:
@@ -156,7 +156,7 @@ func (m *Machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	case shardproto.CommandRetainGrants:
 		return statemachine.Admission{}, m.admitGrantUpdate(command)
 	}
-	return m.admitter.Admit(command, log)
+	return m.admitCommand(command, log)
 }
 
 // SetFoundingShardCount implements statemachine.ShardCountUser.
@@ -225,6 +225,7 @@ func (m *Machine) registerHandlers(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandCommitJob, version.Base, m.CommitJob)
 	dispatch.AddCommand(table, shardproto.CommandRevokeJob, version.Base, m.revokeJob)
 	dispatch.AddCommand(table, shardproto.CommandStartHistory, version.Histories, m.startHistory)
+	dispatch.AddCommand(table, shardproto.CommandFinishReconciliation, version.RecycleBin, m.finishReconciliation)
 	dispatch.AddCommand(table, shardproto.CommandMaintain, version.Base, m.applyMaintenance)
 	dispatch.AddCommand(table, shardproto.CommandForkCollections, version.RecycleBin, m.ForkCollections)
 	dispatch.AddCommand(table, shardproto.CommandHideCollection, version.RecycleBin, m.hideCollection)

@@ -106,7 +106,7 @@ func (m *Machine) exportSlots(
 			continue
 		}
 		moved, tail := c.ExportState()
-		moved.ChangeFeed = m.changeFeeds.ExportFeed(c.ID)
+		moved.ChangeFeed, moved.Origin = m.changeFeeds.ExportFeed(c.ID), m.registry.GetOrigin(c.ID)
 		transfer.Collections, batches = append(transfer.Collections, moved), append(batches, tail...)
 		for _, entry := range c.GetEntries() {
 			if !isListed[entry.Object] {

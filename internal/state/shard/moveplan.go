@@ -69,7 +69,7 @@ func (m *Machine) readSlots(poll shardproto.SlotPoll, query *statemachine.Query)
 		o.order, o.endTime = *poll.Order, query.Time+orderLifetime
 	}
 	status := m.slots.GetStatus(query.Time)
-	status.History = m.blobs.GetHistory()
+	status.History, status.NeedsReconciliation = m.blobs.GetHistory(), m.needsReconciliation(query.Log, query.Version)
 	return status, nil
 }
 

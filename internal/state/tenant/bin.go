@@ -11,7 +11,7 @@ import (
 )
 
 // BinEntry is a deleted tenant whose data is kept. It is stored, and replaced instead of modified. It leaves the
-// machine after its purge, which also follows a restore. Neither can be canceled.
+// machine after its purge, which also follows a restore. Only abortRestores cancels a job.
 type BinEntry struct {
 	// Tenant is the last version of the tenant, with its keys.
 	Tenant *Tenant `cbor:"1,keyasint"`
@@ -124,15 +124,39 @@ func (m *machine) startRestore(arguments *request) (*BinEntry, error) {
 }
 
 // finishRestore makes the successor visible, and starts the purge of the sources of its forks.
-func (m *machine) finishRestore(incarnation uint64) {
-	if m.bin[incarnation] == nil || m.bin[incarnation].Successor == nil {
-		return
+func (m *machine) finishRestore(arguments *request) error {
+	running := m.bin[arguments.DeletedIncarnation]
+	if err := running.checkSeed(arguments.Seed); err != nil || running == nil || running.Successor == nil {
+		return err
 	}
-	finished := *m.bin[incarnation]
+	finished := *running
 	delete(m.reservedNames, finished.Successor.Name)
 	m.storeTenant(finished.Successor)
 	finished.Successor, finished.IsPurging = nil, true
 	m.storeBinEntry(finished)
+	return nil
+}
+
+// checkSeed returns errcode.Fenced if the job with seed was aborted. e is nil after its purge.
+func (e *BinEntry) checkSeed(seed [16]byte) error {
+	if e != nil && e.Seed != seed {
+		return errcode.Errorf(errcode.Fenced, "the restore of tenant [%s] was aborted after an accepted loss", e.Tenant.Name)
+	}
+	return nil
+}
+
+// abortRestores lists each tenant in the bin again whose restore, or the purge that follows it, is unfinished. Its
+// successor may be live and have its keys, or becomes unowned.
+func (m *machine) abortRestores() {
+	for _, running := range m.bin {
+		if running.Seed != [16]byte{} {
+			aborted, keyless := *running, *running.Tenant
+			aborted.Tenant, keyless.Keys = &keyless, nil
+			aborted.Successor, aborted.Seed, aborted.IsPurging = nil, [16]byte{}, false
+			m.storeBinEntry(aborted)
+		}
+	}
+	clear(m.reservedNames)
 }
 
 func (m *machine) finishPurge(incarnation uint64) {

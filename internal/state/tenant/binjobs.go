@@ -22,9 +22,9 @@ import (
 
 const binPollInterval = time.Second
 
-// RestoreDataFunc forks all data of restored.Tenant for restored.Successor. It is idempotent, and
-// safe at any later time.
-type RestoreDataFunc func(ctx context.Context, client statemachine.Client, restored *BinEntry) error
+// BinJobFunc purges the data of job.Tenant, or forks it for job.Successor. It is idempotent, and safe at any later
+// time unless CheckBinJob fails. A purge may return ErrDataRemains.
+type BinJobFunc func(ctx context.Context, client statemachine.Client, job *BinEntry) error
 
 // RestoreRequest describes the restore of a deleted tenant.
 type RestoreRequest struct {
@@ -54,7 +54,7 @@ func (c *Client) resolveBinID(ctx context.Context, id string) (incarnation uint6
 func (r *jobRunner) runBinJobs(ctx context.Context, recycleAge time.Duration) {
 	defer r.waitForJobs()
 	for clock.SleepUntilNextPoll(ctx, binPollInterval) {
-		// A stale answer is safe: a job is never canceled, and Apply decides what has expired.
+		// A stale answer is safe: each job calls CheckBinJob, and Apply decides what has expired.
 		var work binWork
 		body, err := r.client.ReadHint(ctx, getAddress(readBinWork), wire.Marshal(request{}))
 		if err != nil || wire.Unmarshal(body, &work) != nil {
@@ -75,11 +75,11 @@ func (r *jobRunner) runBinJobs(ctx context.Context, recycleAge time.Duration) {
 func (r *jobRunner) runBinJob(ctx context.Context, job *BinEntry) {
 	kind, operation := commandFinishRestore, func() error { return r.data.Restore(ctx, r.client, job) }
 	if job.IsPurging {
-		kind, operation = commandFinishPurge, func() error { return r.data.Purge(ctx, r.client, job.Tenant) }
+		kind, operation = commandFinishPurge, func() error { return r.data.Purge(ctx, r.client, job) }
 	}
 	err := r.repeatOperation(ctx, operation)
 	if err == nil {
-		arguments := request{DeletedIncarnation: job.Tenant.Incarnation}
+		arguments := request{DeletedIncarnation: job.Tenant.Incarnation, Seed: job.Seed}
 		_, _ = r.client.Propose(ctx, getAddress(kind), wire.Marshal(arguments))
 	}
 }
@@ -109,7 +109,7 @@ func (c *Client) PurgeTenant(ctx context.Context, id string) error {
 // RestoreTenant returns a new incarnation with the settings and the data of a deleted tenant. After
 // errcode.UnknownOutcome the restore may continue, and a repetition waits for it.
 func (c *Client) RestoreTenant(
-	ctx context.Context, restore RestoreRequest, restoreData RestoreDataFunc,
+	ctx context.Context, restore RestoreRequest, restoreData BinJobFunc,
 ) (*Tenant, error) {
 	incarnation, err := c.resolveBinID(ctx, restore.ID)
 	if err != nil {
@@ -129,7 +129,7 @@ func (c *Client) RestoreTenant(
 		err = restoreData(ctx, c.config.Client, &restored)
 	}
 	if err == nil {
-		_, err = c.proposeAndRefresh(ctx, commandFinishRestore, request{DeletedIncarnation: incarnation})
+		_, err = c.proposeAndRefresh(ctx, commandFinishRestore, request{DeletedIncarnation: incarnation, Seed: restored.Seed})
 	}
 	if err != nil {
 		return nil, errcode.Errorf(errcode.UnknownOutcome,

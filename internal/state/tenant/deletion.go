@@ -37,9 +37,9 @@ type LockFunc func(ctx context.Context, lock deletelock.Lock) error
 // DataOperations changes the data of tenants.
 type DataOperations struct {
 	// Delete moves the data to the recycle bin if Tenant.IsRecycled, and finally releases the tenant's locks.
-	// Purge deletes what Delete has moved.
-	Delete, Purge DeleteDataFunc
-	Restore       RestoreDataFunc
+	Delete DeleteDataFunc
+	// Purge and Restore apply to what Delete has moved.
+	Purge, Restore BinJobFunc
 }
 
 // DeleteDataFunc deletes all data of a tenant, and prevents the creation of more. It is idempotent.

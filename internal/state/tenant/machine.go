@@ -55,6 +55,7 @@ func newMachine() *machine {
 	for kind := commandStartRestore; kind <= commandExpireBinEntries; kind++ {
 		m.AddCommand(kind, version.RecycleBin, m.applyCommand)
 	}
+	m.AddCommand(commandAbortRestores, version.RecycleBin, m.applyCommand)
 	m.AddCommand(commandUpdateQuota, version.QuotaUpdates, m.applyCommand)
 	m.AddCommand(commandCreateRestrictedKey, version.KeyRestrictions, m.applyCommand)
 	m.AddCommand(commandSetSuspended, version.KeyRestrictions, m.applyCommand)
@@ -96,7 +97,9 @@ func (m *machine) applyCommand(command *statemachine.Command) ([]byte, error) {
 	case commandStartPurge:
 		return nil, m.startPurge(arguments.DeletedIncarnation)
 	case commandFinishRestore:
-		m.finishRestore(arguments.DeletedIncarnation)
+		return nil, m.finishRestore(&arguments)
+	case commandAbortRestores:
+		m.abortRestores()
 		return nil, nil
 	case commandFinishPurge:
 		m.finishPurge(arguments.DeletedIncarnation)
@@ -269,6 +272,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	case readBinWork:
 		work := m.collectBinWork(query)
 		return createReply(work, len(work.Jobs)), nil
+	case readBinEntry:
+		return createReply(m.bin[arguments.DeletedIncarnation], 1), nil
 	case readIncarnations:
 		return m.readIncarnations(query)
 	case readDeletions:

@@ -34,6 +34,8 @@ const (
 	// The following kinds need version.KeyRestrictions.
 	commandCreateRestrictedKey
 	commandSetSuspended
+	// commandAbortRestores needs version.RecycleBin.
+	commandAbortRestores
 )
 
 // Reads. Each body is a CBOR request.
@@ -51,6 +53,8 @@ const (
 	readBinWork
 	// readIncarnations returns an IncarnationSet.
 	readIncarnations
+	// readBinEntry returns the BinEntry of request.DeletedIncarnation, or nil.
+	readBinEntry
 )
 
 // request holds the arguments of every command and read. Each kind uses a subset.

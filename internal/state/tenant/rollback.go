@@ -44,11 +44,22 @@ func (m *machine) skipVersions(command *statemachine.Command) ([]byte, error) {
 type IncarnationSet struct {
 	Version uint64          `cbor:"1,keyasint"`
 	IsKnown map[uint64]bool `cbor:"2,keyasint"`
+	// RecycledNames has the names of the known incarnations with a BinEntry.
+	RecycledNames map[uint64]string `cbor:"3,keyasint"`
+}
+
+// MinRecoveredIncarnation exceeds every version. The incarnations from it on own data whose tenant no shard knows.
+const MinRecoveredIncarnation = 1 << 62
+
+// IsDeleted reports whether incarnation is recycled or unowned. It then never becomes live.
+func (s *IncarnationSet) IsDeleted(incarnation uint64) bool {
+	_, isRecycled := s.RecycledNames[incarnation]
+	return isRecycled || s.IsUnowned(incarnation)
 }
 
 // IsUnowned reports whether no tenant has incarnation, and no later creation or restore can get it.
 func (s *IncarnationSet) IsUnowned(incarnation uint64) bool {
-	return incarnation <= s.Version && !s.IsKnown[incarnation]
+	return (incarnation <= s.Version || incarnation >= MinRecoveredIncarnation) && !s.IsKnown[incarnation]
 }
 
 func (m *machine) readIncarnations(query *statemachine.Query) (statemachine.Reply, error) {
@@ -56,6 +67,7 @@ func (m *machine) readIncarnations(query *statemachine.Query) (statemachine.Repl
 		return statemachine.Reply{}, errcode.Errorf(errcode.Unavailable, "tenant version=%d is below pending_version=%d", m.version, pendingVersion)
 	}
 	isKnown := make(map[uint64]bool, m.live.Len())
+	incarnations := &IncarnationSet{Version: m.version, IsKnown: isKnown, RecycledNames: map[uint64]string{}}
 	for _, live := range m.live.Values() {
 		isKnown[live.Incarnation] = true
 	}
@@ -63,11 +75,12 @@ func (m *machine) readIncarnations(query *statemachine.Query) (statemachine.Repl
 		isKnown[deleted.Incarnation] = true
 	}
 	for incarnation, recycled := range m.bin {
-		if isKnown[incarnation] = true; recycled.Successor != nil {
+		isKnown[incarnation], incarnations.RecycledNames[incarnation] = true, recycled.Tenant.Name
+		if recycled.Successor != nil {
 			isKnown[recycled.Successor.Incarnation] = true
 		}
 	}
-	return createReply(&IncarnationSet{Version: m.version, IsKnown: isKnown}, len(isKnown)), nil
+	return createReply(incarnations, len(isKnown)), nil
 }
 
 // ReadIncarnations is a linearizable read. It fails while commandSkipVersions is due.
@@ -88,6 +101,33 @@ func (c *Client) RecycleLostTenant(ctx context.Context, lost *Tenant) error {
 	arguments := request{Name: lost.Name, DeletedIncarnation: lost.Incarnation, DeletedAt: time.Now().Unix()}
 	_, err := c.proposeCommand(ctx, commandRecycleLostTenant, arguments)
 	return err
+}
+
+// AbortRestores cancels every unfinished restore, whose earlier steps an accepted loss may have undone.
+func (c *Client) AbortRestores(ctx context.Context) error {
+	if err := c.requireBin(ctx); err != nil {
+		return err
+	}
+	_, err := c.proposeCommand(ctx, commandAbortRestores, request{})
+	return err
+}
+
+// CheckBinJob is a linearizable read. It returns errcode.Fenced if AbortRestores has canceled job.
+func CheckBinJob(ctx context.Context, client statemachine.Client, job *BinEntry) error {
+	var current *BinEntry
+	body, err := client.Read(ctx, getAddress(readBinEntry), wire.Marshal(request{DeletedIncarnation: job.Tenant.Incarnation}))
+	if err == nil {
+		err = wire.Unmarshal(body, &current)
+	}
+	if err != nil {
+		return err
+	}
+	return current.checkSeed(job.Seed)
+}
+
+// PurgeIncarnation is PurgeTenant for the BinEntry of incarnation.
+func (c *Client) PurgeIncarnation(ctx context.Context, incarnation uint64) error {
+	return c.PurgeTenant(ctx, formatBinID(incarnation))
 }
 
 func (m *machine) recycleLostTenant(command *statemachine.Command) ([]byte, error) {

@@ -53,17 +53,25 @@ func NewCluster(shardCount int, services ...statemachine.Service) *Cluster {
 
 // NewClusterAtVersion is NewCluster with every shard at initial. statemachine.RaiseVersion raises one shard.
 func NewClusterAtVersion(initial version.Version, shardCount int, services ...statemachine.Service) *Cluster {
+	disks := make([]Disk, shardCount+1)
+	for index := range disks {
+		disks[index] = Disk{log: statemachine.LogStatus{FirstIndex: 1}, startTime: time.Now()}
+	}
+	return startCluster(initial, disks, services)
+}
+
+func startCluster(initial version.Version, disks []Disk, services []statemachine.Service) *Cluster {
 	newMachine := func(statemachine.ShardID) statemachine.Machine { return statemachine.NewVersionMachine(version.Binary) }
 	services = append(slices.Clone(services),
 		statemachine.Service{ID: statemachine.ServiceVersion, NewMachine: newMachine},
 		statemachine.Service{ID: statemachine.ServiceVersion, NewMachine: newMachine, IsSystem: true})
 	ctx, cancel := context.WithCancel(context.Background())
-	cluster := &Cluster{services: services, startTime: time.Now(), cancel: cancel}
-	for range shardCount + 1 {
+	cluster := &Cluster{services: services, startTime: disks[0].startTime, cancel: cancel}
+	for _, disk := range disks {
 		cluster.shards = append(cluster.shards, &shardState{
 			machines:    map[statemachine.ServiceID]statemachine.Machine{},
-			checkpoints: map[statemachine.ServiceID]storedKeys{},
-			log:         statemachine.LogStatus{FirstIndex: 1},
+			checkpoints: cloneCheckpoints(disk.checkpoints),
+			entries:     slices.Clone(disk.entries), log: disk.log,
 		})
 	}
 	cluster.Restart()
@@ -109,9 +117,11 @@ func (c *Cluster) visitServices(visit func(statemachine.ShardID, *shardState, st
 	for index, shard := range c.shards {
 		for _, service := range c.services {
 			if shardID := statemachine.ShardID(index); service.IsSystem == (shardID == statemachine.SystemShard) {
-				shard.mutex.Lock()
-				visit(shardID, shard, service)
-				shard.mutex.Unlock()
+				func() {
+					shard.mutex.Lock()
+					defer shard.mutex.Unlock() // Otherwise Close would wait forever after a panic.
+					visit(shardID, shard, service)
+				}()
 			}
 		}
 	}
@@ -125,7 +135,7 @@ func (c *Cluster) Restart() {
 			if err := CheckAllKeys(previous, shard.checkpoints[service.ID]); err != nil {
 				panic(fmt.Sprintf("check keys of service=%d: %v", service.ID, err))
 			}
-		} else {
+		} else if shard.checkpoints[service.ID] == nil {
 			shard.checkpoints[service.ID] = storedKeys{}
 		}
 		keys, machine := shard.checkpoints[service.ID], service.NewMachine(shardID)

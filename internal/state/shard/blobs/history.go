@@ -35,6 +35,14 @@ func (t *Table) StartHistory(history statemachine.HistoryNumber, now statemachin
 	t.deletions.entries = nil
 }
 
+// NeedsReconciliation returns checkpoint.History.NeedsReconciliation.
+func (t *Table) NeedsReconciliation() bool { return t.history.NeedsReconciliation }
+
+// SetNeedsReconciliation sets checkpoint.History.NeedsReconciliation.
+func (t *Table) SetNeedsReconciliation(needsReconciliation bool) {
+	t.history.NeedsReconciliation, t.changes.isHeaderDirty = needsReconciliation, true
+}
+
 // ResetHistory prepares the state for a new cluster, which starts in history 0.
 func (t *Table) ResetHistory() { t.history, t.changes.isHeaderDirty = checkpoint.History{}, true }
 

@@ -55,6 +55,8 @@ type Header struct {
 type History struct {
 	Number     statemachine.HistoryNumber
 	FirstEpoch collection.FencingEpoch
+	// NeedsReconciliation says that the catalogs may not list all collections that the shard had at the start of the history.
+	NeedsReconciliation bool `cbor:",omitempty"`
 }
 
 func MakeKey(keyType byte, identifier []byte) []byte { return append([]byte{keyType}, identifier...) }
@@ -87,6 +89,9 @@ const KeyWallClock = 32
 
 // KeyChangeFeed and a collection ID are the key of a shardproto.FeedState.
 const KeyChangeFeed = 33
+
+// KeyOrigin has the shardproto.Origin of a collection ID. It needs version.RecycleBin.
+const KeyOrigin = 39
 
 // IsBackupKey reports whether a checkpoint key is part of a backup. Holds, tracked writes and the clock belong to the
 // running cluster, and idempotency keys would outlive their retention.

@@ -38,6 +38,7 @@ type changeSet struct {
 	databases          []collection.DatabaseID
 	collections        []Slot
 	removedCollections []collection.ID
+	origins            []collection.ID
 	catalogs           []statemachine.ShardID
 }
 
@@ -85,6 +86,7 @@ func (r *Registry) WriteChanges(writer statemachine.ChangeWriter) {
 		}
 	}
 	r.writeCollections(writer, &changes)
+	r.writeOrigins(writer, changes.origins)
 }
 
 func (r *Registry) writeCollections(writer statemachine.ChangeWriter, changes *changeSet) {
@@ -257,5 +259,6 @@ func (r *Registry) MarkAllKeysChanged() {
 	}
 	changes.databases = slices.AppendSeq(changes.databases, maps.Keys(r.deletedDatabases))
 	changes.removedCollections = slices.AppendSeq(changes.removedCollections, maps.Keys(r.tombstones.positions))
+	changes.origins = slices.AppendSeq(changes.origins, maps.Keys(r.origins))
 	changes.catalogs = slices.AppendSeq(changes.catalogs, maps.Keys(r.tombstones.finishedBefore))
 }

@@ -15,10 +15,11 @@ import (
 const BtreeDegree = 32
 
 type Tenant struct {
-	Name     string
-	usage    shardproto.Usage
-	LogBytes uint64
-	isDirty  bool
+	Name          string
+	usage         shardproto.Usage
+	LogBytes      uint64
+	isDirty       bool
+	databaseCount int32
 	// hiddenDatabases is nil for most tenants.
 	hiddenDatabases map[collection.DatabaseID]struct{}
 	// InFlightBytes belongs to admission.

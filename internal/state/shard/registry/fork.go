@@ -22,6 +22,7 @@ func (r *Registry) InsertFork(spec *shardproto.ForkSpec, source *Collection, now
 	fork := r.collections.insertCollection(spec.Reference.ID, r.ensureDatabase(database))
 	fork.Stored.Space = spec.Space
 	r.MarkCollection(fork)
+	r.setOrigin(fork.ID, spec.Origin)
 	r.Locks.RemoveLock(deletelock.Target{ID: fork.ID})
 	if source == nil {
 		return fork

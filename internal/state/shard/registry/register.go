@@ -38,6 +38,7 @@ func (r *Registry) Register(table *dispatch.Table) {
 	table.AddLoader(checkpoint.KeyDatabaseTombstone, version.Base, 16, r.loadDatabaseTombstone)
 	table.AddLoader(checkpoint.KeyDatabase, version.Base, 16, r.loadDatabase)
 	table.AddLoader(checkpoint.KeyCollectionTombstone, version.Base, 16, r.loadCollectionTombstone)
+	table.AddLoader(checkpoint.KeyOrigin, version.RecycleBin, 16, r.loadOrigin)
 	table.AddLoader(checkpoint.KeyCatalog, version.Base, 8, r.loadCatalog)
 	table.AddLoader(checkpoint.KeyLocks, version.Base, 0, func(_, value []byte) error {
 		return r.Locks.LoadLocks(value)

@@ -23,6 +23,8 @@ type Registry struct {
 	// The tombstones of databases never expire, because a create may be delayed for any time.
 	deletedDatabases map[collection.DatabaseID]struct{}
 	hiddenDatabases  map[collection.DatabaseID]*Database
+	// origins has the undeleted collections.
+	origins map[collection.ID]shardproto.Origin
 	// slots decides which collections the shard answers for. The registry only reads it.
 	slots *slots.Table
 	// Locks holds the collections, databases and tenants whose deletion may be committed.
@@ -41,6 +43,7 @@ type Registry struct {
 func New(ownedSlots *slots.Table) *Registry {
 	r := &Registry{
 		slots: ownedSlots, hiddenDatabases: map[collection.DatabaseID]*Database{},
+		origins:    map[collection.ID]shardproto.Origin{},
 		tenants:    slab.NewTable(func(tenant *Tenant) string { return tenant.Name }),
 		databases:  slab.NewTable(func(database *Database) collection.DatabaseID { return database.ID }),
 		tombstones: newTombstoneTable(), deletedDatabases: map[collection.DatabaseID]struct{}{},
@@ -67,10 +70,12 @@ func (r *Registry) ensureDatabase(spec shardproto.DatabaseSpec) *Database {
 
 func (r *Registry) insertDatabase(database *Database) {
 	database.index = r.databases.AddValue(database)
+	database.Tenant.databaseCount++
 }
 
 func (r *Registry) removeDatabase(database *Database) {
 	r.databases.DeleteKey(database.ID)
+	database.Tenant.databaseCount--
 	delete(r.hiddenDatabases, database.ID)
 	delete(database.Tenant.hiddenDatabases, database.ID)
 }
@@ -157,6 +162,7 @@ func (r *Registry) IsDatabaseDeleted(id collection.DatabaseID) bool {
 func (r *Registry) RemoveCollection(c *Collection) {
 	database := c.GetDatabase()
 	r.changes.removedCollections = append(r.changes.removedCollections, c.ID)
+	r.setOrigin(c.ID, shardproto.Origin{})
 	r.addLogBytes(c, -int64(c.GetTailSize(c.Stored.CompactedOffset).Bytes))
 	database.isDeleted = database.isDeleted || c.hasOwnDatabase()
 	r.collections.removeCollection(c)
@@ -301,7 +307,7 @@ func (r *Registry) scanCollections(
 	r.collections.ordered.AscendGreaterOrEqual(request.After, func(id collection.ID) bool {
 		if c := r.FindVisible(id); c != nil && id != request.After {
 			page = append(page, shardproto.PageEntry{
-				Spec: c.GetSpec(), IsHidden: c.IsHidden(),
+				Spec: c.GetSpec(), IsHidden: c.IsHidden(), Origin: r.origins[id],
 				Dimension: int(c.Stored.Dimension), HeadOffset: c.Stored.HeadOffset, Manifest: c.AppendManifest(nil),
 			})
 		}

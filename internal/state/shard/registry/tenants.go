@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -36,12 +37,20 @@ func (r *Registry) removeTenant(name string) {
 	r.tenants.DeleteKey(name)
 	removed.Name, removed.usage.RecordsWritten = deletedTenantName, 0
 	r.markTenant(&Tenant{Name: name})
-	r.changes.databases = slices.AppendSeq(r.changes.databases, maps.Keys(removed.hiddenDatabases))
-	for id, database := range r.collections.drainingDatabases {
-		if database.Tenant == removed {
-			r.changes.databases = append(r.changes.databases, id)
+	renamed := map[collection.DatabaseID]struct{}{}
+	maps.Copy(renamed, removed.hiddenDatabases)
+	collectRenamed := func(candidates iter.Seq[*Database]) {
+		for database := range candidates {
+			if database.Tenant == removed {
+				renamed[database.ID] = struct{}{}
+			}
 		}
 	}
+	// Only a rollback leaves a database that is neither hidden nor deleted.
+	if collectRenamed(maps.Values(r.collections.drainingDatabases)); len(renamed) < int(removed.databaseCount) {
+		collectRenamed(r.databases.IterateValues())
+	}
+	r.changes.databases = slices.AppendSeq(r.changes.databases, maps.Keys(renamed))
 }
 
 // MoveToDeletedTenant is removeTenant for one hidden database, which the shard need not have.
@@ -58,7 +67,8 @@ func (r *Registry) MoveToDeletedTenant(id collection.DatabaseID) {
 	}
 	countBytes(-1)
 	delete(database.Tenant.hiddenDatabases, id)
-	database.Tenant = &Tenant{Name: deletedTenantName}
+	database.Tenant.databaseCount--
+	database.Tenant = &Tenant{Name: deletedTenantName, databaseCount: 1}
 	countBytes(1)
 	r.changes.databases = append(r.changes.databases, id)
 }

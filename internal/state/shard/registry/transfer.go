@@ -62,6 +62,7 @@ func (r *Registry) ImportCollection(
 		tails.Position += batch.Length
 	}
 	r.MarkCollection(c)
+	r.setOrigin(c.ID, moved.Origin)
 	return c
 }
 

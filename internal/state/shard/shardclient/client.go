@@ -146,7 +146,7 @@ func (c *Client) readCollectionPage(
 	for index, entry := range page {
 		reader := wire.NewReader(entry.Manifest)
 		infos[index] = shardproto.CollectionInfo{
-			CollectionSpec: entry.Spec, IsHidden: entry.IsHidden,
+			CollectionSpec: entry.Spec, IsHidden: entry.IsHidden, Origin: entry.Origin,
 
 			Dimension:  entry.Dimension,
 			HeadOffset: entry.HeadOffset,

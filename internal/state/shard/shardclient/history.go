@@ -15,3 +15,8 @@ func (c *Client) StartHistory(
 		ctx, c.log.Propose, shardID, shardproto.CommandStartHistory, history)
 	return err
 }
+
+// FinishReconciliation lets the shard execute permanent deletions again, unless it has started a later history.
+func (c *Client) FinishReconciliation(ctx context.Context, shardID statemachine.ShardID, history statemachine.HistoryNumber) error {
+	return c.proposeToShard(ctx, shardID, shardproto.CommandFinishReconciliation, history)
+}

@@ -70,11 +70,16 @@ func (c *Client) copyKeyPage(ctx context.Context, source statemachine.ShardID, r
 
 // CopyDatabaseDeletions deletes or hides in target every database that source has deleted or hidden.
 func (c *Client) CopyDatabaseDeletions(ctx context.Context, source, target statemachine.ShardID) error {
-	digest, err := shardproto.CallControl[shardproto.DatabaseDigest](ctx, c.log.Read, target, shardproto.ReadDatabaseDigest, shardproto.Empty{})
+	digest, err := c.ReadDatabaseDigest(ctx, target)
 	if err == nil {
 		_, err = c.copyDatabaseMarks(ctx, source, target, &digest)
 	}
 	return err
+}
+
+// ReadDatabaseDigest is a linearizable read.
+func (c *Client) ReadDatabaseDigest(ctx context.Context, shardID statemachine.ShardID) (shardproto.DatabaseDigest, error) {
+	return shardproto.CallControl[shardproto.DatabaseDigest](ctx, c.log.Read, shardID, shardproto.ReadDatabaseDigest, shardproto.Empty{})
 }
 
 // ReadDatabaseMarks returns the deleted and hidden databases of source that a shard with digest may lack.

@@ -46,6 +46,7 @@ type CollectionInfo struct {
 	Manifest   collection.Manifest
 	// IsHidden says that the collection is in the recycle bin. That of a deleted tenant has an empty tenant name.
 	IsHidden bool
+	Origin   Origin
 }
 
 // NewNotFoundError returns Chroma's error for a missing collection.
@@ -68,7 +69,8 @@ type PageEntry struct {
 	Dimension  int
 	HeadOffset collection.Offset
 	Manifest   []byte
-	IsHidden   bool `cbor:",omitempty"`
+	IsHidden   bool   `cbor:",omitempty"`
+	Origin     Origin `cbor:",omitzero"`
 }
 
 // UsageReset is the request of CommandResetUsage.

@@ -5,6 +5,10 @@ import "github.com/nerola/logvec/internal/statemachine"
 // CommandStartHistory takes a statemachine.HistoryNumber.
 const CommandStartHistory statemachine.Kind = 50
 
+// CommandFinishReconciliation takes a statemachine.HistoryNumber. It ends the delay of permanent deletions that follows
+// the start of that history.
+const CommandFinishReconciliation statemachine.Kind = 59
+
 // HoldIDsPerHistory divides the IDs of holds, and so of backups, between the histories.
 const HoldIDsPerHistory = 1_000_000_000
 

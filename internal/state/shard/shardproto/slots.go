@@ -112,6 +112,8 @@ type SlotStatus struct {
 	InstalledSequences map[statemachine.ShardID]MoveSequence `cbor:",omitempty"`
 	// History is the latest that the shard has started.
 	History statemachine.HistoryNumber `cbor:",omitempty"`
+	// NeedsReconciliation is true from an accepted loss until CommandFinishReconciliation.
+	NeedsReconciliation bool `cbor:",omitempty"`
 }
 
 // HasLostMove reports whether a move of an earlier history is not running in its source. s may be nil.

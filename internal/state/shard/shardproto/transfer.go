@@ -66,6 +66,7 @@ type MovedCollection struct {
 	HasTTL     bool                    `cbor:"15,keyasint,omitempty"`
 	// ChangeFeed needs version.ChangeFeed.
 	ChangeFeed *FeedState `cbor:"20,keyasint,omitempty"`
+	Origin     Origin     `cbor:"30,keyasint,omitzero"`
 }
 
 // MovedBatch describes a batch of a tail. The bytes of all batches follow the Transfer, in order.
