@@ -31,7 +31,7 @@ func newExportCommand() *cobra.Command {
 	var data dataFlags
 	var timeout time.Duration
 	var mayOverwrite bool
-	target.addFlags(command)
+	target.addFlags(command, "jsonl or parquet")
 	command.Flags().BoolVar(&mayOverwrite, "overwrite", false, "replace FILE if it exists")
 	data.addFlags(command.Flags())
 	command.Flags().DurationVar(&timeout, "timeout", 12*time.Hour, "limit on the export, and on keeping its objects if this process is killed")

@@ -22,13 +22,13 @@ import (
 // transferFlags names the collection and the file format of an import or an export.
 type transferFlags struct{ tenant, database, collection, format string }
 
-func (t *transferFlags) addFlags(command *cobra.Command) {
+func (t *transferFlags) addFlags(command *cobra.Command, formatNames string) {
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&t.collection, "collection", "", "name of the collection (required)")
 	flags.StringVar(&t.tenant, "tenant", tenant.DefaultName, "tenant of the collection")
 	flags.StringVar(&t.database, "database", catalog.DefaultDatabaseName, "database of the collection")
-	flags.StringVar(&t.format, "format", "", "jsonl or parquet (default: by the file's extension)")
+	flags.StringVar(&t.format, "format", "", formatNames+" (default: by the file's extension)")
 }
 
 // discardDestination accepts every record of a dry run.
@@ -39,7 +39,7 @@ func (discardDestination) UpsertRecords(context.Context, []byte) error { return 
 
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "import FILE", Short: "Upsert the records of a JSON Lines or Parquet file", Args: cobra.ExactArgs(1),
+		Use: "import FILE", Short: "Upsert the records of a JSON Lines, Parquet, CSV or pg_dump file", Args: cobra.ExactArgs(1),
 		Long: "Creates the collection if it is missing, and upserts the records of FILE, or of standard input for -.\n" +
 			`A record is {"id": "a", "embedding": [0.1, 0.2], "document": "text", "uri": "...", "metadata": {"key": 1}}.`,
 	}
@@ -48,7 +48,7 @@ func newImportCommand() *cobra.Command {
 	var client transfer.Client
 	var dataDirectory, space string
 	var isDryRun bool
-	target.addFlags(command)
+	target.addFlags(command, "jsonl, parquet, csv or pgdump")
 	flags := command.Flags()
 	flags.StringVar(&space, "space", "", "l2, cosine or ip, for a new collection (default: that of an exported file, or l2)")
 	flags.StringVar(&dataDirectory, "data-dir", defaultDataDirectory, "directory of a running 'logvec up'; ignored with --endpoints")
@@ -60,6 +60,9 @@ func newImportCommand() *cobra.Command {
 	}
 	flags.StringVar((*string)(&options.OtherFields), "other-fields", string(transfer.RejectOtherFields), "treatment of any other field: error, metadata or ignore")
 	flags.StringVar((*string)(&options.PartitionValues), "partition-values", "", "type of numbers and booleans in directory names such as year=2026: string or literal")
+	flags.StringToStringVar(&options.ColumnTypes, "column-types", nil, "types of CSV columns that become metadata, such as year=int: string, int, float, bool or json")
+	flags.StringVar(&options.Table, "table", "", "table of a pg_dump file (default: the only one with embeddings)")
+	flags.BoolVar(&options.SkipsExisting, "skip-existing", false, "leave the records that the collection already has, instead of upserting them")
 	flags.IntVar(&options.BatchSize, "batch-size", transfer.DefaultBatchSize, "most records in one request")
 	// Off by default because it changes the insertion order; it gains throughput. See journal/decisions/import-export.md.
 	flags.IntVar(&options.Concurrency, "concurrency", 1, "requests in flight; above 1, only the writes of one ID keep the file's order")
@@ -114,6 +117,9 @@ func newImportCommand() *cobra.Command {
 				command.PrintErrf("Neither the file nor --space names a distance function. The collection has space=%s.\n", client.GetSpace())
 			}
 			destination, verb = &client, "Imported"
+			if client.SkipsExisting = options.SkipsExisting; options.SkipsExisting {
+				verb = "Added or skipped"
+			}
 		}
 		recordCount, err := transfer.Import(ctx, source, destination, &options)
 		if bar.finishBar(); err != nil {

@@ -14,7 +14,7 @@ import (
 
 // openSource returns its input too, which the caller closes.
 func openSource(path, formatName string, options *transfer.ImportOptions) (*transfer.Source, io.Closer, error) {
-	if info, err := os.Stat(path); err == nil && info.IsDir() && formatName != string(transfer.FormatJSONLines) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() && (formatName == "" || formatName == string(transfer.FormatParquet)) {
 		source, closer, err := transfer.OpenParquetDirectory(os.DirFS(path), options)
 		if err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", path, err)
@@ -22,7 +22,7 @@ func openSource(path, formatName string, options *transfer.ImportOptions) (*tran
 		return source, closer, nil
 	}
 	plainPath, isCompressed := strings.CutSuffix(path, ".gz")
-	format, err := transfer.SelectFormat(formatName, plainPath)
+	format, err := transfer.SelectImportFormat(formatName, plainPath)
 	file, size := os.Stdin, int64(-1)
 	if err == nil && path != "-" {
 		file, err = os.Open(path)
@@ -33,15 +33,31 @@ func openSource(path, formatName string, options *transfer.ImportOptions) (*tran
 	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() && !isCompressed {
 		size = info.Size()
 	}
-	if format == transfer.FormatJSONLines {
-		input, err := openText(file, size >= 0, isCompressed, options)
-		if err != nil {
-			return nil, nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
-		}
-		return transfer.OpenJSONLines(input, size), input, nil
-	}
 	var source *transfer.Source
-	if err = errors.New("a Parquet source must be one regular file, because its index is at its end"); size >= 0 {
+	var stream io.Reader = file
+	if isCompressed && format != transfer.FormatParquet {
+		if stream, err = gzip.NewReader(file); err != nil {
+			err = fmt.Errorf("read the gzip header: %w", err)
+		}
+	}
+	switch {
+	case err != nil:
+	case options.Table != "" && format != transfer.FormatPostgresDump:
+		err = errors.New("--table needs the format pgdump")
+	case format == transfer.FormatCSV:
+		source, err = transfer.OpenCSV(stream, size, options)
+	case format == transfer.FormatPostgresDump:
+		source, err = transfer.OpenPostgresDump(stream, size, options)
+	case len(options.ColumnTypes) > 0:
+		err = errors.New("--column-types needs the format csv or pgdump")
+	case format == transfer.FormatJSONLines:
+		var input io.ReadCloser
+		if input, err = openText(file, stream, size >= 0, options); err == nil {
+			return transfer.OpenJSONLines(input, size), input, nil
+		}
+	case size < 0:
+		err = errors.New("a Parquet source must be one regular file, because its index is at its end")
+	default:
 		source, err = transfer.OpenParquet(file, size, options)
 	}
 	if err != nil {
@@ -63,14 +79,8 @@ func (t textInput) Close() (err error) {
 	return err
 }
 
-// openText runs transfer.CheckNamedFields, and returns the whole content of file, also what the check has read.
-func openText(file *os.File, isSeekable, isCompressed bool, options *transfer.ImportOptions) (_ io.ReadCloser, err error) {
-	var stream io.Reader = file
-	if isCompressed {
-		if stream, err = gzip.NewReader(file); err != nil {
-			return nil, fmt.Errorf("read the gzip header: %w", err)
-		}
-	}
+// openText runs transfer.CheckNamedFields, and returns the whole stream of file, also what the check has read.
+func openText(file *os.File, stream io.Reader, isSeekable bool, options *transfer.ImportOptions) (io.ReadCloser, error) {
 	if len(options.NamedFields) == 0 {
 		return textInput{stream, []*os.File{file}}, nil
 	}

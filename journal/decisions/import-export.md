@@ -46,3 +46,16 @@ messages changed: the cause is now the last line of the output, and a syntax err
 
 pandas keeps an index of consecutive integers only in its own metadata, so after `set_index("id")` such a file has no ID column.
 The error lists the columns that it has.
+
+## CSV and PostgreSQL dumps
+
+32 files were written with pandas 3.1, DuckDB 2.0, and PostgreSQL 18 with pgvector 0.8. The import accepted 9. The rest were CSV, dumps, decimals, and pandas' layouts of JSON by column.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The CSV parser | Its own, of 50 lines | `encoding/csv`, which turns CRLF inside a document into LF, and cannot tell `""` from null |
+| Types of CSV columns | An error at the first value that could be a number, until a flag names the type | Inference, which turns the postal code 12345 into an integer |
+| A dictionary in CSV | An error that names `json.dumps` | Parsing Python's literals. DuckDB writes the string 12345 as `{'zip': 12345}`, so one text has two meanings |
+| `--skip-existing` | The route `add` | A `get` before each upsert, which races with other writers |
+
+Variants of the CSV samples showed two ordinary forms that were refused: other separators, and `""` for a missing number. An ID of `1.0` stays that text.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 )
@@ -39,5 +40,17 @@ func TestExportToClosedPipeRemovesItsFiles(t *testing.T) {
 	err = export.Run()
 	if files, _ := os.ReadDir(temporaryDirectory); export.ProcessState.ExitCode() != 1 || len(files) > 0 {
 		t.Fatalf("error = %v, remaining files = %v", err, files)
+	}
+}
+
+func TestImportSkipsExistingRecords(t *testing.T) {
+	c, path := startCluster(t, "--shards=1"), filepath.Join(t.TempDir(), "notes.csv")
+	for _, rows := range []string{"a,[1],newer\n", "a,[2],older\nb,[3],first\nb,[4],second\n"} {
+		requireNoError(t, os.WriteFile(path, []byte("id,embedding,document\n"+rows), 0o600))
+		requireCommand(t, "import", path, "--data-dir", c.dataDirectory, "--collection=notes", "--skip-existing")
+	}
+	const expected = `{"id":"a","embedding":[1.0],"document":"newer"}` + "\n" + `{"id":"b","embedding":[3.0],"document":"first"}` + "\n"
+	if output := requireCommand(t, "export", "-", "--data-dir", c.dataDirectory, "--collection=notes"); !strings.Contains(output, expected) {
+		t.Errorf("records:\n%s", output)
 	}
 }

@@ -117,6 +117,18 @@ func (b *WriteBuilder) ReserveBytes(sizeBytes int) {
 	b.columns[columnEmbeddings] = slices.Grow(b.columns[columnEmbeddings], sizeBytes)
 }
 
+// maxExpiryBytes bounds the field that AddRecord repeats in each part of a record.
+const maxExpiryBytes = 64
+
+// FitsOneRecord reports whether AddRecord never splits a record with metadata.
+func FitsOneRecord(metadata record.Metadata) bool {
+	keyCount := 0
+	for range metadata.IterateFields() {
+		keyCount++
+	}
+	return keyCount < maxMetadataKeyCount && len(metadata) <= record.MaxMetadataBytes-maxExpiryBytes
+}
+
 // AddRecord copies operand, without the null values of its metadata. Metadata above the limits of one written record
 // becomes several records of the same ID, which an upsert merges.
 func (b *WriteBuilder) AddRecord(operand *record.Record) {
@@ -127,7 +139,6 @@ func (b *WriteBuilder) AddRecord(operand *record.Record) {
 	}
 	maxKeyCount, maxBytes := maxMetadataKeyCount, record.MaxMetadataBytes
 	if expiry != nil || b.IgnoresTTL {
-		const maxExpiryBytes = 64
 		maxKeyCount, maxBytes = maxKeyCount-1, maxBytes-maxExpiryBytes
 	}
 	for part, remaining := *operand, operand.Metadata; ; part.Document, part.URI = nil, nil {

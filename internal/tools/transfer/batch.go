@@ -77,6 +77,9 @@ func (s *Source) readChunks(ctx context.Context, maxLineCount int, emit func(*ch
 // bytePosition ends a message of the JSON decoder. It has no meaning for a row of Parquet.
 var bytePosition = regexp.MustCompile(` at byte \d+$`)
 
+// dataFrameLayout matches the start of pandas' orientations "columns", "split" and "table".
+var dataFrameLayout = regexp.MustCompile(`^\{("[^"]*":\{"0":|"columns":\[|"schema":\{"fields":)`)
+
 func (c *chunk) encodeBatch(source *Source, options *ImportOptions) *batch {
 	defer chunkPool.Put(c)
 	encoded, lineStart := &batch{position: c.position}, 0
@@ -94,6 +97,9 @@ func (c *chunk) encodeBatch(source *Source, options *ImportOptions) *batch {
 		}
 		if err == nil && len(parsed.Vector) != encoded.dimension {
 			err = newDimensionError(options, len(parsed.Vector), encoded.dimension)
+		}
+		if err == nil && options.SkipsExisting && !payload.FitsOneRecord(parsed.Metadata) {
+			err = fmt.Errorf("%s: exceeds the limits of one written record, so it cannot be imported with --skip-existing", options.Fields[4])
 		}
 		if err != nil {
 			if source.unit == "row" {
@@ -135,6 +141,9 @@ func (c *chunk) parseRecord(line []byte, source *Source, options *ImportOptions)
 		return nil
 	})
 	if err != nil {
+		if dataFrameLayout.Match(line) {
+			return parsed, errors.New(`the file has one object for all rows; in pandas, use to_json(orient="records")`)
+		}
 		if cause, isSyntax := strings.CutPrefix(err.Error(), "request body: "); isSyntax {
 			err = errors.New("not one JSON object: " + cause)
 			if bytes.Contains(line, []byte("}\r{")) {

@@ -39,6 +39,8 @@ type Client struct {
 	// Endpoints holds base URLs of query nodes, which are used in turn.
 	Endpoints             []string
 	Key, Tenant, Database string
+	// SkipsExisting makes UpsertRecords leave the records that the collection has.
+	SkipsExisting bool
 	// RetryTimeout bounds the retries of one request.
 	RetryTimeout time.Duration
 	// ReportRetry may be nil, and is called concurrently.
@@ -96,6 +98,9 @@ func (c *Client) GetDimension() int { return c.collection.Dimension }
 // UpsertRecords implements Destination. It also retries an unknown outcome.
 func (c *Client) UpsertRecords(ctx context.Context, body []byte) error {
 	request := &apiRequest{path: c.formatPath("upsert"), body: body}
+	if c.SkipsExisting {
+		request.path = c.formatPath("add")
+	}
 	if c.issueTime.Load() != nil {
 		return c.sendKeyedWrite(ctx, request)
 	}
@@ -115,7 +120,7 @@ type apiRequest struct {
 	hasUnknownOutcome bool
 }
 
-// statusError is a response whose status is not 200.
+// statusError is a response whose status is neither 200 nor 201.
 type statusError struct {
 	status  int
 	message string
@@ -201,7 +206,7 @@ func (c *Client) sendAttempt(ctx context.Context, endpoint string, sent *apiRequ
 		return attemptResult{isRetryable: true, minDelay: result.minDelay}, err
 	}
 	status := response.StatusCode
-	if status == http.StatusOK {
+	if status == http.StatusOK || status == http.StatusCreated {
 		return result, nil
 	}
 	var failure struct{ Message string }

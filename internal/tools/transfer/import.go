@@ -32,6 +32,11 @@ type ImportOptions struct {
 	// NamedFields are the elements of Fields that the user chose. The file must have each of them.
 	NamedFields     []string
 	PartitionValues PartitionValues
+	// ColumnTypes has the types of columns of CSV or of a dump, and Table selects one of the dump's tables.
+	ColumnTypes map[string]string
+	Table       string
+	// SkipsExisting says that the Destination adds records, instead of upserting them.
+	SkipsExisting bool
 	// BatchSize bounds the records of one request.
 	BatchSize int
 	// Concurrency bounds the requests in flight. It is 1 by default, because only then is the insertion order

@@ -330,7 +330,7 @@ type scalarEncoder func(destination []byte, value parquet.Value) ([]byte, error)
 
 func (s parquetSchema) createScalarEncoder(leaf *parquet.Column) scalarEncoder {
 	leafType, kind := s.getType(leaf), leaf.Type().Kind()
-	readFloat, encodeTime := createFloatReader(leafType), createTimeEncoder(leaf)
+	readFloat, encodeTime, encodeDecimal := createFloatReader(leafType), createTimeEncoder(leaf), createDecimalEncoder(leaf)
 	return func(destination []byte, value parquet.Value) ([]byte, error) {
 		switch {
 		case value.IsNull():
@@ -361,6 +361,8 @@ func (s parquetSchema) createScalarEncoder(leaf *parquet.Column) scalarEncoder {
 			return destination, fmt.Errorf("%.40q is not UTF-8", value.ByteArray())
 		case encodeTime != nil:
 			return encodeTime(destination, value)
+		case encodeDecimal != nil:
+			return encodeDecimal(destination, value)
 		case leafType == typeUUID:
 			return strconv.AppendQuote(destination, uuid.UUID(value.ByteArray()).String()), nil
 		}

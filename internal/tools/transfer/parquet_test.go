@@ -18,7 +18,7 @@ import (
 func TestParquetValuesAreConvertedExactlyOrRefused(t *testing.T) {
 	const nestingError = "only lists of scalars and maps from strings to scalars"
 	for _, test := range []struct{ file, column, expectedValue, expectedError string }{
-		{"pyarrow", "decimal", "", "row 1: decimal: v: the Parquet type DECIMAL(4,2)"},
+		{"pyarrow", "decimal", "19.99", ""},
 		{"pyarrow", "binary2", "", "the Parquet type FIXED_LEN_BYTE_ARRAY(2)"},
 		{"pyarrow", "structs", "", nestingError},
 		{"pyarrow", "null_struct", "", nestingError},

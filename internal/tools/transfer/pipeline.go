@@ -1,4 +1,5 @@
-// Package transfer imports and exports the records of one collection, as JSON Lines or Parquet.
+// Package transfer imports and exports the records of one collection, as JSON Lines or Parquet. It also imports CSV and
+// the output of pg_dump.
 //
 // Invariants:
 //  1. An import validates records with the gateway's own parser. It stops at the first invalid one, after
@@ -9,6 +10,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -25,6 +27,9 @@ type Format string
 const (
 	FormatJSONLines Format = "jsonl"
 	FormatParquet   Format = "parquet"
+	// These are only imported.
+	FormatCSV          Format = "csv"
+	FormatPostgresDump Format = "pgdump"
 )
 
 // SelectFormat returns the named format or, if name is empty, that of the path's extension.
@@ -41,6 +46,24 @@ func SelectFormat(name, path string) (Format, error) {
 	default:
 		return "", fmt.Errorf("%s ends in neither .jsonl nor .parquet; set --format", path)
 	}
+}
+
+// SelectImportFormat is SelectFormat with the formats that are only imported.
+func SelectImportFormat(name, path string) (Format, error) {
+	formatsByExtension := map[string]Format{".csv": FormatCSV, ".sql": FormatPostgresDump, ".dump": FormatPostgresDump}
+	format := cmp.Or(Format(name), formatsByExtension[strings.ToLower(filepath.Ext(path))])
+	if format == FormatCSV || format == FormatPostgresDump {
+		return format, nil
+	}
+	// The manual of pandas gives this suffix to Parquet whose pages are compressed.
+	format, err := SelectFormat(name, strings.Replace(path, ".parquet.gzip", ".parquet", 1))
+	switch {
+	case err == nil:
+		return format, nil
+	case name != "":
+		return "", fmt.Errorf("--format=%s: expected jsonl, parquet, csv or pgdump", name)
+	}
+	return "", fmt.Errorf("%s does not end in .jsonl, .parquet, .csv or .sql; set --format", path)
 }
 
 // Progress reports the records transferred, and the position in a total that is -1 if unknown.

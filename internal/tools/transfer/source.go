@@ -42,25 +42,51 @@ func (r *countingReader) Read(destination []byte) (int, error) {
 	return length, err
 }
 
-// OpenJSONLines reads UTF-8, or the encoding that a byte order mark names. size is -1 if unknown. It waits for the
-// first line that is not blank, which gives the Source its settings. The file may also be one array of records.
-func OpenJSONLines(input io.Reader, size int64) *Source {
+// lineReader reads UTF-8, or the encoding that a byte order mark names.
+type lineReader struct {
+	text    *bufio.Reader
+	counter countingReader
+	// size is that of the input, or -1 if unknown.
+	size int64
+}
+
+func newLineReader(input io.Reader, size int64) *lineReader {
 	const bufferBytes = 1 << 20
-	counter := &countingReader{Reader: input}
-	lines := bufio.NewReaderSize(decodeText(bufio.NewReaderSize(counter, bufferBytes)), bufferBytes)
-	source := &Source{unit: "line", total: size, getPosition: func() int64 { return counter.count }, appendLine: func(destination []byte) ([]byte, error) {
-		for lineStart := len(destination); len(destination)-lineStart <= payload.MaxBodyBytes; {
-			part, err := lines.ReadSlice('\n')
-			if destination = append(destination, part...); err == nil || (errors.Is(err, io.EOF) && len(destination) > lineStart) {
-				return destination[:lineStart+len(bytes.TrimRight(destination[lineStart:], "\r\n"))], nil
-			} else if !errors.Is(err, bufio.ErrBufferFull) {
-				return destination[:lineStart], err
-			}
+	r := &lineReader{counter: countingReader{Reader: input}, size: size}
+	r.text = bufio.NewReaderSize(decodeText(bufio.NewReaderSize(&r.counter, bufferBytes)), bufferBytes)
+	return r
+}
+
+// appendRawLine appends the next line with its line break, or returns io.EOF.
+func (r *lineReader) appendRawLine(destination []byte) ([]byte, error) {
+	for lineStart := len(destination); len(destination)-lineStart <= payload.MaxBodyBytes; {
+		part, err := r.text.ReadSlice('\n')
+		if destination = append(destination, part...); err == nil || (errors.Is(err, io.EOF) && len(destination) > lineStart) {
+			return destination, nil
+		} else if !errors.Is(err, bufio.ErrBufferFull) {
+			return destination[:lineStart], err
 		}
-		return destination, fmt.Errorf("the line exceeds the limit of %d bytes; JSON Lines has one record per line", payload.MaxBodyBytes)
-	}}
-	if startsWithArray(lines) {
-		source.unit, source.appendLine = "element", createElementReader(lines)
+	}
+	return destination, fmt.Errorf("the line exceeds the limit of %d bytes; expected one record per line", payload.MaxBodyBytes)
+}
+
+// appendLine is appendRawLine without the line break.
+func (r *lineReader) appendLine(destination []byte) ([]byte, error) {
+	appended, err := r.appendRawLine(destination)
+	return appended[:len(destination)+len(bytes.TrimRight(appended[len(destination):], "\r\n"))], err
+}
+
+func (r *lineReader) createSource(unit string, appendLine func(destination []byte) ([]byte, error)) *Source {
+	return &Source{unit: unit, total: r.size, getPosition: func() int64 { return r.counter.count }, appendLine: appendLine}
+}
+
+// OpenJSONLines reads one record per line, or one array of records. size is -1 if unknown. It waits for the first line
+// that is not blank, which gives the Source its settings.
+func OpenJSONLines(input io.Reader, size int64) *Source {
+	lines := newLineReader(input, size)
+	source := lines.createSource("line", lines.appendLine)
+	if startsWithArray(lines.text) {
+		source.unit, source.appendLine = "element", createElementReader(lines.text)
 	}
 	source.peekCollectionFields()
 	return source

@@ -1,0 +1,174 @@
+package transfer
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/nerola/logvec/internal/gateway/jsoncodec"
+	"github.com/nerola/logvec/internal/gateway/payload"
+)
+
+// cellEncoder appends the JSON value of a cell that is not null.
+type cellEncoder func(destination, cell []byte) ([]byte, error)
+
+// encodersByType has the values of ImportOptions.ColumnTypes.
+var encodersByType = map[string]cellEncoder{
+	"string": appendStringCell, "int": appendIntegerCell, "float": appendFloatCell, "bool": appendBooleanCell, "json": appendJSONCell,
+}
+
+// textColumn is a column of a format whose values are all text. Its encode is nil if the import skips it.
+type textColumn struct {
+	name   string
+	encode cellEncoder
+}
+
+// bindColumns replaces the encoders of the columns whose type the options determine.
+func bindColumns(columns []textColumn, options *ImportOptions) error {
+	var names []string
+	for index := range columns {
+		column := &columns[index]
+		if slices.Contains(names, column.name) {
+			return fmt.Errorf("two columns have the name %.80q", column.name)
+		}
+		names = append(names, column.name)
+		switch typeName, hasType := options.ColumnTypes[column.name]; {
+		case column.encode == nil:
+		case column.name == options.Fields[1]:
+			column.encode = appendVectorCell
+		case column.name == options.Fields[4]:
+			column.encode = appendJSONCell
+		case slices.Contains(options.Fields[:], column.name), column.name == spaceKey, column.name == settingsKey,
+			options.OtherFields == RejectOtherFields:
+			column.encode = appendStringCell
+		case options.OtherFields == IgnoreOtherFields:
+			column.encode = nil
+		case hasType:
+			column.encode = encodersByType[typeName]
+		}
+	}
+	for index, name := range options.Fields {
+		if (index < 2 || slices.Contains(options.NamedFields, name)) && !slices.Contains(names, name) {
+			return fmt.Errorf("no column has the name %q; set --%s-field to one of %.80q",
+				name, payload.DefaultLineFields[index], names[:min(len(names), maxListedFieldCount)])
+		}
+	}
+	for name, typeName := range options.ColumnTypes {
+		if !slices.Contains(names, name) || slices.Contains(options.Fields[:], name) || encodersByType[typeName] == nil {
+			return fmt.Errorf("--column-types %s=%s: expected a column that becomes metadata, and string, int, float, bool or json", name, typeName)
+		}
+	}
+	return nil
+}
+
+// openTextColumns returns the Source of the rows of readCells, in which a nil cell is null.
+func openTextColumns(lines *lineReader, columns []textColumn, options *ImportOptions, readCells func() ([][]byte, error)) (*Source, error) {
+	if err := bindColumns(columns, options); err != nil {
+		return nil, err
+	}
+	source := lines.createSource("row", func(destination []byte) ([]byte, error) {
+		cells, err := readCells()
+		if err != nil {
+			return destination, err
+		} else if len(cells) != len(columns) {
+			return destination, fmt.Errorf("has %d values, expected %d", len(cells), len(columns))
+		}
+		line := append(destination, '{')
+		for index, column := range columns {
+			if cells[index] != nil && column.encode != nil {
+				extended, err := column.encode(append(jsoncodec.AppendString(line, []byte(column.name)), ':'), cells[index])
+				if err == nil {
+					line = append(extended, ',')
+				} else if len(cells[index]) > 0 { // A writer that quotes every value has "" for a missing number.
+					return destination, fmt.Errorf("%s: %w", column.name, err)
+				}
+			}
+		}
+		return append(bytes.TrimSuffix(line, []byte(",")), '}'), nil
+	})
+	source.hasSpaceColumn = slices.ContainsFunc(columns, func(column textColumn) bool { return column.name == spaceKey })
+	source.peekCollectionFields()
+	return source, nil
+}
+
+func appendStringCell(destination, cell []byte) ([]byte, error) {
+	if !utf8.Valid(cell) {
+		return destination, fmt.Errorf("%.40q is not UTF-8", cell)
+	}
+	return jsoncodec.AppendString(destination, cell), nil
+}
+
+// ambiguousCell matches what pandas, DuckDB or PostgreSQL write for a number, a boolean, a list or a structure.
+var ambiguousCell = regexp.MustCompile(`(?is)^\s*([-+]?(\d+\.?\d*|\.\d+)(e[-+]?\d+)?|true|false|t|f|\[.*\]|\{.*\})\s*$`)
+
+func appendUntypedCell(destination, cell []byte) ([]byte, error) {
+	if ambiguousCell.Match(cell) {
+		return destination, fmt.Errorf("the type of %.40q is ambiguous; set --column-types COLUMN=TYPE to string, int, float, bool or json", cell)
+	}
+	return appendStringCell(destination, cell)
+}
+
+// appendIntegerCell accepts 2.0, which pandas writes for a column of integers with missing values.
+func appendIntegerCell(destination, cell []byte) ([]byte, error) {
+	number, err := strconv.ParseInt(string(bytes.TrimSuffix(cell, []byte(".0"))), 10, 64)
+	if err != nil {
+		return destination, fmt.Errorf("expected an integer of 64 bits, got %.40q", cell)
+	}
+	return strconv.AppendInt(destination, number, 10), nil
+}
+
+func appendFloatCell(destination, cell []byte) ([]byte, error) {
+	switch number, err := strconv.ParseFloat(string(cell), 64); {
+	case err != nil || math.IsInf(number, 0):
+		return destination, fmt.Errorf("expected a finite number, got %.40q", cell)
+	case math.IsNaN(number):
+		return append(destination, "null"...), nil
+	default:
+		return jsoncodec.AppendFloat(destination, number, 64), nil
+	}
+}
+
+func appendBooleanCell(destination, cell []byte) ([]byte, error) {
+	value, err := strconv.ParseBool(string(cell))
+	if err != nil {
+		return destination, fmt.Errorf("expected true or false, got %.40q", cell)
+	}
+	return strconv.AppendBool(destination, value), nil
+}
+
+func appendJSONCell(destination, cell []byte) ([]byte, error) {
+	if !json.Valid(cell) {
+		return destination, fmt.Errorf("%.40q is not JSON; write the column with json.dumps in pandas, or to_json in DuckDB", cell)
+	}
+	return append(destination, cell...), nil
+}
+
+// appendVectorCell reads [1,2], PostgreSQL's array {1,2}, NumPy's [1. 2.] and base64.
+func appendVectorCell(destination, cell []byte) ([]byte, error) {
+	cell = bytes.TrimSpace(cell)
+	if len(cell) < 2 || !slices.Contains([]string{"[]", "{}"}, string([]byte{cell[0], cell[len(cell)-1]})) {
+		return appendStringCell(destination, cell)
+	}
+	if bytes.Contains(cell, []byte("...")) {
+		return destination, errors.New(`NumPy has replaced most of the vector with "..."; convert the arrays to lists before to_csv, or use Parquet`)
+	}
+	body := cell[1 : len(cell)-1]
+	elements := bytes.Split(body, []byte(","))
+	if len(elements) == 1 {
+		elements = bytes.Fields(body)
+	}
+	vector := make([]float32, len(elements))
+	for index, element := range elements {
+		number, err := strconv.ParseFloat(string(bytes.TrimSpace(element)), 32)
+		if vector[index] = float32(number); err != nil || math.IsNaN(number) || math.IsInf(number, 0) {
+			return destination, fmt.Errorf("element %d is %.40q, expected a finite float32", index, element)
+		}
+	}
+	return payload.AppendBase64Vector(destination, vector), nil
+}
