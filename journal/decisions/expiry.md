@@ -58,6 +58,17 @@ at b + D + r < e. That violates (2), with a step that lasted only D + r. A new o
 So for these boots a design can only choose D, and is then safe against shorter steps. The contract's D is 2 s, which applies if an independent store agrees; otherwise D is 10 minutes.
 A voter that kept running but is cut off changes nothing, because the others cannot tell it from a stopped one. A lasting step of a running majority is the same argument: in run A the clocks were slow from the start and the step corrects them.
 
+### A reboot without an independent store
+
+A tester found that `logvec up` returned expired records for 10 minutes after each reboot, and that each restart of the process began those again. The state file now has the uptime at which the setting began.
+
+The claim above covers the rest only if no clock confirms the time, and most machines have one more: an NTP server. Linux marks its clock as unsynchronized at the boot and at each step, and an NTP client
+clears that mark and bounds the error. A node uses this bound only while the store gives none, so a wrong NTP server cannot outweigh a correct store. It can now expire records early after a boot without a usable store,
+as a wrong store could before. The tests simulate the kernel's status; the build machine has no NTP client, so its real one was only seen as unsynchronized.
+
+With one machine, no NTP and a local store, the claim applies as it stands, and D stays 10 minutes. The tester's script has that setup on this machine, and still fails.
+Storing the last trusted time was rejected: it bounds the time from below only up to the stop, and the shard's own clock already continues from there.
+
 ## The TTL key of an earlier release
 
 The data shard's flag `HasTTL` is set before the catalog stores the new metadata. Between the two, or for good if the update failed, a plain `logvec:ttl_seconds` of an earlier release was active,

@@ -15,9 +15,16 @@ func DetectMachine() Machine {
 	}
 	// A time namespace shifts the boot clock. A kernel without them lacks the file.
 	offsets, _ := os.ReadFile("/proc/self/timens_offsets")
-	return Machine{BootID: string(bootID) + string(offsets), ReadWallClock: time.Now, ReadUptime: func() time.Duration {
+	return Machine{BootID: string(bootID) + string(offsets), ReadWallClock: time.Now, ReadMaxError: readMaxError, ReadUptime: func() time.Duration {
 		var uptime unix.Timespec
 		_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // It has succeeded above.
 		return time.Duration(uptime.Nano())
 	}}
+}
+
+// readMaxError changes nothing. The kernel sets STA_UNSYNC at its boot and at each step, and only an NTP client clears it.
+func readMaxError() (_ time.Duration, isSynchronized bool) {
+	var status unix.Timex
+	state, err := unix.Adjtimex(&status)
+	return time.Duration(status.Maxerror) * time.Microsecond, err == nil && state != unix.TIME_ERROR && status.Status&unix.STA_UNSYNC == 0
 }

@@ -15,13 +15,14 @@ const stateFileName = "clock"
 
 // storedState is the accepted setting of the wall clock in one boot. Its file is
 //
-//	bootID:bytes origin:u64 isSettled:u8 isConfirmed:u8 followsReboot:u8 crc32c:u32
+//	bootID:bytes origin:u64 firstUptime:u64 isSettled:u8 isConfirmed:u8 followsReboot:u8 crc32c:u32
 //
 // Any other content counts as that of another boot.
 type storedState struct {
-	bootID    string
-	origin    time.Duration
-	isSettled bool
+	bootID string
+	// The setting has lasted since firstUptime.
+	origin, firstUptime time.Duration
+	isSettled           bool
 	// isConfirmed says that the store's clock has agreed with origin within confirmationTolerance.
 	isConfirmed bool
 	// followsReboot says that the node ran in an earlier boot. A store on this machine then confirms nothing.
@@ -30,13 +31,17 @@ type storedState struct {
 
 func encodeState(state storedState) []byte {
 	data := wire.AppendUint64(wire.AppendString(nil, state.bootID), uint64(state.origin))
+	data = wire.AppendUint64(data, uint64(state.firstUptime))
 	data = wire.AppendBool(wire.AppendBool(wire.AppendBool(data, state.isSettled), state.isConfirmed), state.followsReboot)
 	return wire.AppendUint32(data, wire.ComputeChecksum(data))
 }
 
 func decodeState(data []byte) (_ storedState, isValid bool) {
 	reader := wire.NewReader(data)
-	state := storedState{reader.ReadString(), time.Duration(reader.ReadUint64()), reader.ReadBool(), reader.ReadBool(), reader.ReadBool()}
+	state := storedState{
+		reader.ReadString(), time.Duration(reader.ReadUint64()), time.Duration(reader.ReadUint64()),
+		reader.ReadBool(), reader.ReadBool(), reader.ReadBool(),
+	}
 	return state, bytes.Equal(data, encodeState(state))
 }
 
@@ -54,15 +59,18 @@ func (c *Clock) loadState() {
 		return
 	}
 	c.saved, c.filter.accepted.origin, c.isConfirmed, c.followsReboot = state, state.origin, state.isConfirmed, state.followsReboot
-	if state.isSettled {
-		c.filter.accepted.firstUptime -= settlingDuration
+	// Only a reading of the same origin extends the setting over the time since firstUptime.
+	accepted := &c.filter.accepted
+	if accepted.firstUptime, accepted.lastUptime = state.firstUptime, state.firstUptime; state.isSettled {
+		accepted.lastUptime += settlingDuration
 	}
 }
 
 // saveState writes the state file if its content has changed.
 func (c *Clock) saveState() {
 	c.mutex.Lock()
-	state := storedState{c.config.Machine.BootID, c.filter.accepted.origin, c.filter.accepted.isSettled(), c.isConfirmed, c.followsReboot}
+	accepted := &c.filter.accepted
+	state := storedState{c.config.Machine.BootID, accepted.origin, accepted.firstUptime, accepted.isSettled(), c.isConfirmed, c.followsReboot}
 	c.mutex.Unlock()
 	if state == c.saved || state.bootID == "" {
 		return

@@ -20,7 +20,7 @@ func (s *clockSetting) isSettled() bool { return s.lastUptime-s.firstUptime >= s
 func (s *clockSetting) addReading(origin, uptime time.Duration) bool {
 	isEqual := (origin - s.origin).Abs() <= stepTolerance
 	if isEqual {
-		s.lastUptime = uptime
+		s.lastUptime = max(s.lastUptime, uptime) // A clone of the machine can have an earlier uptime.
 	}
 	return isEqual
 }

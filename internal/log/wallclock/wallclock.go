@@ -1,6 +1,6 @@
 // Package wallclock bounds the true time on one log node. It trusts a setting of the wall clock once that has lasted
-// for settlingDuration, and until then only as far as the object store's clock confirms it. The boot clock carries a
-// setting over a restart of the process. See journal/decisions/expiry.md.
+// for settlingDuration, and until then only as far as the object store's clock confirms it, or without that an NTP server.
+// The boot clock carries a setting over a restart of the process. See journal/decisions/expiry.md.
 //
 // An origin is the Unix time at which the machine's uptime was 0, according to some clock.
 package wallclock
@@ -23,6 +23,8 @@ type Machine struct {
 	BootID        string
 	ReadUptime    func() time.Duration
 	ReadWallClock func() time.Time
+	// ReadMaxError may be nil. It returns false unless NTP has synchronized the wall clock since its last step.
+	ReadMaxError func() (_ time.Duration, isSynchronized bool)
 }
 
 // Config configures a Clock. All fields but Machine are required.
@@ -116,10 +118,21 @@ func (c *Clock) ReadTime(ctx context.Context) statemachine.ClockReading {
 	return reading
 }
 
+// readMaxError returns false unless the setting with origin is the synchronized one.
+func (c *Clock) readMaxError(origin time.Duration) (maxError time.Duration, isSynchronized bool) {
+	if c.config.Machine.ReadMaxError == nil || c.isConfirmed || c.filter.accepted.isSettled() {
+		return 0, false
+	}
+	maxError, isSynchronized = c.config.Machine.ReadMaxError()
+	laterOrigin, _ := c.readOrigin() // The synchronization itself may have stepped the clock.
+	return maxError, isSynchronized && (laterOrigin-origin).Abs() <= stepTolerance
+}
+
 func (c *Clock) sampleWallClock() (_ statemachine.ClockReading, needsStore bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	origin, uptime := c.readOrigin()
+	maxError, isSynchronized := c.readMaxError(origin)
 	c.isObserved = c.filter.addReading(origin, uptime) || c.isObserved
 	bounds, trust := originRange{c.filter.accepted.origin, c.filter.accepted.origin}, statemachine.ClockConfirmed
 	if !c.isObserved {
@@ -129,6 +142,8 @@ func (c *Clock) sampleWallClock() (_ statemachine.ClockReading, needsStore bool)
 	case c.filter.accepted.isSettled():
 		trust = statemachine.ClockSettled
 	case c.isConfirmed:
+	case c.storeOrigin.lowest == 0 && isSynchronized:
+		bounds, needsStore = bounds.includeRange(originRange{origin - maxError, origin + maxError}), true
 	case c.storeOrigin == originRange{}:
 		trust, needsStore = statemachine.ClockUnconfirmed, true
 	default:

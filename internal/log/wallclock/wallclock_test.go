@@ -18,14 +18,16 @@ import (
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
+const synchronizationError = 30 * time.Millisecond
+
 type testMachine struct {
-	t                                     *testing.T
-	fs                                    vfs.FS
-	bootTime                              time.Time
-	wallError, storeError, storeReadCount atomic.Int64
-	isStoreDown, isStoreLocal             atomic.Bool
-	clock                                 *Clock
-	stopProcess                           func()
+	t                                         *testing.T
+	fs                                        vfs.FS
+	bootTime                                  time.Time
+	wallError, storeError, storeReadCount     atomic.Int64
+	isStoreDown, isStoreLocal, isSynchronized atomic.Bool
+	clock                                     *Clock
+	stopProcess                               func()
 }
 
 func runWithMachine(t *testing.T, run func(*testMachine)) {
@@ -44,6 +46,7 @@ func (m *testMachine) restartProcess(wallError, storeError time.Duration) {
 	m.clock = NewClock(Config{FS: m.fs, Directory: "/", Logger: slog.New(slog.DiscardHandler), ReadStoreTime: m.readStoreTime, Machine: Machine{
 		BootID: bootTime.String(), ReadUptime: func() time.Duration { return time.Since(bootTime) },
 		ReadWallClock: func() time.Time { return time.Now().Add(time.Duration(m.wallError.Load())) },
+		ReadMaxError:  func() (time.Duration, bool) { return synchronizationError, m.isSynchronized.Load() },
 	}})
 	var sampler sync.WaitGroup
 	ctx, cancel := context.WithCancel(m.t.Context())
@@ -163,6 +166,48 @@ func TestRebootNeedsAStoreOnAnotherMachine(t *testing.T) {
 		m.readErrors()
 		time.Sleep(maxPollDuration)
 		m.requireErrors(0, 0, statemachine.ClockConfirmed)
+	})
+}
+
+func TestSettingSettlesAcrossRestartsOfTheProcess(t *testing.T) {
+	for lastError, expectedTrust := range map[time.Duration]statemachine.ClockTrust{0: statemachine.ClockSettled, time.Hour: statemachine.ClockUnconfirmed} {
+		runWithMachine(t, func(m *testMachine) {
+			m.isStoreDown.Store(true)
+			for range 9 {
+				m.restartProcess(0, 0)
+				m.requireErrors(0, 0, statemachine.ClockUnconfirmed)
+				time.Sleep(time.Minute)
+			}
+			m.stopProcess()
+			time.Sleep(time.Minute)
+			m.restartProcess(lastError, 0)
+			m.requireErrors(0, lastError, expectedTrust)
+		})
+	}
+}
+
+func TestSynchronizedClockReplacesOnlyAStoreWithoutAClock(t *testing.T) {
+	for _, isStoreLocal := range []bool{false, true} {
+		runWithMachine(t, func(m *testMachine) {
+			m.restartProcess(0, 0)
+			time.Sleep(time.Second)
+			m.bootTime = time.Now()
+			m.isStoreLocal.Store(isStoreLocal)
+			m.isStoreDown.Store(!isStoreLocal)
+			m.restartProcess(time.Hour, time.Hour)
+			if reading := m.readErrors(); reading.Trust != statemachine.ClockUnconfirmed && reading.Earliest > 0 {
+				t.Errorf("is_store_local=%t: errors=%+v before the synchronization", isStoreLocal, reading)
+			}
+			m.wallError.Store(0)
+			m.isSynchronized.Store(true)
+			m.requireErrors(-synchronizationError, time.Hour, statemachine.ClockConfirmed)
+		})
+	}
+	runWithMachine(t, func(m *testMachine) {
+		m.isSynchronized.Store(true)
+		if m.restartProcess(time.Hour, 0); m.readErrors().Earliest > confirmationTolerance {
+			t.Errorf("errors=%+v: a wrong NTP server has outweighed the store", m.readErrors())
+		}
 	})
 }
 
