@@ -207,3 +207,33 @@ func BenchmarkFeed(b *testing.B) {
 		})
 	}
 }
+
+func TestDeletedIDsThatAFeedHoldsLeaveTheStoredBytes(t *testing.T) {
+	const purgeAge, idCount, idBytes = 80 * time.Second, 500, 100
+	options := clusterOptions{shard: shard.Config{PurgeAge: purgeAge}}
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		model := cluster.createCollection("tenant", 2)
+		var ids []string
+		for index := range idCount {
+			ids = append(ids, fmt.Sprintf("%0*d", idBytes, index))
+		}
+		model.writeRows(record.OperationAdd, ids)
+		consumer := &feedConsumer{model: model, vectors: map[string][]float32{}}
+		consumer.readAllPages(cluster.nodes[0], idCount)
+		model.writeRows(record.OperationDelete, ids[1:])
+		time.Sleep(purgeAge/2 - 3*time.Second)
+		requireStoredBytes := func(maxBytes uint64) {
+			t.Helper()
+			if usage, err := cluster.shards.GetTenantUsage(t.Context(), "tenant"); err != nil || usage.StoredBytes > maxBytes {
+				t.Errorf("stored_bytes=%d error=%v, expected at most %d", usage.StoredBytes, err, maxBytes)
+			}
+		}
+		if segments := cluster.getManifest(model).Segments; len(segments) != 1 || segments[0].Length < idCount*idBytes {
+			t.Fatalf("segments=%+v, expected one with the deleted IDs", segments)
+		}
+		requireStoredBytes(1000)
+		consumer.readAllPages(cluster.nodes[0], idCount)
+		requireNoError(t, cluster.shards.DeleteCollection(t.Context(), model.reference.ID))
+		requireStoredBytes(0)
+	})
+}

@@ -33,3 +33,6 @@ Tombstones are sorted by ID, so a page within one deletion of 400,000 rows needs
 
 The job's reply first lacked the retained offset, so merges dropped everything. The model test failed for all three shapes, but the retention test passed for a partitioned collection, which had not merged yet. It now requires one segment per partition.
 The simulation detects that defect in 4 of 76 runs.
+
+Retained tombstones first counted toward the storage quota, so a tenant with long IDs could not free it by deleting. Ending the holds at the quota would break the promised age of a cursor.
+The segment writer now reports their size, which the usage omits. It stays bounded, like other deleted data, by the purge age.

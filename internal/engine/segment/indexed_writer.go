@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"math"
 	"slices"
 	"sort"
 
@@ -113,8 +114,24 @@ func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (co
 	return w.output.finishSegment(collection.Segment{
 		Kind: collection.SegmentIndexed, Offsets: d.offsets, RowCount: uint32(d.rowCount), TombstoneCount: uint32(d.tombstoneCount),
 		HasOversizedMetadata: w.maxMetadataBytes > record.MaxMetadataBytes, FirstExpiry: w.firstExpiry,
-		OverwriteCount: uint32(sort.Search(d.rowCount, func(row int) bool { return contents.Rows.GetInsertionOffset(uint32(row)) >= d.offsets.Start })),
+		FeedTombstoneBytes: w.measureFeedTombstones(),
+		OverwriteCount:     uint32(sort.Search(d.rowCount, func(row int) bool { return contents.Rows.GetInsertionOffset(uint32(row)) >= d.offsets.Start })),
 	})
+}
+
+// measureFeedTombstones returns collection.Segment.FeedTombstoneBytes, after the sections of the IDs.
+func (w *indexedWriter) measureFeedTombstones() uint32 {
+	const idIndexElementSize = 8
+	d := &w.directory
+	if d.offsets.Start > 0 {
+		return 0
+	}
+	sizeBytes := d.tombstoneCount *
+		(d.getChecksumSize(ColumnID) + getEndSize(d.columns[ColumnID].values.length) + d.writeOffsets.elementSize + idIndexElementSize)
+	for _, id := range w.contents.Tombstones {
+		sizeBytes += len(id)
+	}
+	return uint32(min(sizeBytes, math.MaxUint32))
 }
 
 func (w *indexedWriter) getValue(row int, column Column) []byte {

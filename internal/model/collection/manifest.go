@@ -64,6 +64,8 @@ type Segment struct {
 	// RowCount counts the operations of a delta segment, or the live rows of an indexed segment.
 	RowCount       uint32
 	TombstoneCount uint32
+	// FeedTombstoneBytes is the part of Length that tombstones take if HasFeedTombstones, and otherwise 0.
+	FeedTombstoneBytes uint32
 	// OverwriteCount counts the rows of an indexed segment that were inserted before Offsets, and so replace an older row.
 	OverwriteCount uint32
 	// Checksum is defined by the segment format, and transitively covers all Length bytes.
@@ -75,7 +77,11 @@ type Segment struct {
 	HasOversizedMetadata bool
 }
 
-// These are stored in the byte of the SegmentKind. With expiryFlag, the uint32 FirstExpiry ends the entry.
+// HasFeedTombstones reports whether the segment has tombstones that shadow nothing, and so serve only a change feed.
+// That needs version.ChangeFeed.
+func (s *Segment) HasFeedTombstones() bool { return s.Offsets.Start == 0 && s.TombstoneCount > 0 }
+
+// These are stored in the byte of the SegmentKind. With expiryFlag, the uint32 FirstExpiry follows the checksum.
 const oversizedMetadataFlag, expiryFlag = 0x80, 0x40
 
 // Manifest lists the segments of one version of a collection.
@@ -124,6 +130,9 @@ func AppendSegment(destination []byte, segment *Segment) []byte {
 	if segment.FirstExpiry != 0 {
 		destination = wire.AppendUint32(destination, uint32(segment.FirstExpiry))
 	}
+	if segment.HasFeedTombstones() {
+		destination = wire.AppendUint32(destination, segment.FeedTombstoneBytes)
+	}
 	return destination
 }
 
@@ -147,6 +156,9 @@ func ReadSegment(reader *wire.Reader) Segment {
 	}
 	if kindAndFlag&expiryFlag != 0 {
 		segment.FirstExpiry = ExpirySecond(reader.ReadUint32())
+	}
+	if segment.HasFeedTombstones() {
+		segment.FeedTombstoneBytes = reader.ReadUint32()
 	}
 	return segment
 }

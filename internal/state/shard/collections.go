@@ -54,7 +54,6 @@ func (m *Machine) replaceReferences(
 		}
 	}
 	c.SetEntries(entries)
-	c.UpdateSizes(entries)
 	return oldEntries, changed
 }
 

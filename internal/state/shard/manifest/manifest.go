@@ -28,9 +28,6 @@ type Entry struct {
 	TombstoneTime statemachine.Time
 }
 
-// HasFeedTombstones reports whether the segment has tombstones that shadow nothing, and so serve only a change feed.
-func (e *Entry) HasFeedTombstones() bool { return e.Offsets.Start == 0 && e.TombstoneCount > 0 }
-
 // GetShare returns this partition's part of a quantity of the whole segment. It rounds up, so that the
 // parts of a segment's length never add up to less than the length.
 func (e *Entry) GetShare(total uint64) uint64 {
@@ -265,4 +262,12 @@ func TrimEqualPartitions(oldEntries, entries []Entry) (oldChanged, changed []Ent
 		}
 	}
 	return oldEntries[prefixCount : len(oldEntries)-suffixCount], entries[prefixCount : len(entries)-suffixCount]
+}
+
+// SumFeedTombstoneBytes is at most SumByteShares.
+func SumFeedTombstoneBytes(entries []Entry) (sizeBytes uint64) {
+	for index := range entries {
+		sizeBytes += entries[index].GetShare(min(uint64(entries[index].FeedTombstoneBytes), entries[index].Length))
+	}
+	return sizeBytes
 }

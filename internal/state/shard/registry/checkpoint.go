@@ -240,7 +240,7 @@ func (r *Registry) LoadCollection(id collection.ID, value []byte) (*Collection, 
 	); err != nil {
 		return nil, nil, err
 	}
-	c.UpdateSizes(entries)
+	c.addSizes(entries)
 	return c, entries, nil
 }
 

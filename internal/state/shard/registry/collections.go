@@ -84,6 +84,7 @@ type DerivedState struct {
 	// trimmedFingerprint is that of the batch before the known ones, or 0 if a restore or 49a45f1 compacted it.
 	trimmedFingerprint   uint32
 	HasOversizedMetadata bool
+	hasFeedTombstones    bool
 }
 
 // ScheduleState decides only when the planner proposes a job. It is not stored and differs between replicas, so no

@@ -8,13 +8,25 @@ import (
 	"github.com/nerola/logvec/internal/state/shard/manifest"
 )
 
+// getCountedBytes returns the part of the segments that counts in the tenant's usage. Deleted IDs do not, because
+// no request can remove those that a change feed holds.
+func (c *Collection) getCountedBytes() uint64 {
+	if !c.Derived.hasFeedTombstones {
+		return c.Derived.SegmentBytes
+	}
+	return c.Derived.SegmentBytes - manifest.SumFeedTombstoneBytes(c.GetEntries())
+}
+
+// SetEntries replaces the entries, and updates the derived sizes and the tenant's usage.
 func (c *Collection) SetEntries(entries []manifest.Entry) {
+	c.GetDatabase().Tenant.usage.StoredBytes -= c.getCountedBytes()
 	var buffer [512]byte
 	encoded := buffer[:0]
 	for index := range entries {
 		encoded = manifest.AppendEntry(encoded, &entries[index])
 	}
 	c.setEncodedEntries(encoded)
+	c.addSizes(entries)
 }
 
 // GetEntries returns a copy of the entries, which were validated when they were installed.
@@ -30,11 +42,12 @@ func (c *Collection) AppendManifest(destination []byte) []byte {
 	return wire.AppendBytes(append(destination, c.Stored.PartitionBits), c.GetEncodedEntries())
 }
 
-func (c *Collection) UpdateSizes(entries []manifest.Entry) {
-	usage := &c.GetDatabase().Tenant.usage
-	usage.StoredBytes -= c.Derived.SegmentBytes
+// addSizes takes the current entries, which the tenant's usage does not include yet.
+func (c *Collection) addSizes(entries []manifest.Entry) {
 	c.Derived.SegmentBytes, c.Derived.DeltaSize = manifest.SumByteShares(entries), collection.LogSize{}
-	usage.StoredBytes += c.Derived.SegmentBytes
+	tombstoneBytes := manifest.SumFeedTombstoneBytes(entries)
+	c.Derived.hasFeedTombstones = tombstoneBytes > 0
+	c.GetDatabase().Tenant.usage.StoredBytes += c.Derived.SegmentBytes - tombstoneBytes
 	c.Derived.HasOversizedMetadata = slices.ContainsFunc(
 		entries,
 		func(entry manifest.Entry) bool { return entry.HasOversizedMetadata },

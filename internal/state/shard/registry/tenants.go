@@ -62,7 +62,7 @@ func (r *Registry) MoveToDeletedTenant(id collection.DatabaseID) {
 	countBytes := func(sign int64) {
 		for c := range r.iterateDatabase(database) {
 			r.addLogBytes(c, sign*int64(c.GetTailSize(c.Stored.CompactedOffset).Bytes))
-			database.Tenant.usage.StoredBytes += uint64(sign) * c.Derived.SegmentBytes
+			database.Tenant.usage.StoredBytes += uint64(sign) * c.getCountedBytes()
 		}
 	}
 	countBytes(-1)
