@@ -29,6 +29,9 @@ type validKeys struct {
 	TenantVersion uint64    `json:"tenant_version"`
 	Time          time.Time `json:"time"`
 	Digests       []byte    `json:"digests"`
+	// These are of the suspended tenants. An undelete changes the incarnation, and can keep the keys.
+	SuspendedIncarnations map[uint64]bool `json:"suspended_incarnations,omitempty"`
+	SuspendedDigests      []byte          `json:"suspended_digests,omitempty"`
 }
 
 // runKeyPublication stores the validKeys within pollInterval of each change of a tenant, once a backup has begun.
@@ -64,13 +67,16 @@ func (c Cluster) publishValidKeys(ctx context.Context) (tenantVersion uint64, _ 
 	if err != nil && errcode.GetCode(err) != errcode.NotFound {
 		return 0, err
 	}
-	current := &validKeys{Time: time.Now().UTC()}
-	var hashes []tenant.KeyHash
-	if hashes, current.TenantVersion, err = tenant.ReadKeyHashes(ctx, c.Log); err != nil {
+	current := &validKeys{Time: time.Now().UTC(), SuspendedIncarnations: map[uint64]bool{}}
+	var owners []*tenant.Tenant
+	if owners, current.TenantVersion, err = tenant.ReadAllTenants(ctx, c.Log); err != nil {
 		return 0, err
 	}
-	for _, hash := range hashes {
-		current.Digests = append(current.Digests, hash[:keyDigestBytes]...)
+	for _, owner := range owners {
+		if current.Digests = appendKeyDigests(current.Digests, owner); owner.IsSuspended {
+			current.SuspendedIncarnations[owner.Incarnation] = true
+			current.SuspendedDigests = appendKeyDigests(current.SuspendedDigests, owner)
+		}
 	}
 	encoded, err := wire.EncodeDocument(documentFormatVersion, current)
 	if err == nil {
@@ -82,7 +88,23 @@ func (c Cluster) publishValidKeys(ctx context.Context) (tenantVersion uint64, _ 
 	return current.TenantVersion, nil
 }
 
-// removeRevokedKeys removes the keys that the source stopped accepting after the backup.
+func appendKeyDigests(digests []byte, owner *tenant.Tenant) []byte {
+	for _, key := range owner.Keys {
+		digests = append(digests, key.Hash[:keyDigestBytes]...)
+	}
+	return digests
+}
+
+// createKeyMatcher returns a function that reports whether digests has a key.
+func createKeyMatcher(digests []byte) func(tenant.Key) bool {
+	isListed := map[string]bool{}
+	for digest := range slices.Chunk(digests, keyDigestBytes) {
+		isListed[string(digest)] = true
+	}
+	return func(key tenant.Key) bool { return isListed[string(key.Hash[:keyDigestBytes])] }
+}
+
+// removeRevokedKeys removes the keys that the source stopped accepting after the backup, and repeats its suspensions.
 func removeRevokedKeys(
 	ctx context.Context, source objectstore.Store, manifest *Manifest, tenants *tenant.Image,
 ) (keyCount int, hasList bool, _ error) {
@@ -98,9 +120,9 @@ func removeRevokedKeys(
 		// The backup is newer. Versions alone cannot show that, because an accepted loss lowers them.
 		return 0, true, nil
 	}
-	digests := map[string]bool{}
-	for digest := range slices.Chunk(valid.Digests, keyDigestBytes) {
-		digests[string(digest)] = true
-	}
-	return tenants.RemoveKeys(func(key tenant.Key) bool { return !digests[string(key.Hash[:keyDigestBytes])] }), true, nil
+	isValid, isSuspended := createKeyMatcher(valid.Digests), createKeyMatcher(valid.SuspendedDigests)
+	tenants.SuspendTenants(func(owner *tenant.Tenant) bool {
+		return valid.SuspendedIncarnations[owner.Incarnation] || slices.ContainsFunc(owner.Keys, isSuspended)
+	})
+	return tenants.RemoveKeys(func(key tenant.Key) bool { return !isValid(key) }), true, nil
 }

@@ -53,6 +53,33 @@ func TestRestoreRevivesNoRevokedKey(t *testing.T) {
 	})
 }
 
+func TestRestoreRepeatsLaterSuspensions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startCluster(t, objectstore.NewMemory(), backup.Policy{})
+		isSuspended := map[string]bool{"active": false, "keyless": true, "undeleted": true}
+		for name := range isSuspended {
+			source.api.RequireSuccess(t, http.MethodPost, "/tenants", object{"name": name}, nil)
+		}
+		source.api.RequireSuccess(t, http.MethodPost, "/tenants/undeleted/keys", object{}, nil)
+		created := source.createBackup(time.Hour)
+		source.api.RequireSuccess(t, http.MethodDelete, "/tenants/undeleted", nil, nil)
+		var entries []struct{ ID string }
+		source.api.RequireSuccess(t, http.MethodGet, "/deleted_tenants", nil, &entries)
+		source.api.RequireSuccess(t, http.MethodPost, "/deleted_tenants/"+entries[0].ID+"/restore", object{"restore_keys": true}, nil)
+		for _, name := range []string{"keyless", "undeleted"} {
+			source.api.RequireSuccess(t, http.MethodPost, "/tenants/"+name+"/suspend", nil, nil)
+		}
+		time.Sleep(2 * time.Second)
+		restored := source.restoreBackup(created.ID)
+		for name, expected := range isSuspended {
+			var described struct{ Suspended bool }
+			if restored.api.RequireSuccess(t, http.MethodGet, "/tenants/"+name, nil, &described); described.Suspended != expected {
+				t.Errorf("tenant=%s has suspended=%t, expected %t", name, described.Suspended, expected)
+			}
+		}
+	})
+}
+
 func TestRestoredRecycleBinHasNoKeys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := startCluster(t, objectstore.NewMemory(), backup.Policy{})

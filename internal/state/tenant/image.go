@@ -57,6 +57,16 @@ func (i *Image) RemoveKeys(isSelected func(Key) bool) (keyCount int) {
 	return keyCount
 }
 
+// SuspendTenants suspends the selected tenants that ListTenants returns.
+func (i *Image) SuspendTenants(isSelected func(*Tenant) bool) {
+	for _, current := range i.ListTenants() {
+		if updated := *current; !current.IsSuspended && isSelected(current) {
+			updated.IsSuspended = true
+			i.machine.storeTenant(&updated)
+		}
+	}
+}
+
 // ReadVersion returns a positive number that only the incarnations of tenants created after this linearizable read exceed.
 func ReadVersion(ctx context.Context, client statemachine.Client) (uint64, error) {
 	changes, err := readChangeSet(ctx, client.ReadBulk, request{IsVersionOnly: true})
@@ -69,21 +79,10 @@ func ReadVersionHint(ctx context.Context, client statemachine.Client) (uint64, e
 	return changes.Version, err
 }
 
-// ReadAllTenants returns the tenants that are not being deleted, from one linearizable read.
-func ReadAllTenants(ctx context.Context, client statemachine.Client) ([]*Tenant, error) {
+// ReadAllTenants returns the live tenants, with the result of ReadVersion, from one linearizable read.
+func ReadAllTenants(ctx context.Context, client statemachine.Client) (_ []*Tenant, version uint64, _ error) {
 	changes, err := readChangeSet(ctx, client.ReadBulk, request{})
-	return changes.Tenants, err
-}
-
-// ReadKeyHashes returns the hash of every valid key, with the result of ReadVersion, from one linearizable read.
-func ReadKeyHashes(ctx context.Context, client statemachine.Client) (hashes []KeyHash, version uint64, _ error) {
-	changes, err := readChangeSet(ctx, client.ReadBulk, request{})
-	for _, tenant := range changes.Tenants {
-		for _, key := range tenant.Keys {
-			hashes = append(hashes, key.Hash)
-		}
-	}
-	return hashes, changes.Version, err
+	return changes.Tenants, changes.Version, err
 }
 
 func readChangeSet(

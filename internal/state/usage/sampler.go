@@ -67,7 +67,7 @@ func (s *sampler) takeSample(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	tenants, err := tenant.ReadAllTenants(ctx, s.log)
+	tenants, _, err := tenant.ReadAllTenants(ctx, s.log)
 	if err != nil {
 		return err
 	}
