@@ -65,7 +65,10 @@ func (g *Gateway) authorizeRequest(ctx context.Context, e *exchange) (err error)
 	if err != nil || e.owner == nil || e.route.access == accessAdmin {
 		return err
 	}
-	if err := g.config.Tenants.AdmitRequest(e.owner); err != nil || e.reference.Database != wildcardName || e.route.name == "delete_database" {
+	if err := g.config.Tenants.AdmitRequest(e.owner); err != nil {
+		return err
+	}
+	if err := g.checkCollectionScope(ctx, e); err != nil || e.reference.Database != wildcardName || e.route.name == "delete_database" {
 		return err
 	}
 	e.reference.Database, err = g.selectPathDatabase(ctx, e)

@@ -48,7 +48,7 @@ func (g *Gateway) createKey(ctx context.Context, e *exchange) error {
 	case request.Scope == tenant.ScopeCollection:
 		var entry catalog.Collection
 		entry, err = g.config.Catalog.GetCollection(ctx, e.owner, request.Database, request.CollectionName)
-		request.CollectionID = entry.ID
+		request.CollectionID, request.FirstCollectionID = entry.ID, entry.Origin.FirstID
 	}
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"strings"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -31,7 +32,7 @@ func findNarrowestScope(pattern, routeName string) tenant.Scope {
 	return tenant.ScopeTenant
 }
 
-// applyKeyScope refuses a route or a path outside the key's scope, and resolves wildcardName to the key's database.
+// applyKeyScope refuses a route or a database outside the key's scope, and resolves wildcardName to the key's database.
 func (e *exchange) applyKeyScope() error {
 	keyScope, restrictions := e.principal.GetScope(), e.principal.Restrictions
 	if keyScope > e.route.narrowestScope {
@@ -43,18 +44,30 @@ func (e *exchange) applyKeyScope() error {
 	if e.reference.Database == wildcardName {
 		e.reference.Database = restrictions.Database
 	}
-	if e.reference.Database != restrictions.Database ||
-		keyScope == tenant.ScopeCollection && e.route.hasCollectionID && e.reference.ID != restrictions.CollectionID {
+	if e.reference.Database != restrictions.Database {
 		return e.newScopeError()
 	}
 	return nil
+}
+
+// checkCollectionScope refuses the ID of another collection than the key's. It can read the catalog, so it follows the rate quota.
+func (g *Gateway) checkCollectionScope(ctx context.Context, e *exchange) error {
+	restrictions := e.principal.Restrictions
+	if e.principal.GetScope() != tenant.ScopeCollection || !e.route.hasCollectionID || e.reference.ID == restrictions.CollectionID {
+		return nil
+	}
+	isInScope, err := g.config.Catalog.HasFirstID(ctx, e.owner, e.reference.Database, e.reference.ID, restrictions.GetFirstCollectionID())
+	if err == nil && !isInScope {
+		return e.newScopeError()
+	}
+	return err
 }
 
 // checkLookupScope takes the results of a lookup by name. A key of one collection gets the same error for another
 // collection and for a missing one, so it can neither discover names nor continue to a creation.
 func (e *exchange) checkLookupScope(entry *catalog.Collection, err error) error {
 	if e.principal.GetScope() == tenant.ScopeCollection &&
-		(errcode.GetCode(err) == errcode.NotFound || err == nil && entry.ID != e.principal.Restrictions.CollectionID) {
+		(errcode.GetCode(err) == errcode.NotFound || err == nil && entry.GetFirstID() != e.principal.Restrictions.GetFirstCollectionID()) {
 		return e.newScopeError()
 	}
 	return err

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -90,6 +91,37 @@ func TestCollectionKeyReachesNoOtherCollection(t *testing.T) {
 	s.requireResponse(owner.key, "POST", owner.databasePath+"/swap_collections", `{"names":["notes","scoped"]}`, 200)
 	s.requireResponse(key, "GET", collectionsPath+"/scoped", "", 403)
 	s.requireResponse(key, "GET", collectionsPath+"/notes", "", 200, ownID)
+}
+
+func TestCollectionKeyCoversUndeletesAndNoFork(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		owner := s.createTenant("other")
+		collectionsPath := owner.databasePath + "/collections"
+		// undelete deletes path, and restores the only entry of the bin at binPath.
+		undelete := func(path, binPath, body string) {
+			s.requireResponse(testAdminKey, "DELETE", path, "", 200)
+			entry := s.requireResponse(testAdminKey, "GET", binPath, "", 200)
+			entry.body = entry.body[1 : len(entry.body)-1]
+			s.requireResponse(testAdminKey, "POST", binPath+"/"+entry.getField(t, "id")+"/restore", body, 200)
+		}
+		var keys []string
+		for index, paths := range [][3]string{
+			{collectionsPath + "/notes", owner.databasePath + "/deleted_collections", "{}"},
+			{owner.databasePath, owner.path + "/deleted_databases", "{}"},
+			{owner.path, apiPath + "/deleted_tenants", `{"restore_keys":true}`},
+		} {
+			keys = append(keys, s.createKey(owner, collectionKeyBody))
+			undelete(paths[0], paths[1], paths[2])
+			for keyIndex, key := range keys {
+				ownPath := collectionsPath + "/" + s.requireResponse(key, "GET", collectionsPath+"/notes", "", 200).getField(t, "id")
+				s.requireResponse(key, "POST", ownPath+"/get", "{}", 200, "secret-other")
+				forkName := fmt.Sprintf("fork-%d-%d", index, keyIndex)
+				forkID := s.requireResponse(owner.key, "POST", ownPath+"/fork", `{"new_name":"`+forkName+`"}`, 200).getField(t, "id")
+				s.requireResponse(key, "POST", collectionsPath+"/"+forkID+"/get", "{}", 403, "outside the scope")
+				s.requireResponse(key, "GET", collectionsPath+"/"+forkName, "", 403, "outside the scope")
+			}
+		}
+	})
 }
 
 func TestRotatedKeyKeepsItsRestrictionsAndExpires(t *testing.T) {

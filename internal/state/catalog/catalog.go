@@ -22,6 +22,7 @@ package catalog
 import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 const (
@@ -47,7 +48,12 @@ type Collection struct {
 	// Metadata and Configuration are opaque, except for TTLMarker. Equal configurations are stored once per shard.
 	Metadata      []byte `cbor:"4,keyasint,omitempty"`
 	Configuration []byte `cbor:"5,keyasint,omitempty"`
+	// Origin is set by reads.
+	Origin shardproto.Origin `cbor:"6,keyasint,omitzero"`
 }
+
+// GetFirstID returns the ID that the collection had before all its undeletes.
+func (c *Collection) GetFirstID() collection.ID { return c.Origin.GetFirstID(c.ID) }
 
 // TTLKey is the key in a collection's metadata whose value is the default lifetime of its records in seconds.
 const TTLKey = "logvec:ttl_seconds"

@@ -22,6 +22,7 @@ type Client struct {
 	data     *shardclient.Client
 	deferred deferredIntents
 	versions statemachine.VersionCache
+	firstIDs firstIDCache
 	// These are nil in a client that only executes intents.
 	dimensions    *dimensionCache
 	largeRequests *overload.LimiterSet

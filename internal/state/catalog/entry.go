@@ -7,6 +7,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/slab"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -21,6 +22,8 @@ type entry struct {
 	database      *databaseState
 	configuration *configuration
 	space         collection.Space
+	// origin is not part of the record. Only createEntryReply sets it.
+	origin shardproto.Origin
 }
 
 // A record is the collection ID followed by the value of the entry's checkpoint key, in which large metadata is empty.
@@ -102,7 +105,7 @@ func (e *entry) needsStore() bool {
 
 // readCollection reads the disk only for an attribute above maxSmallAttributeBytes. The result is read-only.
 func (e *entry) readCollection(store statemachine.KeyStore) (described Collection, err error) {
-	described = Collection{ID: e.id, Name: e.name, Space: e.space, Metadata: e.metadata}
+	described = Collection{ID: e.id, Name: e.name, Space: e.space, Metadata: e.metadata, Origin: e.origin}
 	if described.Configuration, err = e.configuration.readBytes(store); err == nil && e.largeMetadata != nil {
 		described.Metadata, err = e.largeMetadata.readBytes(store)
 	}

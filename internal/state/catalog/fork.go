@@ -233,6 +233,7 @@ func (c *Client) attemptFork(
 // describeFork adds the attributes of source to arguments, because Apply cannot read large ones from the disk.
 func (c *Client) describeFork(arguments *request, source Collection, name string) {
 	fork := source
+	fork.Origin = shardproto.Origin{}
 	fork.ID, fork.Name = deriveForkID(source.ID, uuid.New(), arguments.Incarnation, c.log.GetShardCount()), name
 	arguments.Collection, arguments.Source = fork, source.ID
 }

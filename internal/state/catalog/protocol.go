@@ -7,7 +7,6 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/deletelock"
-	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -187,8 +186,6 @@ type reply struct {
 	QuotaCopy quotaCopy `cbor:"24,keyasint,omitzero"`
 	// IsRecycledByIncarnation has the deleted ones of request.Incarnations.
 	IsRecycledByIncarnation map[uint64]bool `cbor:"25,keyasint,omitempty"`
-	// Origins has an element for each of the Collections of readRecycledPage.
-	Origins []shardproto.Origin `cbor:"41,keyasint,omitempty"`
 	// Listed belongs to readLostDeletions, readListedEntries and readUndeletedEntries.
 	Listed []listedEntry `cbor:"42,keyasint,omitempty"`
 	// PendingIDs belongs to readListedEntries. It has the selected IDs that an unfinished intent deletes, hides or restores.

@@ -124,7 +124,6 @@ func (m *machine) readEntryPage(database *databaseState, arguments *request, res
 			page, pageBytes = append(page, listed.detachEntry()), pageBytes+listed.getReplyBytes()
 			if database.isDeleted {
 				result.ForkTrees = append(result.ForkTrees, m.getForkTree(listed.id))
-				result.Origins = append(result.Origins, m.lineages[listed.id].Origin)
 			}
 			return pageBytes <= maxListingBytes && len(page) != arguments.Limit
 		})
@@ -148,6 +147,9 @@ func estimateReadBytes(entries ...*entry) (sizeBytes int) {
 
 // createEntryReply adds detached entries to result after the machine's lock is released.
 func (m *machine) createEntryReply(result reply, entries ...*entry) statemachine.Reply {
+	for _, listed := range entries {
+		listed.origin = m.lineages[listed.id].Origin
+	}
 	return statemachine.Reply{PayloadBytes: estimateReadBytes(entries...), Complete: func([]byte, statemachine.PayloadReader) (_ []byte, err error) {
 		result.Collections = make([]Collection, len(entries))
 		for index, listed := range entries {

@@ -14,7 +14,6 @@ package catalog
 import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -35,10 +34,9 @@ type restoreJob struct {
 
 // restoredCollection is an element of commandRestorePage.
 type restoredCollection struct {
-	Collection Collection        `cbor:"1,keyasint"`
-	Source     collection.ID     `cbor:"2,keyasint"`
-	Tree       forkTreeState     `cbor:"3,keyasint,omitzero"`
-	Origin     shardproto.Origin `cbor:"4,keyasint,omitzero"`
+	Collection Collection    `cbor:"1,keyasint"`
+	Source     collection.ID `cbor:"2,keyasint"`
+	Tree       forkTreeState `cbor:"3,keyasint,omitzero"`
 }
 
 // listRestores returns the tenant's unfinished restores.
@@ -158,7 +156,7 @@ func (m *machine) restorePage(arguments *request, result *reply, _ *statemachine
 	for index := range arguments.Page {
 		restored := &arguments.Page[index]
 		m.addEntry(target, &restored.Collection)
-		m.setLineage(restored.Collection.ID, lineage{Source: restored.Source, IsRestored: true, Origin: restored.Origin}, restored.Tree)
+		m.setLineage(restored.Collection.ID, lineage{Source: restored.Source, IsRestored: true, Origin: restored.Collection.Origin}, restored.Tree)
 		job.AfterName = restored.Collection.Name
 	}
 	m.markDirty(keyIntent, encodeKeyNumber(running.Sequence))

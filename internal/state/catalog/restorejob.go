@@ -62,11 +62,12 @@ func (c *Client) forkPage(ctx context.Context, running *intent, command *request
 	var page []restoredCollection
 	var forks []shardproto.ForkSpec
 	for index, source := range sources.Collections {
-		fork, origin := source, sources.Origins[index].CountUndelete(source.ID)
+		fork := source
+		fork.Origin = source.Origin.CountUndelete(source.ID)
 		fork.ID = deriveForkID(source.ID, job.Seed, running.Incarnation, c.log.GetShardCount())
-		page = append(page, restoredCollection{Collection: fork, Source: source.ID, Tree: sources.ForkTrees[index], Origin: origin})
+		page = append(page, restoredCollection{Collection: fork, Source: source.ID, Tree: sources.ForkTrees[index]})
 		spec := c.createSpec(running.Tenant, running.Database, fork.ID, fork.Space, running.Sequence+1)
-		forks = append(forks, shardproto.ForkSpec{CollectionSpec: spec, Source: source.ID, StaysHidden: job.StaysInBin, Origin: origin})
+		forks = append(forks, shardproto.ForkSpec{CollectionSpec: spec, Source: source.ID, StaysHidden: job.StaysInBin, Origin: fork.Origin})
 	}
 	if err := c.data.ForkCollections(ctx, forks); err != nil {
 		return err

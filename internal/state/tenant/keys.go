@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -64,6 +65,13 @@ type Restrictions struct {
 	CollectionID collection.ID `cbor:"3,keyasint,omitzero"`
 	// ExpiresAt is in Unix seconds, or zero.
 	ExpiresAt int64 `cbor:"4,keyasint,omitempty"`
+	// FirstCollectionID is set if CollectionID is from an undelete.
+	FirstCollectionID collection.ID `cbor:"5,keyasint,omitzero"`
+}
+
+// GetFirstCollectionID returns the ID that the key's collection had before all its undeletes.
+func (r *Restrictions) GetFirstCollectionID() collection.ID {
+	return cmp.Or(r.FirstCollectionID, r.CollectionID)
 }
 
 // KeyOptions are the properties of a new key.
