@@ -90,13 +90,18 @@ func (g *Gateway) resolveTenant(ctx context.Context, e *exchange) (*tenant.Tenan
 
 // confirmKey checks a tenant's key again, because the client decides how long after the header the body arrives.
 // A collection of another incarnation may be newer than the cache, and its data shard compares only the tenant's name.
+// If the key is still valid, only the catalog can tell whether that incarnation is one that a rollback has lost.
 func (g *Gateway) confirmKey(ctx context.Context, e *exchange) error {
 	if e.principal.Tenant == nil {
 		return nil
 	}
-	principal, err := g.config.Tenants.RenewPrincipal(ctx, e.principal, catalog.NamesOtherIncarnation(e.reference.ID, e.owner))
-	if err == nil {
-		e.principal, e.owner = principal, principal.Tenant
+	isForeign := catalog.NamesOtherIncarnation(e.reference.ID, e.owner)
+	principal, err := g.config.Tenants.RenewPrincipal(ctx, e.principal, isForeign)
+	if err != nil {
+		return err
+	}
+	if e.principal, e.owner = principal, principal.Tenant; isForeign {
+		_, err = g.config.Catalog.GetCollectionByID(ctx, e.owner, e.reference.Database, e.reference.ID)
 	}
 	return err
 }

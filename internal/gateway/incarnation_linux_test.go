@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -72,6 +73,22 @@ func (s *testServer) startSecondNode() (*testServer, *separatedLog) {
 		config.Tenants.Close()
 	})
 	return &testServer{t: s.t, gateway: gateway, log: s.log, client: s.client, baseURL: "http://" + listener.Addr().String()}, log
+}
+
+// Only the catalog and the data shard have the other incarnation, as after a rollback of the system shard.
+func TestTenantReachesNoCollectionOfALostTenantWithItsName(t *testing.T) {
+	s := startServer(t, Config{})
+	successor, names := s.createTenant("other"), s.gateway.config.Catalog
+	lost := &tenant.Tenant{Name: "other", Incarnation: 1000}
+	requireNoError(t, names.CreateDatabase(t.Context(), lost, "main"))
+	created, err := names.CreateCollection(t.Context(), lost, "main", catalog.CreateRequest{Name: "lost"})
+	requireNoError(t, err)
+	lostPath := successor.databasePath + "/collections/" + created.ID.String()
+	s.requireResponse(testAdminKey, "POST", lostPath+"/add", `{"ids":["a"],"embeddings":[[1]]}`, 201)
+	s.requireResponse(successor.key, "POST", lostPath+"/get", "{}", 404)
+	s.requireResponse(successor.key, "POST", lostPath+"/delete", `{"ids":["a"]}`, 404)
+	s.requireResponse(successor.key, "GET", lostPath+"/count", "", 404)
+	s.requireUnchanged(successor)
 }
 
 func TestKeyOfADeletedTenantReachesNothingOfItsSuccessor(t *testing.T) {

@@ -46,3 +46,17 @@ The last two data losses appeared in 2 of 15,000 rollbacks. After their fixes, 3
 
 Each undeleted collection has a map entry and a checkpoint key in its data shard. The first reconciliation of a history reads every collection once. While a shard is down after an accepted loss,
 no permanent deletion finishes. A permanently deleted collection that a rollback returns stays in the bin for one more recycle age.
+
+## Rollbacks that nobody accepts
+
+A new tenant with a lost tenant's name could use its collections by ID. The gateway now asks the catalog about an ID that names another incarnation, so no ID locks a tenant out of its own data.
+Test: `TestTenantReachesNoCollectionOfALostTenantWithItsName`.
+
+Job epochs, slot epochs and backup IDs can still be issued again. The worst effect is a compactor that was paused across the rollback, and then overwrites a blob of the new job with its epoch. These fixes were rejected by reasoning:
+
+| Option | Why not |
+|---|---|
+| Raise epochs to the restart's term, like incarnations | The lost period usually begins with a restart too. Its epochs would exceed the 2^32 that an accepted loss skips and holds, so the sweep would delete blobs of its backups |
+| Skip a fixed count at each restart | Both histories skip the same count from the same disk |
+| Skip a count that depends on the term | Only lowers the probability, and each restart uses a large part of those 2^32 |
+| Reconcile after every restart of a majority | Every power loss would scan all collections, and delay permanent deletions until all shards run |
