@@ -32,6 +32,7 @@ func listRequestCounters() []string {
 		"deletion of collection success", "deletion of database success", "deletion of tenant success",
 		"restored tenants", "restored databases", "restored collections", "purged source of a fork",
 		"patch success", "expire success", "if_versions success", "if_versions 409", "commit success", "commit 409",
+		"family fork success", "family swap success", "family restore success", "family keyed patch success",
 	})
 }
 
@@ -81,6 +82,9 @@ func checkSimulation(t *testing.T, seed uint64, random *rand.Rand, totals *count
 	}
 	for outcome, count := range result.FeedPages {
 		totals.addCount("feed page "+outcome, count)
+	}
+	for outcome, count := range result.FamilySteps {
+		totals.addCount("family "+outcome, count)
 	}
 	for outcome, count := range result.Deletions {
 		totals.addCount("deletion of "+outcome, count)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net"
@@ -20,7 +21,8 @@ const (
 	// clientTimeout exceeds the server's deadline, so it ends only requests to a paused or isolated gateway.
 	clientTimeout = 15 * time.Second
 	// writerRadix splits a writer ID into two numbers that float32 holds exactly.
-	writerRadix = 1 << 16
+	writerRadix     = 1 << 16
+	permanentHeader = "X-Logvec-Permanent"
 )
 
 // errMalformedAnswer marks a response that no state of the database explains.
@@ -30,6 +32,16 @@ type jsonObject = map[string]any
 
 // sendRequest decodes a successful response into answer, unless that is nil. The error explains any other outcome.
 func (r *Recorder) sendRequest(endpoint, method, path string, body, answer any) (outcome, error) {
+	// The history covers both kinds of deletion.
+	var header http.Header
+	if method == http.MethodDelete && r.deletionCount.Add(1)%2 == 0 {
+		header = http.Header{permanentHeader: {"true"}}
+	}
+	return r.sendWithHeader(endpoint, method, path, header, body, answer)
+}
+
+// sendWithHeader is sendRequest with further header fields.
+func (r *Recorder) sendWithHeader(endpoint, method, path string, header http.Header, body, answer any) (outcome, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), clientTimeout)
 	defer cancel()
 	var requestBody io.Reader
@@ -48,10 +60,7 @@ func (r *Recorder) sendRequest(endpoint, method, path string, body, answer any) 
 	request.GetBody = nil
 	request.Header.Set("X-Chroma-Token", r.config.Key)
 	request.Header.Set("Content-Type", "application/json")
-	// The history covers both kinds of deletion.
-	if method == http.MethodDelete && r.deletionCount.Add(1)%2 == 0 {
-		request.Header.Set("X-Logvec-Permanent", "true")
-	}
+	maps.Copy(request.Header, header)
 	response, err := r.config.Transport.RoundTrip(request)
 	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
 		return outcomeRejected, err

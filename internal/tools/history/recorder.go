@@ -54,6 +54,7 @@ type Recorder struct {
 	// names starts with the Config.CollectionCount names of the default database.
 	names      []*collectionName
 	lifecycles []*lifecycle
+	family     family
 
 	mutex         sync.Mutex // guards the fields below
 	result        Result
@@ -70,6 +71,8 @@ type Result struct {
 	ConditionalWrites map[string]int `json:"conditional_writes"`
 	// FeedPages counts the requests for changes by outcome.
 	FeedPages map[string]int `json:"feed_pages"`
+	// FamilySteps counts the forks, swaps, restores, keyed writes and other requests of the family by kind and outcome.
+	FamilySteps map[string]int `json:"family_steps"`
 	// Deletions counts the deletions of collections, databases and tenants by target and outcome.
 	Deletions map[string]int `json:"deletions"`
 	// SlowestAnswer is the highest latency of a request that got an HTTP response.
@@ -118,6 +121,7 @@ func NewRecorder(config Config) *Recorder {
 	}
 	recorder := &Recorder{config: config, startTime: time.Now(), result: Result{
 		Outcomes: map[string]int{}, Deletions: map[string]int{}, ConditionalWrites: map[string]int{}, FeedPages: map[string]int{},
+		FamilySteps: map[string]int{},
 	}}
 	for index := range config.CollectionCount {
 		recorder.addLifecycle("", &collectionName{

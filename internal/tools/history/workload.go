@@ -132,6 +132,10 @@ func (r *Recorder) Run(ctx context.Context) {
 	for index := int(r.config.Seed % 2); index < len(r.names); index += 2 {
 		startClient(func(random *rand.Rand) { r.followFeed(ctx, random, r.names[index]) })
 	}
+	startClient(func(random *rand.Rand) {
+		r.family = family{Recorder: r, random: random}
+		r.family.runFamily(ctx)
+	})
 	clients.Wait()
 }
 
@@ -231,6 +235,7 @@ func (r *Recorder) Audit(ctx context.Context) error {
 			return nil
 		})
 	}
+	startRead(r.family.name, r.family.compareRecords)
 	for _, name := range r.names {
 		startRead(name.name, func(endpoint string) bool { return r.lookUpName(endpoint, name) })
 		for _, collection := range name.incarnations {
