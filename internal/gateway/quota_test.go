@@ -131,3 +131,28 @@ func TestConcurrentQuotaPatchesKeepEveryLimit(t *testing.T) {
 		s.requireResponse(testAdminKey, "GET", path, "", 200, fields...)
 	}
 }
+
+func TestQuotasCoverConditionalWritesAndForks(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		owner := s.createTenant("acme")
+		s.requireResponse(testAdminKey, "PUT", owner.path+"/quota", `{"max_collections":1}`, 200)
+		s.requireResponse(owner.key, "POST", owner.collectionPath+"/fork", `{"new_name":"forked"}`, 422)
+		s.requireResponse(testAdminKey, "PUT", owner.path+"/quota", `{"max_stored_bytes":1}`, 200)
+		s.measureStoredBytes(owner.collectionPath)
+		for _, step := range []struct {
+			route, body    string
+			expectedStatus int
+		}{
+			{"fork", `{"new_name":"forked"}`, 422},
+			{"patch", `{"ids":["secret-acme"],"increment":{"k":1}}`, 422},
+			{"upsert", `{"ids":["new"],"embeddings":[[1]],"if_versions":[0]}`, 422},
+			{"conditional/commit", `{"operations":[{"operation":"add","payload":{"ids":["new"],"embeddings":[[1]]}}]}`, 422},
+			{"conditional/get", `{}`, 200},
+			{"changes", `{}`, 200},
+			{"delete", `{"ids":["new"],"if_versions":[0]}`, 200},
+			{"conditional/commit", `{"operations":[{"operation":"delete","payload":{"ids":["a"]}}]}`, 200},
+		} {
+			s.requireResponse(owner.key, "POST", owner.collectionPath+"/"+step.route, step.body, step.expectedStatus)
+		}
+	})
+}
