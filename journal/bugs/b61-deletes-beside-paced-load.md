@@ -34,3 +34,6 @@ It also exposes more deletes to the deadline of a group's oldest member, which e
 A delete whose filter implies an equality now [conflicts only with writes of its keys](../decisions/conditional-writes.md), and is paced for its own record instead of the load in flight.
 So it reserves nothing. In two alternated pairs of runs on two cores, four clients completed 41 and 42 deletes at a median of 3 s before, and 264 and 268 at under 0.1 s after.
 The slowest `add` fell from 7.2 and 9.1 s to 5.2 s. `TestConditionalDeleteDoesNotWaitForAPacedLoad` replaces the script. Other filters still reserve, which F16 now lists.
+
+That test sends one conditional append to a shard, so it would pass although the query nodes reserved for such a delete. The script is therefore back, among those of fixed bugs.
+It now also fails if the median delete takes over 1 s: `52382ff` had no error in one run, but a median of 3.0 s.

@@ -31,6 +31,7 @@ FIXED_COMMANDS = [
     "operations/draining_node_is_ready_with_unconfirmed_replicas.py",
     "operations/narrow_link_delays_handover.py",
     "clients/python_client_dot_segment_deletes_parent.py",
+    "clients/deletes_by_filter_fail_beside_paced_load.py",
     "operations/inaccessible_manifest_keeps_other_backups.py",
     "operations/killed_export_keeps_deleted_data.py",
     "operations/restore_keeps_usage_of_recreated_tenant.py",
