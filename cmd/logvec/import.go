@@ -25,7 +25,7 @@ type transferFlags struct{ tenant, database, collection, format string }
 func (t *transferFlags) addFlags(command *cobra.Command, formatNames string) {
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&t.collection, "collection", "", "name of the collection (required)")
+	flags.StringVar(&t.collection, "collection", "", "name of the collection (required with a file)")
 	flags.StringVar(&t.tenant, "tenant", tenant.DefaultName, "tenant of the collection")
 	flags.StringVar(&t.database, "database", catalog.DefaultDatabaseName, "database of the collection")
 	flags.StringVar(&t.format, "format", "", formatNames+" (default: by the file's extension)")
@@ -39,7 +39,8 @@ func (discardDestination) UpsertRecords(context.Context, []byte) error { return 
 
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "import FILE", Short: "Upsert the records of a JSON Lines, Parquet, CSV or pg_dump file", Args: cobra.ExactArgs(1),
+		Use: "import {FILE | --from-chroma URL}", Short: "Upsert the records of a JSON Lines, Parquet, CSV or pg_dump file, or copy from Chroma",
+		Args: cobra.MaximumNArgs(1),
 		Long: "Creates the collection if it is missing, and upserts the records of FILE, or of standard input for -.\n" +
 			`A record is {"id": "a", "embedding": [0.1, 0.2], "document": "text", "uri": "...", "metadata": {"key": 1}}.`,
 	}
@@ -48,6 +49,7 @@ func newImportCommand() *cobra.Command {
 	var client transfer.Client
 	var dataDirectory, space string
 	var isDryRun bool
+	var chroma chromaFlags
 	target.addFlags(command, "jsonl, parquet, csv or pgdump")
 	flags := command.Flags()
 	flags.StringVar(&space, "space", "", "l2, cosine or ip, for a new collection (default: that of an exported file, or l2)")
@@ -68,7 +70,30 @@ func newImportCommand() *cobra.Command {
 	flags.IntVar(&options.Concurrency, "concurrency", 1, "requests in flight; above 1, only the writes of one ID keep the file's order")
 	flags.DurationVar(&client.RetryTimeout, "retry-timeout", 10*time.Minute, "time for which one request is retried after 429, 503, 504 or a network error")
 	flags.BoolVar(&isDryRun, "dry-run", false, "only validate the file")
+	chroma.addFlags(flags)
+	configureClient := func(bar *progressBar) error {
+		if len(client.Endpoints) == 0 {
+			description, err := localcluster.ReadRunningDescription(dataDirectory)
+			if err != nil {
+				return fmt.Errorf("no cluster is running in --data-dir=%s, and --endpoints is not set: %w", dataDirectory, err)
+			}
+			client.Endpoints, client.Key = description.Endpoints, cmp.Or(client.Key, description.AdminKey)
+		}
+		client.HTTPClient = &http.Client{Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, DialContext: transfer.DialWithoutLinger, MaxIdleConnsPerHost: options.Concurrency,
+		}}
+		client.Tenant, client.Database, client.ReportRetry = target.tenant, target.database, bar.reportRetry
+		return nil
+	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := chroma.checkSource(command, arguments); err != nil {
+			return err
+		} else if chroma.url != "" {
+			if err := configureClient(newProgressBar(command.ErrOrStderr())); err != nil {
+				return err
+			}
+			return chroma.copyCollections(command, &client, target.collection)
+		}
 		ctx, path, startTime := command.Context(), arguments[0], time.Now()
 		switch {
 		case target.collection == "" && !isDryRun:
@@ -99,17 +124,9 @@ func newImportCommand() *cobra.Command {
 		bar := newProgressBar(command.ErrOrStderr())
 		destination, verb := transfer.Destination(discardDestination{}), "Validated"
 		if options.Progress = bar.reportProgress; !isDryRun {
-			if len(client.Endpoints) == 0 {
-				description, err := localcluster.ReadRunningDescription(dataDirectory)
-				if err != nil {
-					return fmt.Errorf("no cluster is running in --data-dir=%s, and --endpoints is not set: %w", dataDirectory, err)
-				}
-				client.Endpoints, client.Key = description.Endpoints, cmp.Or(client.Key, description.AdminKey)
+			if err := configureClient(bar); err != nil {
+				return err
 			}
-			client.HTTPClient = &http.Client{Transport: &http.Transport{
-				Proxy: http.ProxyFromEnvironment, DialContext: transfer.DialWithoutLinger, MaxIdleConnsPerHost: options.Concurrency,
-			}}
-			client.Tenant, client.Database, client.ReportRetry = target.tenant, target.database, bar.reportRetry
 			if err := client.OpenCollection(ctx, target.collection, settings); err != nil {
 				return err
 			}

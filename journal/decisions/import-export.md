@@ -59,3 +59,9 @@ The error lists the columns that it has.
 | `--skip-existing` | The route `add` | A `get` before each upsert, which races with other writers |
 
 Variants of the CSV samples showed two ordinary forms that were refused: other separators, and `""` for a missing number. An ID of `1.0` stays that text.
+
+## From a running Chroma
+
+Chroma has no change feed and no snapshot. A file with the last offset would resume a copy, but would miss updates, and a deletion shifts the offsets. So each pass lists all IDs, reads both
+sides by ID and writes the differences: one mechanism for resuming, catching up and comparing. It costs a second read of everything. On a busy machine, 20,000 records of 384 dimensions
+took 7.7 s with their comparison, and a repetition 4.2 s (one run each).

@@ -30,10 +30,11 @@ const (
 	// abandonedRequestDelay follows a request without a key and without a response. The gateway may still wait for
 	// memory and then apply it, which must not happen after a later write of the same ID.
 	abandonedRequestDelay = 2*statemachine.RequestTimeout + time.Second
-	maxResponseBytes      = 4 << 20
+	// maxResponseBytes exceeds the JSON text of the largest record.
+	maxResponseBytes = 256 << 20
 )
 
-// Client is the Destination for one collection of a cluster's HTTP API.
+// Client is the Destination for one collection of a cluster's HTTP API. It also reads from Chroma.
 type Client struct {
 	HTTPClient *http.Client
 	// Endpoints holds base URLs of query nodes, which are used in turn.
@@ -63,19 +64,9 @@ func (c *Client) OpenCollection(ctx context.Context, name string, settings Setti
 	if err != nil {
 		return err
 	}
-	// A wrong address fails at once, instead of after RetryTimeout. One attempt cannot tell it from a lost response.
-	const attemptsPerEndpoint = 3
-	for _, endpoint := range slices.Repeat(c.Endpoints, attemptsPerEndpoint) {
-		var attempt attemptResult
-		if attempt, err = c.sendAttempt(ctx, endpoint, &apiRequest{body: body}); attempt.isRetryable && attempt.response != nil {
-			attempt.response, err = c.sendRequest(ctx, &apiRequest{body: body})
-		}
-		if err == nil {
-			err = json.Unmarshal(attempt.response, &c.collection)
-		}
-		if attempt.response != nil {
-			break
-		}
+	c.collection.Dimension = 0 // A null would leave that of the previous collection.
+	if body, err = c.sendFirstRequest(ctx, apiRequest{body: body}); err == nil {
+		err = json.Unmarshal(body, &c.collection)
 	}
 	if actual := c.collection.Configuration.HNSW.Space; err == nil && space != "" && space != actual {
 		err = fmt.Errorf("it exists with space=%s, not %s; import into a new collection, or set --space=%s to accept its ranking", actual, space, actual)
@@ -89,6 +80,20 @@ func (c *Client) OpenCollection(ctx context.Context, name string, settings Setti
 	return nil
 }
 
+// sendFirstRequest is sendRequest that fails at once for a wrong address, instead of after RetryTimeout.
+func (c *Client) sendFirstRequest(ctx context.Context, request apiRequest) (_ []byte, err error) {
+	const attemptsPerEndpoint = 3 // One attempt cannot tell a wrong address from a lost response.
+	for _, endpoint := range slices.Repeat(c.Endpoints, attemptsPerEndpoint) {
+		var attempt attemptResult
+		if attempt, err = c.sendAttempt(ctx, endpoint, &request); attempt.isRetryable && attempt.response != nil {
+			return c.sendRequest(ctx, &request)
+		} else if attempt.response != nil {
+			return attempt.response, err
+		}
+	}
+	return nil, err
+}
+
 // GetSpace returns the distance function of the open collection.
 func (c *Client) GetSpace() string { return c.collection.Configuration.HNSW.Space }
 
@@ -97,10 +102,14 @@ func (c *Client) GetDimension() int { return c.collection.Dimension }
 
 // UpsertRecords implements Destination. It also retries an unknown outcome.
 func (c *Client) UpsertRecords(ctx context.Context, body []byte) error {
-	request := &apiRequest{path: c.formatPath("upsert"), body: body}
 	if c.SkipsExisting {
-		request.path = c.formatPath("add")
+		return c.sendWrite(ctx, "add", body)
 	}
+	return c.sendWrite(ctx, "upsert", body)
+}
+
+func (c *Client) sendWrite(ctx context.Context, route string, body []byte) error {
+	request := &apiRequest{path: c.formatPath(route), body: body}
 	if c.issueTime.Load() != nil {
 		return c.sendKeyedWrite(ctx, request)
 	}
@@ -110,10 +119,11 @@ func (c *Client) UpsertRecords(ctx context.Context, body []byte) error {
 
 func (c *Client) formatPath(route string) string { return "/" + c.collection.ID + "/" + route }
 
-// apiRequest is a POST to a path below the database's collections.
+// apiRequest is a request to a path below the database's collections. Its default method is POST.
 type apiRequest struct {
-	path string
-	body []byte
+	method, path string
+	body         []byte
+	isRead       bool
 	// idempotencyKey and issueTime are both set, or both empty.
 	idempotencyKey, issueTime string
 	// hasUnknownOutcome is set once an attempt may have been applied.
@@ -181,13 +191,16 @@ func (c *Client) sendAttempt(ctx context.Context, endpoint string, sent *apiRequ
 	defer cancel()
 	startTime := time.Now()
 	address := fmt.Sprintf("%s/api/v2/tenants/%s/databases/%s/collections%s", strings.TrimSuffix(endpoint, "/"), url.PathEscape(c.Tenant), url.PathEscape(c.Database), sent.path)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(sent.body))
+	request, err := http.NewRequestWithContext(ctx, cmp.Or(sent.method, http.MethodPost), address, bytes.NewReader(sent.body))
 	if err != nil {
 		return result, err
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("X-Chroma-Token", c.Key)
 	lostResponseDelay := abandonedRequestDelay
+	if sent.isRead {
+		lostResponseDelay = 0
+	}
 	if sent.idempotencyKey != "" {
 		lostResponseDelay = 0
 		request.Header.Set("Idempotency-Key", sent.idempotencyKey)
@@ -206,6 +219,9 @@ func (c *Client) sendAttempt(ctx context.Context, endpoint string, sent *apiRequ
 		return attemptResult{isRetryable: true, minDelay: result.minDelay}, err
 	}
 	status := response.StatusCode
+	if len(result.response) == maxResponseBytes {
+		return result, &statusError{http.StatusRequestEntityTooLarge, fmt.Sprintf("the response exceeds the limit of %d bytes", maxResponseBytes)}
+	}
 	if status == http.StatusOK || status == http.StatusCreated {
 		return result, nil
 	}

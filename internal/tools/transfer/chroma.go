@@ -1,0 +1,247 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"regexp"
+	"slices"
+
+	"github.com/nerola/logvec/internal/gateway/jsoncodec"
+	"github.com/nerola/logvec/internal/gateway/payload"
+)
+
+const (
+	// A migration holds recordPageLength records of each side in memory, and all IDs of one collection.
+	collectionPageLength, idPageLength, recordPageLength = 100, 20_000, 1000
+	// maxPassCount lets a migration catch up with a few concurrent writes. Its last pass must find no difference.
+	maxPassCount = 4
+)
+
+// ChromaCollection is a collection as Chroma's API describes it.
+type ChromaCollection struct {
+	ID, Name      string
+	Metadata      jsonObject
+	Configuration struct {
+		HNSW, SPANN       jsonObject
+		EmbeddingFunction jsonObject `json:"embedding_function"`
+	} `json:"configuration_json"`
+	Schema struct {
+		Defaults jsonObject `json:"defaults,omitempty"`
+		Keys     jsonObject `json:"keys,omitempty"`
+	}
+}
+
+// ListCollections returns all collections of the database.
+func (c *Client) ListCollections(ctx context.Context) (collections []ChromaCollection, _ error) {
+	for {
+		var page []ChromaCollection
+		path := fmt.Sprintf("?limit=%d&offset=%d", collectionPageLength, len(collections))
+		response, err := c.sendFirstRequest(ctx, apiRequest{method: http.MethodGet, path: path, isRead: true})
+		if err == nil {
+			err = json.Unmarshal(response, &page)
+		}
+		if collections = append(collections, page...); err != nil || len(page) == 0 {
+			return collections, err
+		}
+	}
+}
+
+// customIndex matches the part of a schema that differs from the built-in indexes.
+var customIndex = regexp.MustCompile(`"(sparse_vector_index":\{"enabled":true|(string|int|float|bool)_inverted_index":\{"enabled":false)`)
+
+func (c *ChromaCollection) convertSettings() (settings Settings, err error) {
+	settings = Settings{Metadata: c.Metadata, EmbeddingFunction: c.Configuration.EmbeddingFunction, HNSW: c.Configuration.HNSW}
+	space := c.Configuration.HNSW["space"]
+	if space == nil {
+		space = c.Configuration.SPANN["space"]
+	}
+	if json.Unmarshal(space, &settings.Space) != nil || settings.Space == "" {
+		return settings, errors.New("its configuration names no space")
+	}
+	// The configuration has the vector index. Chroma lists every key that was ever written, with the default indexes.
+	schema := c.Schema
+	schema.Defaults, schema.Keys = maps.Clone(schema.Defaults), maps.Clone(schema.Keys)
+	delete(schema.Defaults, "float_list")
+	delete(schema.Keys, "#embedding")
+	if !slices.ContainsFunc(slices.Collect(maps.Values(schema.Defaults)), func(value json.RawMessage) bool { return customIndex.Match(value) }) {
+		maps.DeleteFunc(schema.Keys, func(key string, value json.RawMessage) bool { return key != "#document" && !customIndex.Match(value) })
+	}
+	if len(schema.Defaults)+len(schema.Keys) > 0 {
+		settings.Schema, err = json.Marshal(schema)
+	}
+	return settings, err
+}
+
+// Migration makes collections of Destination equal to those of Source. It keeps no state, because it writes only the
+// records that differ: a repetition resumes it.
+type Migration struct {
+	Source, Destination *Client
+	// DeletesMissing deletes the records that only Destination has. Otherwise they are an error.
+	DeletesMissing bool
+	// Progress, which may be nil, starts again with each pass.
+	Progress Progress
+}
+
+// MigrationResult counts the records of one collection.
+type MigrationResult struct{ RecordCount, WrittenCount, DeletedCount int }
+
+// CopyCollection succeeds once a pass over both sides has found equal IDs, vectors, documents, URIs and metadata.
+func (m *Migration) CopyCollection(ctx context.Context, source *ChromaCollection) (result MigrationResult, _ error) {
+	settings, err := source.convertSettings()
+	if err == nil {
+		err = m.Destination.OpenCollection(ctx, source.Name, settings)
+	}
+	if err != nil {
+		return result, err
+	}
+	m.Source.collection.ID = source.ID
+	for range maxPassCount {
+		previous := result
+		if err := m.runPass(ctx, &result); err != nil {
+			return result, err
+		}
+		if result.WrittenCount == previous.WrittenCount && result.DeletedCount == previous.DeletedCount {
+			return result, nil
+		}
+	}
+	return result, fmt.Errorf("each of %d passes found differences; stop the writes to both sides, and repeat the command", maxPassCount)
+}
+
+func (m *Migration) runPass(ctx context.Context, result *MigrationResult) error {
+	sourceIDs, err := m.Source.listIDs(ctx)
+	if err != nil {
+		return fmt.Errorf("list the IDs in Chroma: %w", err)
+	}
+	extraIDs, err := m.Destination.listIDs(ctx)
+	if err != nil {
+		return err
+	}
+	sortedIDs := slices.Sorted(slices.Values(sourceIDs))
+	extraIDs = slices.DeleteFunc(extraIDs, func(id string) bool {
+		_, exists := slices.BinarySearch(sortedIDs, id)
+		return exists
+	})
+	// The extra IDs are first, so that a collection that is already in use is refused before a write. They are looked
+	// up in Source too, because a concurrent deletion makes a listing skip IDs.
+	allIDs, position := slices.Concat(extraIDs, sourceIDs), int64(0)
+	for ids := range slices.Chunk(allIDs, recordPageLength) {
+		if err := m.copyRecords(ctx, ids, result); err != nil {
+			return err
+		}
+		if position += int64(len(ids)); m.Progress != nil {
+			m.Progress(position, position, int64(len(allIDs)))
+		}
+	}
+	result.RecordCount = len(sourceIDs)
+	return nil
+}
+
+func (m *Migration) copyRecords(ctx context.Context, ids []string, result *MigrationResult) error {
+	sourceLines, err := m.Source.getLines(ctx, ids)
+	if err != nil {
+		return fmt.Errorf("read from Chroma: %w", err)
+	}
+	destinationLines, err := m.Destination.getLines(ctx, ids)
+	if err != nil {
+		return err
+	}
+	// An upsert would keep the keys and the document that the source has removed, so a changed record is deleted first.
+	var staleIDs []string
+	var lines []byte
+	writtenCount, deletedCount := 0, 0
+	for _, id := range ids {
+		switch sourceLine := sourceLines[id]; {
+		case bytes.Equal(sourceLine, destinationLines[id]):
+			continue
+		case sourceLine != nil:
+			lines, writtenCount = append(lines, sourceLine...), writtenCount+1
+		case m.DeletesMissing:
+			deletedCount++
+		default:
+			return fmt.Errorf("the record %.80q is not in Chroma; set --delete-missing to delete such records", id)
+		}
+		if destinationLines[id] != nil {
+			staleIDs = append(staleIDs, id)
+		}
+	}
+	if len(staleIDs) > 0 {
+		body, _ := json.Marshal(map[string][]string{"ids": staleIDs}) // Strings always encode.
+		err = m.Destination.sendWrite(ctx, "delete", body)
+	}
+	if err == nil && len(lines) > 0 {
+		_, err = Import(ctx, OpenJSONLines(bytes.NewReader(lines), -1), m.Destination, &ImportOptions{Fields: payload.DefaultLineFields})
+	}
+	if err == nil {
+		result.WrittenCount, result.DeletedCount = result.WrittenCount+writtenCount, result.DeletedCount+deletedCount
+	}
+	return err
+}
+
+// recordPage is the response to a get.
+type recordPage struct {
+	IDs                                    []string
+	Embeddings, Documents, URIs, Metadatas []json.RawMessage
+}
+
+func (c *Client) getRecords(ctx context.Context, request map[string]any) (page recordPage, _ error) {
+	body, err := json.Marshal(request)
+	if err == nil {
+		body, err = c.sendRequest(ctx, &apiRequest{path: c.formatPath("get"), body: body, isRead: true})
+	}
+	if err == nil {
+		err = json.Unmarshal(body, &page)
+	}
+	return page, err
+}
+
+func (c *Client) listIDs(ctx context.Context) (ids []string, _ error) {
+	for {
+		page, err := c.getRecords(ctx, map[string]any{"include": []string{}, "limit": idPageLength, "offset": len(ids)})
+		if ids = append(ids, page.IDs...); err != nil || len(page.IDs) == 0 {
+			return ids, err
+		}
+	}
+}
+
+// getLines returns the existing records by ID, each in the one form that an export gives it.
+func (c *Client) getLines(ctx context.Context, ids []string) (map[string][]byte, error) {
+	page, err := c.getRecords(ctx, map[string]any{"ids": ids, "include": []string{"embeddings", "documents", "uris", "metadatas"}})
+	if hasStatus(err, http.StatusRequestEntityTooLarge) && len(ids) > 1 {
+		lines, err := c.getLines(ctx, ids[:len(ids)/2])
+		if err != nil {
+			return nil, err
+		}
+		remainingLines, err := c.getLines(ctx, ids[len(ids)/2:])
+		maps.Copy(lines, remainingLines)
+		return lines, err
+	} else if err != nil {
+		return nil, err
+	}
+	return page.convertToLines()
+}
+
+func (p *recordPage) convertToLines() (map[string][]byte, error) {
+	for _, column := range [][]json.RawMessage{p.Embeddings, p.Documents, p.URIs, p.Metadatas} {
+		if len(column) != len(p.IDs) {
+			return nil, fmt.Errorf("the response has %d IDs, but a column of %d values", len(p.IDs), len(column))
+		}
+	}
+	lines := make(map[string][]byte, len(p.IDs))
+	var parser payload.Parser
+	var line []byte
+	for index, id := range p.IDs {
+		line = fmt.Appendf(jsoncodec.AppendString(append(line[:0], `{"id":`...), []byte(id)), `,"embedding":%s,"document":%s,"uri":%s,"metadata":%s}`,
+			[]byte(p.Embeddings[index]), []byte(p.Documents[index]), []byte(p.URIs[index]), []byte(p.Metadatas[index]))
+		parsed, err := parser.ParseLine(line, &payload.DefaultLineFields, nil)
+		if err != nil {
+			return nil, fmt.Errorf("record %.80q: %s", id, bytePosition.ReplaceAllString(err.Error(), ""))
+		}
+		lines[id] = payload.AppendLine(nil, &parsed)
+	}
+	return lines, nil
+}
