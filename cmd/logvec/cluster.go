@@ -107,7 +107,7 @@ func finalizeUpgrade(ctx context.Context, log *logclient.Client, _ string, outpu
 
 func addLogNode(ctx context.Context, log *logclient.Client, name string, output io.Writer) error {
 	client := membership.NewClient(log)
-	err := waitForNode(ctx, client, name, output, "registered; start it with 'logvec log --name "+name+" --seeds ...'",
+	err := waitForNode(ctx, client, name, output, "registered; start 'logvec server' or 'logvec log' with --name "+name+" and --seeds",
 		func(node membership.NodeStatus, _ *membership.Status) bool { return node.IsLive })
 	if err == nil {
 		err = client.ResumeNode(ctx, name)
@@ -159,7 +159,8 @@ func waitForNode(
 				node := status.Nodes[index]
 				line = fmt.Sprintf("%s is %s, with %d replicas", name, node.State, node.ReplicaCount)
 				if isReached(node, status) {
-					_, err := fmt.Fprintln(output, line)
+					reachedState, _, _ := strings.Cut(goal, ";")
+					_, err := fmt.Fprintf(output, "%s is %s, with %d replicas\n", name, reachedState, node.ReplicaCount)
 					return err
 				}
 			}

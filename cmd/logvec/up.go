@@ -107,7 +107,11 @@ func addServerFlags(flags *pflag.FlagSet, options *localcluster.Options) {
 func formatGreeting(description localcluster.Description) string {
 	dataDirectory := filepath.Dir(description.CredentialsDirectory)
 	endpoint, _ := url.Parse(description.Endpoints[0]) // localcluster formatted it.
-	return fmt.Sprintf(`logvec is ready at %s with %d nodes. Ctrl-C stops it.
+	processIDs := map[int]bool{}                       // A server is listed once for each of its roles.
+	for _, listed := range description.Nodes {
+		processIDs[listed.PID] = true
+	}
+	return fmt.Sprintf(`logvec is ready at %s in %d processes. Ctrl-C stops it.
 Data and logs are in %s.
 The status page is %s; its password is admin_key in cluster.json there.
 After "pip install chromadb", paste this into Python:
@@ -119,6 +123,6 @@ memories = client.get_or_create_collection("memories", embedding_function=None)
 memories.upsert(ids=["tea", "bike"], embeddings=[[1.0, 0.0], [0.0, 1.0]], documents=["likes tea", "cycles to work"])
 print(memories.query(query_embeddings=[[0.9, 0.1]], n_results=1)["documents"])
 
-`, strings.Join(description.Endpoints, " and "), len(description.Nodes), dataDirectory, description.GetStatusURL(),
+`, strings.Join(description.Endpoints, " and "), len(processIDs), dataDirectory, description.GetStatusURL(),
 		filepath.Join(dataDirectory, localcluster.DescriptionFile), endpoint.Hostname(), endpoint.Port())
 }

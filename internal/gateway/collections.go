@@ -56,7 +56,24 @@ func (g *Gateway) getCollection(ctx context.Context, e *exchange) error {
 	if err = e.checkLookupScope(&entry, err); err == nil {
 		g.setCollectionResponse(e, &entry)
 	}
-	return err
+	return g.explainIDAsName(ctx, e, err)
+}
+
+// explainIDAsName returns err, with a remedy if it reports a name as missing that is the ID of a collection. Any other
+// message stays as it is, because some clients compare it.
+func (g *Gateway) explainIDAsName(ctx context.Context, e *exchange, err error) error {
+	if errcode.GetCode(err) != errcode.NotFound {
+		return err
+	}
+	id, lookupErr := parseCollectionID(e.resourceName)
+	var entry catalog.Collection
+	if lookupErr == nil {
+		entry, lookupErr = g.config.Catalog.GetCollectionByID(ctx, e.owner, e.reference.Database, id)
+	}
+	if lookupErr != nil {
+		return err
+	}
+	return errcode.Errorf(errcode.NotFound, "%v as a name; it is the ID of collection [%s], and this route takes the name", err, entry.Name)
 }
 
 func (g *Gateway) getCollectionByID(ctx context.Context, e *exchange) error {
@@ -138,9 +155,9 @@ func (g *Gateway) deleteCollection(ctx context.Context, e *exchange) error {
 		return err
 	}
 	if isPermanent {
-		return g.config.Catalog.DeleteCollection(ctx, e.owner, e.reference.Database, e.resourceName)
+		return g.explainIDAsName(ctx, e, g.config.Catalog.DeleteCollection(ctx, e.owner, e.reference.Database, e.resourceName))
 	}
-	return g.config.Catalog.RecycleCollection(ctx, e.owner, e.reference.Database, e.resourceName)
+	return g.explainIDAsName(ctx, e, g.config.Catalog.RecycleCollection(ctx, e.owner, e.reference.Database, e.resourceName))
 }
 
 func (g *Gateway) forkCollection(ctx context.Context, e *exchange) error {

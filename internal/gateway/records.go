@@ -17,11 +17,16 @@ var cacheTierNames = [...]string{query.TierWarm: "memory", query.TierDisk: "disk
 
 func (g *Gateway) createWriteHandler(operation record.Operation, successStatus int) handlerFunc {
 	writeRecords := func(ctx context.Context, e *exchange) (int, error) {
-		if err := g.config.Tenants.AdmitWrite(e.owner); err != nil {
-			return 0, err
+		quotaErr := g.config.Tenants.AdmitWrite(e.owner)
+		if quotaErr != nil && operation != record.OperationUpdate {
+			return 0, quotaErr
 		}
 		batch, err := decodeBody(ctx, g, e, func(body []byte) ([]byte, error) {
-			return e.parser.ParseWrite(body, operation, e.getAppendOverhead())
+			batch, err := e.parser.ParseWrite(body, operation, e.getAppendOverhead())
+			if err == nil && quotaErr != nil && !e.parser.OnlyRemovesKeys() {
+				return nil, quotaErr
+			}
+			return batch, err
 		})
 		if err != nil {
 			return 0, err

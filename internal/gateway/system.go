@@ -45,7 +45,12 @@ func (g *Gateway) resetCluster(ctx context.Context, e *exchange) error {
 }
 
 func rejectCloudRoute(_ context.Context, e *exchange) error {
-	return &statusError{http.StatusNotImplemented, fmt.Sprintf("path %.200q is a Chroma Cloud route, which logvec does not implement", e.path)}
+	alternative := "to react to writes, poll the collection's changes route"
+	if !e.route.hasTenant {
+		alternative = "look the collection up by its tenant, database and name"
+	}
+	return &statusError{http.StatusNotImplemented,
+		fmt.Sprintf("path %.200q is a Chroma Cloud route, which logvec does not implement; %s", e.path, alternative)}
 }
 
 func rejectVersion1(context.Context, *exchange) error {

@@ -17,3 +17,19 @@ measurable to a request, and must not load the system shard in proportion to ten
 `BenchmarkAddCounts` with 40,000 tenants took 72 to 281 ns in three runs on a machine with a load average of 50, without an allocation.
 
 One test waited a virtual day between its 19 requests, to get a record for each. The tenant cache polls ten times a second, so it took 252 s. It now subtracts two listings.
+
+## Against the clients' own counts
+
+`logvec bench agents --scale 0.003 --large-scale 0.0005 --rate 0.01` ran for 60 s on three servers, with 121 tenants, through a proxy that logged every request. One server got SIGKILL during the traffic, another in each run.
+The bound is what that server had answered in its last 10 s. No tenant's count was too high, and none was beyond its own bound.
+
+| Run | Reads: sent, missing, bound | Writes | Records |
+|---|---|---|---|
+| 1 | 53,166; 427; 1,701 | 43,825; 423; 1,638 | 796,208; 1,685; 6,519 |
+| 2 | 53,423; 94; 1,686 | 43,952; 109; 1,676 | 824,851; 350; 6,873 |
+| 3 | 53,142; 1,410; 1,610 | 43,387; 1,489; 1,696 | 765,655; 5,427; 6,330 |
+
+A SIGTERM of the whole cluster lost none of 9,005 reads that preceded it, in each run.
+
+`live_rows` equalled the sum of `count` for 120 tenants. The one with the large collections was 193 too high in run 1, with no unindexed operation: the stated error was wrong. A row that is deleted and added
+again has a new insertion offset and no tombstone, so the manifest counts it twice. The figure is now `unmerged_operations`, and includes the newer indexed segments. In runs 2 and 3 the excess was 154 and 208, with bounds of 154 and 212.

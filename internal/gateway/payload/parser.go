@@ -87,7 +87,11 @@ func (p *Parser) readRequestObject(validNames []string, readField func(name []by
 		case len(p.fieldNames)-firstIndex == maxFieldCount:
 			p.decoder.Failf("the request has more than %d fields", maxFieldCount)
 		case !p.decoder.SkipNull() && !readField(name):
-			p.decoder.Failf("unknown field; expected %s", FormatAlternatives(validNames))
+			explanation := ""
+			if string(name) == "query_texts" {
+				explanation = "; the server has no embedding model, so the client must embed the texts"
+			}
+			p.decoder.Failf("unknown field; expected %s%s", FormatAlternatives(validNames), explanation)
 		}
 		p.fieldNames = append(p.fieldNames, name)
 	}

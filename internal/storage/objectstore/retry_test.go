@@ -3,6 +3,8 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"net/http"
+	"reflect"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,4 +47,12 @@ func TestStallTimeoutGrowsUntilASlowAttemptCompletes(t *testing.T) {
 			t.Fatalf("error = %v after attempt_count=%d, expected success after 3", err, attemptCount)
 		}
 	})
+}
+
+// http.ProxyFromEnvironment exempts loopback and reads the environment once, so no request of a test can show it.
+func TestHTTPClientFollowsTheProxyVariables(t *testing.T) {
+	transport, _ := newHTTPClient(0).Transport.(*http.Transport)
+	if reflect.ValueOf(transport.Proxy).Pointer() != reflect.ValueOf(http.ProxyFromEnvironment).Pointer() {
+		t.Error("Proxy is not http.ProxyFromEnvironment")
+	}
 }
