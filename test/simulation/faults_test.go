@@ -36,6 +36,8 @@ type faultKind struct {
 	inject func(*fault)
 	// isExclusive faults run alone.
 	isExclusive bool
+	// enable, if not nil, changes a scenario so that inject has an effect.
+	enable func(*scenario)
 }
 
 var faultKinds = []faultKind{
@@ -62,12 +64,12 @@ var faultKinds = []faultKind{
 	{name: "slow network", inject: (*fault).delayLinks},
 	{name: "connection resets", inject: (*fault).resetConnections},
 	{name: "misdirected connections", inject: (*fault).misdirectConnections},
-	{name: "backlog overflow", inject: (*fault).overflowBacklog},
+	{name: "backlog overflow", inject: (*fault).overflowBacklog, enable: func(s *scenario) { s.Policy.MaxBacklogRecords = overflowBacklogRecords }},
 	{name: "object store failures", inject: (*fault).failStoreRequests},
 	{name: "compactor pause", inject: (*fault).pauseJobs},
 	{name: addedLogNodeName, inject: func(f *fault) { f.addLogNode() }},
 	{name: "drained log node", inject: (*fault).drainLogNode},
-	{name: "destroyed log node", inject: (*fault).destroyLogNode},
+	{name: "destroyed log node", inject: (*fault).destroyLogNode, enable: func(s *scenario) { s.ReplacementDelay = shortReplacementDelay }},
 }
 
 // injector keeps the faults within the fault model: any number of nodes may be down or unreachable, but a
@@ -92,6 +94,14 @@ func (c *cluster) injectFaults(ctx context.Context, random *rand.Rand) {
 	var running sync.WaitGroup
 	for _, h := range c.listHosts(membership.RoleLog) {
 		h.saveImage()
+	}
+	if c.AssignedFault != nil {
+		assigned := fault{injector: shared, ctx: ctx, random: deriveRandom(c.noise), name: c.AssignedFault.name}
+		if c.AssignedFault.isExclusive {
+			assigned.injectDuringMove(*c.AssignedFault)
+		} else {
+			running.Go(func() { assigned.injectDuringMove(*c.AssignedFault) })
+		}
 	}
 	for clock.SleepFor(ctx, drawDuration(random, meanInterval)) {
 		kind := pickValue(random, kinds...)

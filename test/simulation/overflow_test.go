@@ -10,11 +10,14 @@ import (
 	"github.com/nerola/logvec/internal/platform/clock"
 )
 
+// overflowBacklogRecords is the highest backlog limit that overflowBacklog exceeds.
+const overflowBacklogRecords = 200
+
 // overflowBacklog sends more concurrent writes than may wait at the backlog limit, while no flush succeeds. It runs
 // once per seed. Each write has one record of its own, which shows whether it was applied.
 func (f *fault) overflowBacklog() {
-	const writeCount, maxBacklogRecords = 40, 200
-	if f.Policy.MaxBacklogRecords > maxBacklogRecords || f.hasOverflowed.Swap(true) {
+	const writeCount = 40
+	if f.Policy.MaxBacklogRecords > overflowBacklogRecords || f.hasOverflowed.Swap(true) {
 		return
 	}
 	var created struct{ ID string }
@@ -27,7 +30,7 @@ func (f *fault) overflowBacklog() {
 	var writes sync.WaitGroup
 	for index := range statuses {
 		ids := []string{fmt.Sprint("write-", index)}
-		for len(ids) <= maxBacklogRecords/2 {
+		for len(ids) <= overflowBacklogRecords/2 {
 			ids = append(ids, fmt.Sprint(len(ids)))
 		}
 		writes.Go(func() {

@@ -42,6 +42,8 @@ const duringMoveSuffix = " during a move"
 
 // TestSlotMovesUnderFaults is TestSimulation while the shard count changes and the slots with collections move. Each
 // kind of fault also starts between two steps of a move, and each crashScope crashes after each step.
+// Drawn faults alone reach the rarest of those counters in about 7 of 400 runs, and so by chance in fewer than
+// minCoveringSeedCount. Consecutive seeds therefore have each kind in turn as their AssignedFault.
 func TestSlotMovesUnderFaults(t *testing.T) {
 	requiredCounters := append(listRequestCounters(), "moved collection", "added shard", "compared replicas")
 	for step := range policy.MoveStepCount {
@@ -54,7 +56,10 @@ func TestSlotMovesUnderFaults(t *testing.T) {
 	}
 	runSeeds(t, 3, requiredCounters, func(t *testing.T, seed uint64, totals *counters) {
 		checkSimulation(t, seed, rand.New(rand.NewPCG(seed, 3)), totals, func(selected *scenario) {
-			selected.HasSlotMoves = true
+			selected.HasSlotMoves, selected.AssignedFault = true, &faultKinds[seed%uint64(len(faultKinds))]
+			if enable := selected.AssignedFault.enable; enable != nil {
+				enable(selected)
+			}
 		})
 	})
 }
@@ -111,6 +116,17 @@ func (f *fault) pauseNextMove() {
 	case f.movePauses[drawMoveStep(f.random)] <- f.movePause:
 	case <-time.After(f.FaultDuration):
 		f.resumeMove()
+	}
+}
+
+// injectDuringMove repeats kind until that has started during a move. It waits for the move, because some kinds run once per seed.
+func (f *fault) injectDuringMove(kind faultKind) {
+	for f.counters.getCount(f.name+duringMoveSuffix) == 0 && clock.SleepFor(f.ctx, f.FaultPeriod/20) {
+		attempt := *f
+		attempt.duration = drawDuration(f.random, f.FaultDuration)
+		if attempt.pauseNextMove(); attempt.isMovePaused() {
+			attempt.injectKind(kind)
+		}
 	}
 }
 

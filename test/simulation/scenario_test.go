@@ -22,6 +22,8 @@ type scenario struct {
 	FinalizationDelay time.Duration
 	// With HasSlotMoves, the shard count changes during the faults.
 	HasSlotMoves bool
+	// AssignedFault, if not nil, starts during a move, in addition to the drawn faults.
+	AssignedFault *faultKind
 	// LongOutage, if not 0, stops one log node for that long when the faults start.
 	LongOutage time.Duration
 
@@ -54,6 +56,8 @@ var (
 	longTiming = timing{25 * time.Second, 5 * time.Second, 500 * time.Millisecond}
 )
 
+const shortReplacementDelay = 6 * time.Second
+
 func generateScenario(random *rand.Rand) scenario {
 	const ms = time.Millisecond
 	replicationFactor := pickValue(random, 3, 3, 3, 3, 5)
@@ -64,7 +68,7 @@ func generateScenario(random *rand.Rand) scenario {
 		EntryCacheBytes:    pickValue[int64](random, 1, 4<<10, 64<<20),
 		CheckpointInterval: pickValue(random, 500*ms, 2000*ms, 5000*ms),
 		RetentionPeriod:    pickValue(random, 400*ms, 1000*ms, 3000*ms),
-		ReplacementDelay:   pickValue(random, 6*time.Second, 6*time.Second, time.Hour),
+		ReplacementDelay:   pickValue(random, shortReplacementDelay, shortReplacementDelay, time.Hour),
 		BatchInterval:      pickValue(random, 0, 0, 5*ms),
 		Policy: shard.Config{
 			FlushAge:           pickValue(random, 200*ms, 500*ms, 1500*ms),
