@@ -52,6 +52,9 @@ type Manifest struct {
 	// Slots and FoundingShardCount are set if a slot has moved, which needs version.SlotMoves.
 	Slots              slottable.Table `json:"slots,omitempty"`
 	FoundingShardCount int             `json:"founding_shard_count,omitempty"`
+	// TargetShardCount is 0 for an automatic count that equals the founding one. Any other needs version.SlotMoves.
+	TargetShardCount   int  `json:"target_shard_count,omitempty"`
+	IsShardCountManual bool `json:"is_shard_count_manual,omitempty"`
 }
 
 // Checkpoint is the state of one shard.

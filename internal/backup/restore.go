@@ -85,6 +85,7 @@ func Restore(ctx context.Context, source, destination objectstore.Store, manifes
 		}
 	}
 	image.returnSlots(manifest.GetShardCount())
+	image.keepShardTarget(manifest)
 	for index, restored := range image.shards[:manifest.GetShardCount()+1] {
 		restored.keys[lognode.RestoreIDKey] = restoreID
 		if collections := restored.collections; collections != nil {

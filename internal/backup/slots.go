@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/catalog"
@@ -30,9 +31,17 @@ func IsReadingShards(ctx context.Context, log statemachine.Client) bool {
 	})
 }
 
-// writeCheckpointsBetweenMoves sets the slot table of manifest, and writes a checkpoint of each shard up to the last
+// writeCheckpointsBetweenMoves sets the shard count and the slot table of manifest, and writes a checkpoint of each shard up to the last
 // one with slots.
 func (c Cluster) writeCheckpointsBetweenMoves(ctx context.Context, manifest *Manifest, base *Manifest, pause catalog.ForkPause) error {
+	growth, err := membership.NewClient(c.Log).GetGrowth(ctx, 0)
+	// A leader whose binary is below version.SlotMoves does not know the read.
+	if err != nil && errcode.GetCode(err) != errcode.InvalidArgument {
+		return err
+	}
+	if target := growth.Target; target.IsManual || target.ShardCount != c.Log.GetShardCount() {
+		manifest.TargetShardCount, manifest.IsShardCountManual = target.ShardCount, target.IsManual
+	}
 	shards := shardclient.NewClient(c.Log)
 	table, err := shards.ReadCurrentTable(ctx)
 	if err == nil && table.HasMoves() && clock.SleepFor(ctx, slotSettlingDelay) {
@@ -54,6 +63,15 @@ func (c Cluster) writeCheckpointsBetweenMoves(ctx context.Context, manifest *Man
 		return errConcurrentMove
 	}
 	return err
+}
+
+// keepShardTarget makes the restored cluster, which starts with its founding shards, reshard as its source has.
+func (c *clusterImage) keepShardTarget(manifest *Manifest) {
+	if manifest.TargetShardCount > 0 {
+		writer := serviceWriter{c.shards[statemachine.SystemShard].keys, string([]byte{byte(statemachine.ServiceMembership)})}
+		target := membership.ShardTarget{ShardCount: manifest.TargetShardCount, IsManual: manifest.IsShardCountManual}
+		membership.WriteRestoredTarget(writer, manifest.GetShardCount(), target)
+	}
 }
 
 // returnSlots moves every collection to its founding shard. It follows the flush of all tails.

@@ -110,6 +110,26 @@ func TestBackupsDuringAndAfterSlotMovesRestoreEverything(t *testing.T) {
 	})
 }
 
+func TestRestoredClusterReturnsToAManualShardCount(t *testing.T) {
+	for _, shardCount := range []int{2, 5} {
+		synctest.Test(t, func(t *testing.T) {
+			source := startCluster(t, nil, backup.Policy{})
+			for index := range 6 {
+				source.writeRecords(fmt.Sprint("notes-", index), 0, 2, "document")
+			}
+			source.setShardCount(shardCount)
+			source.waitForSlots(func() { time.Sleep(time.Second) })
+			restored := source.restoreBackup(source.createBackup(time.Hour).ID)
+			restored.waitForSlots(func() { time.Sleep(time.Second) })
+			table, err := shardclient.NewClient(restored.backups.Log).ReadCurrentTable(t.Context())
+			if requireNoError(t, err); len(table.ListOwners()) != shardCount {
+				t.Errorf("owners=%v, expected shard_count=%d", table.ListOwners(), shardCount)
+			}
+			restored.requireDatabase(source.readDatabase())
+		})
+	}
+}
+
 func TestRollbackToBeforeReshardingLeavesNoMoveAndNoBlobBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startRollbackCluster(t, nil, version.Binary)

@@ -280,8 +280,13 @@ func (m *machine) planTargetLocked(now statemachine.Time) ShardTarget {
 		o.logNodeCount, o.logNodeCountTime = nodeCount, now
 	}
 	if shardCount := m.state.getFoundingShardCount(); current.ShardCount == 0 {
-		// A cluster with more nodes than shards has grown before its upgrade, or was restored.
+		// A cluster with more nodes than shards has grown before its upgrade, or was restored from a backup of that time.
 		return ShardTarget{ShardCount: shardCount, NodeCount: min(nodeCount, max(shardCount, minUndersizedNodeCount))}
+	}
+	// A restored cluster may have far fewer nodes than its source.
+	if maxShardCount := max(len(m.state.Targets)-1, maxManualShardsPerNode*nodeCount); current.ShardCount > maxShardCount {
+		current.ShardCount = maxShardCount
+		return current
 	}
 	automatic := m.state.computeAutomaticTarget(current.ShardCount)
 	hasGrown := automatic.ShardCount > current.ShardCount && nodeCount >= current.NodeCount+m.state.ReplicationFactor
