@@ -60,14 +60,15 @@ func TestGrowthAndShrinkingFailNoRequest(t *testing.T) {
 	clients.stopClients()
 	outcomes, _ := clients.recorder.TakeProgress()
 	// The clients use collections that other clients have deleted, and their conditional writes conflict.
-	for label, count := range clients.finishAndCheck().ConditionalWrites {
+	conditionalWrites := clients.finishAndCheck().ConditionalWrites
+	for label, count := range conditionalWrites {
 		if strings.HasSuffix(label, " 409") {
 			outcomes["409"] -= count
 		}
 	}
 	for outcome, count := range outcomes {
 		if count != 0 && outcome != "success" && outcome != "404" {
-			t.Errorf("outcomes=%v, expected no failed request", outcomes)
+			t.Errorf("outcomes=%v conditional_writes=%v, expected no failed request", outcomes, conditionalWrites)
 		}
 	}
 }

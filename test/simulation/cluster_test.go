@@ -71,6 +71,8 @@ type cluster struct {
 	moveCrash atomic.Pointer[moveCrash]
 	// A slot move that receives a context from movePauses after a step waits until it ends.
 	movePauses [policy.MoveStepCount]chan context.Context
+	// faultPeriodStart is closed when the drawn faults may follow the AssignedFault.
+	faultPeriodStart chan struct{}
 	// backgroundCount counts delayed requests and paused jobs.
 	backgroundCount atomic.Int64
 

@@ -102,6 +102,7 @@ func (c *cluster) injectFaults(ctx context.Context, random *rand.Rand) {
 		} else {
 			running.Go(func() { assigned.injectDuringMove(*c.AssignedFault) })
 		}
+		<-c.faultPeriodStart
 	}
 	for clock.SleepFor(ctx, drawDuration(random, meanInterval)) {
 		kind := pickValue(random, kinds...)

@@ -119,9 +119,33 @@ func (f *fault) pauseNextMove() {
 	}
 }
 
+// createFaultContext returns a context that ends FaultPeriod after the start of the AssignedFault, if there is one. The
+// drawn faults wait for that start, because under them few moves take a step, and no disk may be damaged.
+func (c *cluster) createFaultContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	const assignedFaultTimeout = 30 * time.Second
+	if c.AssignedFault == nil {
+		return context.WithTimeout(ctx, c.FaultPeriod)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	c.faultPeriodStart = make(chan struct{})
+	go func() {
+		defer cancel()
+		for endTime := time.Now().Add(assignedFaultTimeout); !c.hasAssignedFaultStarted() && time.Now().Before(endTime); {
+			time.Sleep(10 * time.Millisecond)
+		}
+		close(c.faultPeriodStart)
+		clock.SleepFor(ctx, c.FaultPeriod)
+	}()
+	return ctx, cancel
+}
+
+func (c *cluster) hasAssignedFaultStarted() bool {
+	return c.counters.getCount(c.AssignedFault.name+duringMoveSuffix) > 0
+}
+
 // injectDuringMove repeats kind until that has started during a move. It waits for the move, because some kinds run once per seed.
 func (f *fault) injectDuringMove(kind faultKind) {
-	for f.counters.getCount(f.name+duringMoveSuffix) == 0 && clock.SleepFor(f.ctx, f.FaultPeriod/20) {
+	for !f.hasAssignedFaultStarted() && clock.SleepFor(f.ctx, f.FaultPeriod/20) {
 		attempt := *f
 		attempt.duration = drawDuration(f.random, f.FaultDuration)
 		if attempt.pauseNextMove(); attempt.isMovePaused() {

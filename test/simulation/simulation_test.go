@@ -109,7 +109,7 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 			_ = model.sendRandomRequest() // Requests may fail during faults.
 		}
 	})
-	faultContext, cancel := context.WithTimeout(ctx, c.FaultPeriod)
+	faultContext, cancel := c.createFaultContext(ctx)
 	defer cancel()
 	if c.HasUpgrade {
 		upgradeRandom := deriveRandom(random)
