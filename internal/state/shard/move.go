@@ -69,7 +69,9 @@ func (m *Machine) readTransfer(query *statemachine.Query) (statemachine.Reply, e
 	if err != nil {
 		return statemachine.Reply{}, err
 	}
-	transfer, batches := m.exportSlots(move.Run, m.slots.GetMovePlan().FoundingShardCount, query.Time)
+	foundingShardCount := m.slots.GetMovePlan().FoundingShardCount
+	flushedCounts := m.selectFlushedBatches(move.Run.GetRange(), collection.CountHashSlots(foundingShardCount), request.MaxFlushedBytes, query)
+	transfer, batches := m.exportSlots(move.Run, foundingShardCount, query.Time, flushedCounts)
 	transfer.Sequence = move.Sequence
 	transfer.Databases = m.registry.ExportDatabaseMarks(&request.Target.Digest, query.Time)
 	for _, id := range transfer.ListCollectionIDs() {
@@ -95,9 +97,10 @@ func newSlotFilter(run slottable.Run, slotCount int) func(collection.ID) bool {
 	return func(id collection.ID) bool { return run.GetRange().ContainsSlot(id.GetHashSlot(slotCount)) }
 }
 
-// exportSlots returns the state that belongs to the slots of run, and the batches of their tails.
+// exportSlots returns the state that belongs to the slots of run, and their batches. flushedCounts is a result of
+// selectFlushedBatches, or nil.
 func (m *Machine) exportSlots(
-	run slottable.Run, foundingShardCount int, now statemachine.Time,
+	run slottable.Run, foundingShardCount int, now statemachine.Time, flushedCounts map[collection.ID]int,
 ) (_ *shardproto.Transfer, batches []registry.Batch) {
 	transfer := &shardproto.Transfer{Source: m.shardID, Run: run, FoundingShardCount: foundingShardCount, Time: now}
 	slotCount, isListed := collection.CountHashSlots(foundingShardCount), map[collection.ObjectID]bool{}
@@ -105,7 +108,7 @@ func (m *Machine) exportSlots(
 		if !c.IsVisible() {
 			continue
 		}
-		moved, tail := c.ExportState()
+		moved, tail := c.ExportState(flushedCounts[c.ID])
 		moved.ChangeFeed, moved.Origin = m.changeFeeds.ExportFeed(c.ID), m.registry.GetOrigin(c.ID)
 		transfer.Collections, batches = append(transfer.Collections, moved), append(batches, tail...)
 		for _, entry := range c.GetEntries() {

@@ -232,6 +232,44 @@ func TestMoveKeepsTailMarksKeysAndTombstones(t *testing.T) {
 	})
 }
 
+func TestMoveKeepsRecentFlushedBatchesReadable(t *testing.T) {
+	for _, tailRecordCount := range []int{0, 2} {
+		runWithMoveFixture(t, func(f *moveFixture) {
+			reference := f.createCollection(1, "tenant")
+			f.appendRecords(reference, 3)
+			time.Sleep(time.Duration(maxFlushedBatchAge))
+			f.appendRecords(reference, 4)
+			f.appendRecords(reference, 5)
+			time.Sleep(time.Second)
+			if f.runJob(shardproto.ClassFlush); tailRecordCount > 0 {
+				f.appendRecords(reference, tailRecordCount)
+			}
+			request := shardproto.TailRequest{Reference: reference, Cursor: 3}
+			before, description := f.readTail(request), f.describeCollection(reference)
+			for range 2 {
+				f.moveSlot(reference.ID, f.getNextShard(reference.ID))
+				after := f.readTail(request)
+				if after.InstanceID = before.InstanceID; !reflect.DeepEqual(after, before) || after.IsReset || after.CompactedOffset != 12 {
+					f.Fatalf("tail=%+v, expected %+v", after, before)
+				}
+			}
+			if !f.readTail(shardproto.TailRequest{Reference: reference}).IsReset {
+				f.Error("the move has copied a batch that is older than maxFlushedBatchAge")
+			}
+			// The flushed batches count as no backlog, are not stored, and do not retain the log.
+			for _, dropBatches := range []func(){func() {}, f.cluster.Truncate, f.cluster.Restart} {
+				dropBatches()
+				time.Sleep(time.Second)
+				mark := shardproto.LogMark{Offset: before.HeadOffset, Fingerprint: before.HeadFingerprint}
+				after := f.readTail(shardproto.TailRequest{Reference: reference, StartAtManifest: true, Mark: mark})
+				if after.HeadFingerprint != before.HeadFingerprint || f.describeCollection(reference) != description {
+					f.Fatalf("tail=%+v description=%+v, expected %+v and %+v", after, f.describeCollection(reference), before, description)
+				}
+			}
+		})
+	}
+}
+
 func TestReturnedCollectionIsNotTrimmedByItsEarlierFlush(t *testing.T) {
 	runWithMoveFixture(t, func(f *moveFixture) {
 		reference, _ := f.createFlushedCollection()
@@ -416,6 +454,8 @@ func FuzzInstallSlots(f *testing.F) {
 	run := slottable.Run{Start: 4096, End: 8192, Owner: 1, Epoch: 1}
 	moved := shardproto.MovedCollection{Version: 1, Tail: []shardproto.MovedBatch{{Length: 2, OffsetCount: 1}}}
 	transfer := &shardproto.Transfer{Source: 2, Sequence: 1, Run: run, FoundingShardCount: 2, Collections: []shardproto.MovedCollection{moved}}
+	f.Add(append(shardproto.EncodeTransfer(transfer), 1, 2))
+	transfer.Collections[0].FlushedBatchCount = 1
 	f.Add(append(shardproto.EncodeTransfer(transfer), 1, 2))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		service := NewService(Config{})

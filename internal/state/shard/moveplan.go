@@ -24,6 +24,11 @@ const (
 	// maxJobWait is how long a slot waits for the drains and merges of its large collections, which a move cancels.
 	maxJobWait = statemachine.Time(30 * time.Second)
 
+	// A transaction commits only if the log has the writes since its read. So a move also copies the flushed batches
+	// of the last maxFlushedBatchAge, up to 1/flushedBytesDivisor of its size limit.
+	maxFlushedBatchAge  = statemachine.Time(10 * time.Second)
+	flushedBytesDivisor = 4
+
 	// These estimate the encoded sizes.
 	movedCollectionBytes = 256
 	movedKeyBytes        = 64
@@ -150,4 +155,17 @@ func (m *Machine) selectMovableSlotsLocked(
 		byteCount, collectionCount = byteCount+slotBytes, collectionCount+load.collectionCount
 	}
 	return selected, byteCount
+}
+
+// selectFlushedBatches returns the number of flushed batches to copy for each collection. Those that have any share maxBytes equally.
+func (m *Machine) selectFlushedBatches(slots slottable.Range, slotCount, maxBytes int, query *statemachine.Query) map[collection.ID]int {
+	minTime := query.Time - maxFlushedBatchAge
+	flushed := slices.DeleteFunc(m.registry.ListCollectionsInSlots(slots, slotCount), func(c *registry.Collection) bool {
+		return c.CountRecentFlushedBatches(query.Log, minTime, maxBytes) == 0
+	})
+	counts := map[collection.ID]int{}
+	for _, c := range flushed {
+		counts[c.ID] = c.CountRecentFlushedBatches(query.Log, minTime, maxBytes/len(flushed))
+	}
+	return counts
 }

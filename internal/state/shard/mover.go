@@ -90,7 +90,9 @@ func (m *mover) executeMove(ctx context.Context, order shardproto.MoveOrder) tim
 	}
 	freezeTime := time.Now()
 	m.reportStep(policy.MoveStepFrozen)
-	installDuration, err := m.installCopy(ctx, order.Target, &shardproto.TransferRequest{Sequence: move.Sequence, Target: target})
+	installDuration, err := m.installCopy(ctx, order.Target, &shardproto.TransferRequest{
+		Sequence: move.Sequence, Target: target, MaxFlushedBytes: min(m.limits.maxBytes, targetMoveBytes) / flushedBytesDivisor,
+	})
 	isInstalled := err == nil
 	m.reportStep(policy.MoveStepInstalled)
 	resumeTime, err := m.finishMove(ctx, move, order.FoundingShardCount, isInstalled)

@@ -14,7 +14,7 @@ import (
 
 // PassSlots moves the slots of run from m to target, which must be offline machines. The slots must have no tail.
 func (m *Machine) PassSlots(target *Machine, run slottable.Run, foundingShardCount int, now, targetTime statemachine.Time) {
-	transfer, _ := m.exportSlots(run, foundingShardCount, now)
+	transfer, _ := m.exportSlots(run, foundingShardCount, now, nil)
 	transfer.Databases = m.registry.ExportDatabaseMarks(new(target.registry.ComputeDatabaseDigest()), now)
 	transfer.RecordsWritten = m.registry.ExportRecordsWritten()
 	m.registry.RetainUsage(nil)

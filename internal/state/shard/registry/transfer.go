@@ -11,10 +11,29 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// ExportState returns the copy of c for a slot move, and the batches of its tail.
-func (c *Collection) ExportState() (shardproto.MovedCollection, []Batch) {
+// CountRecentFlushedBatches returns how many of the last flushed batches are readable, are from minTime or later, and
+// fit into maxBytes.
+func (c *Collection) CountRecentFlushedBatches(log statemachine.LogStatus, minTime statemachine.Time, maxBytes int) (count int) {
+	if c.Activity == nil {
+		return 0
+	}
+	for _, batch := range slices.Backward(c.Activity.batches[:c.Activity.compactedCount]) {
+		_, isReadable := c.FindReadableBatches(batch.StartOffset, log)
+		if maxBytes -= int(batch.Location.Length); !isReadable || batch.Time < minTime || maxBytes < 0 {
+			break
+		}
+		count++
+	}
+	return count
+}
+
+// ExportState returns the copy of c for a slot move, and its batches: the last flushedCount flushed ones, and the tail.
+func (c *Collection) ExportState(flushedCount int) (shardproto.MovedCollection, []Batch) {
 	database, stored := c.GetDatabase(), &c.Stored
-	tail, _ := c.FindBatches(stored.CompactedOffset)
+	var tail []Batch
+	if c.Activity != nil {
+		tail = c.Activity.batches[c.Activity.compactedCount-flushedCount:]
+	}
 	moved := shardproto.MovedCollection{
 		ID: c.ID, Database: database.getSpec(),
 		Space: stored.Space, Dimension: stored.Dimension, PartitionBits: stored.PartitionBits,
@@ -22,6 +41,7 @@ func (c *Collection) ExportState() (shardproto.MovedCollection, []Batch) {
 		LastFlushTime: stored.LastFlushTime, Fingerprint: c.GetFingerprint(len(tail)),
 		NextExpiry: stored.NextExpiry, HasTTL: stored.HasTTL,
 		Entries: bytes.Clone(c.GetEncodedEntries()), Tail: make([]shardproto.MovedBatch, len(tail)),
+		FlushedBatchCount: uint32(flushedCount),
 	}
 	if database.isHidden {
 		moved.HideTime = new(database.hideTime)
@@ -53,13 +73,17 @@ func (r *Registry) ImportCollection(
 	stored.Space, stored.Dimension, stored.PartitionBits = moved.Space, moved.Dimension, moved.PartitionBits
 	stored.SharesRanges, stored.Version = moved.SharesRanges, moved.Version
 	stored.NextExpiry, stored.HasTTL = moved.NextExpiry, moved.HasTTL
-	stored.CompactedOffset, stored.HeadOffset = moved.CompactedOffset, moved.CompactedOffset
+	startOffset, _ := moved.FindStartOffset() // It was validated.
+	stored.CompactedOffset, stored.HeadOffset = startOffset, startOffset
 	stored.LastFlushTime, c.Derived.trimmedFingerprint = shift.ConvertTime(moved.LastFlushTime), moved.Fingerprint
 	for index, batch := range moved.Tail {
 		location := statemachine.PayloadLocation{Index: tails.Index, Position: tails.Position, Length: batch.Length}
 		r.addBatch(c, location, batch.OffsetCount, shift.ConvertTime(batch.Time))
 		c.Activity.batches[index].movedFingerprint = batch.Fingerprint
 		tails.Position += batch.Length
+	}
+	if moved.FlushedBatchCount > 0 {
+		r.AdvanceCompactedOffset(c, moved.CompactedOffset, stored.LastFlushTime)
 	}
 	r.MarkCollection(c)
 	r.setOrigin(c.ID, moved.Origin)

@@ -27,7 +27,7 @@ func TestMoveKeepsEveryStoredField(t *testing.T) {
 			field.Set(reflect.ValueOf(1).Convert(field.Type()))
 		}
 	}
-	moved, _ := original.ExportState()
+	moved, _ := original.ExportState(0)
 	imported := New(slots.NewTable(2)).ImportCollection(&moved, &statemachine.PayloadLocation{}, 0)
 	if imported.Stored != original.Stored {
 		t.Errorf("the moved collection has %+v, expected %+v", imported.Stored, original.Stored)

@@ -57,7 +57,7 @@ type MovedCollection struct {
 	Version         collection.ManifestVersion `cbor:"8,keyasint"`
 	CompactedOffset collection.Offset          `cbor:"9,keyasint,omitempty"`
 	LastFlushTime   statemachine.Time          `cbor:"10,keyasint,omitempty"`
-	// Fingerprint is that of the log at CompactedOffset.
+	// Fingerprint is that of the log before Tail.
 	Fingerprint uint32       `cbor:"11,keyasint,omitempty"`
 	Entries     []byte       `cbor:"12,keyasint,omitempty"`
 	Tail        []MovedBatch `cbor:"13,keyasint,omitempty"`
@@ -67,6 +67,23 @@ type MovedCollection struct {
 	// ChangeFeed needs version.ChangeFeed.
 	ChangeFeed *FeedState `cbor:"20,keyasint,omitempty"`
 	Origin     Origin     `cbor:"30,keyasint,omitzero"`
+	// The first FlushedBatchCount elements of Tail lie below CompactedOffset. Open transactions may need them.
+	FlushedBatchCount uint32 `cbor:"25,keyasint,omitempty"`
+}
+
+// FindStartOffset returns the offset of the first element of Tail, and false if the flushed ones do not fit below CompactedOffset.
+func (m *MovedCollection) FindStartOffset() (offset collection.Offset, isValid bool) {
+	if int(m.FlushedBatchCount) > len(m.Tail) {
+		return 0, false
+	}
+	offset = m.CompactedOffset
+	for _, batch := range m.Tail[:m.FlushedBatchCount] {
+		if batch.OffsetCount > offset {
+			return 0, false
+		}
+		offset -= batch.OffsetCount
+	}
+	return offset, true
 }
 
 // MovedBatch describes a batch of a tail. The bytes of all batches follow the Transfer, in order.
@@ -146,6 +163,8 @@ type KeyPage struct {
 type TransferRequest struct {
 	Sequence MoveSequence
 	Target   TargetStatus
+	// MaxFlushedBytes limits the flushed batches of all collections.
+	MaxFlushedBytes int
 }
 
 // EncodeTransfer returns the length-prefixed transfer.
@@ -180,6 +199,9 @@ func (t *Transfer) validateContent(tailBytes int) error {
 		}
 		if index > 0 && bytes.Compare(t.Collections[index-1].ID[:], moved.ID[:]) >= 0 {
 			return fmt.Errorf("collection_id=%s is out of order", moved.ID)
+		}
+		if _, isValid := moved.FindStartOffset(); !isValid {
+			return fmt.Errorf("collection_id=%s has an invalid flushed_batch_count=%d", moved.ID, moved.FlushedBatchCount)
 		}
 		for _, batch := range moved.Tail {
 			if tailBytes -= int(batch.Length); batch.OffsetCount == 0 {
