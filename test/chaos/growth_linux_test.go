@@ -34,28 +34,36 @@ func TestGrowthAndShrinkingFailNoRequest(t *testing.T) {
 		Seed: *seedFlag, ThinkTime: *thinkTimeFlag, CollectionCount: 60, RecreateInterval: 10 * time.Second, TenantCount: 2,
 	})
 	stopProbes := c.startProbes(paths[:4], nil)
+	// The probes of consecutive phases overlap, so that some are always running.
+	finishPhase := func(phase string, stopNextProbes func() probeResult) {
+		probes := stopProbes()
+		c.logEvent("probes during %s: successes=%d longest_gap=%s of a %s", phase, probes.successCount, probes.longestGap, probes.slowestProbe)
+		requireNoError(t, probes.getError())
+		stopProbes = stopNextProbes
+	}
 	seedsFlag := c.formatSeedsFlag()
 	for len(c.logNodes) < *growthFlag {
 		c.addLogNode(seedsFlag).startProcess()
 	}
 	c.waitForShardCount(shardsPerServer * *growthFlag)
 	clients.waitForSuccesses(5000)
+	finishPhase("the growth", c.startProbes(paths[:4], nil))
 
 	for _, leaving := range c.logNodes[finalServerCount:] {
 		requireNoError(t, c.membership.DrainNode(t.Context(), leaving.name))
 	}
 	c.waitForShardCount(shardsPerServer * finalServerCount)
 	c.logMoveDurations()
+	finishPhase("the drain", c.startProbes(paths[:4], nil))
 	for _, leaving := range c.logNodes[finalServerCount:] {
 		c.runCommand("cluster", "drain", leaving.name, seedsFlag)
 		leaving.stopProcess(syscall.SIGTERM)
 	}
 	c.logNodes = c.logNodes[:finalServerCount]
+	finishPhase("the stops", c.startProbes(paths[:4], nil))
 	c.runCommand("cluster", "reshard", "--shards=7", seedsFlag)
+	finishPhase("the manual resharding", nil)
 
-	probes := stopProbes()
-	c.logEvent("probes: successes=%d longest_gap=%s", probes.successCount, probes.longestGap)
-	requireNoError(t, probes.getError())
 	c.runCommand("verify", seedsFlag, "--s3-endpoints="+c.getStoreEndpoint())
 	clients.stopClients()
 	outcomes, _ := clients.recorder.TakeProgress()
