@@ -62,3 +62,24 @@ and repeats that while their number halves. The reservation covers only the rest
 **Cost.** Such a node receives the collection's log once more, also if the delete then matches nothing.
 
 **What remains.** A delete still scans again beside another delete that logs its filter, or if a large write is flushed before the feed has read it.
+
+## Patterns
+
+**Cause.** A group shared its lookup of the changed records only among simple filters, and only those got conflict keys. So each of 128 deletes by `$regex` looked up every ID of a bulk load.
+
+**Fix.** A filter of up to 4 KiB that implies an equality gets conflict keys, whatever else it has. Otherwise the shared lookup uses a simple filter that it implies: the case-sensitive
+literals of its patterns, and the conjuncts that fit into 16 terms. Each delete then evaluates its own filter on those candidates.
+
+| The patterns of `logged_filter_blocks_writes.py`, three alternated runs on 8 dedicated cores | Deletes and upserts with 200 | With 429 or 503 | Longest upsert, s |
+|---|---|---|---|
+| Before | 4,196, 4,556, 4,323 | 60, 23, 65 | 0.18, 0.26, 0.15 |
+| After | 5,010, 5,639, 5,360 | 0, 0, 0 | 0.89, 0.55, 0.64 |
+
+**Cost.** Writes wait longer, because these deletes now leave the changes to their group, as simple ones do. A pattern of over 128 instructions does not.
+
+**Rejected.** A disjunction of the patterns themselves would reserve 2 MiB for each. Appending the filter without a condition, and counting its matches afterwards with a read token,
+would block no write. But the token can expire after the delete is applied, and an idempotency key must store the count in the same entry.
+
+**Tests.** `TestDeletesByPatternsWithLiteralsShareOneLookup`, `TestEqualityBesideAPatternGivesConflictKeys` and `TestRelaxedFilterMatchesASuperset`.
+
+**What remains.** Patterns without such a literal, which the script now uses, and the other cases above.

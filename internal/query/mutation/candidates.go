@@ -1,6 +1,7 @@
 package mutation
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/nerola/logvec/internal/engine/filter"
@@ -13,11 +14,32 @@ const (
 	maxCombinedFilterBytes = (1 << 20) / maxGroupLength
 	// minSavedLookupCount ID lookups take about as long as one more read.
 	minSavedLookupCount = 4096
+	// A longer pattern is not relaxed, because its delete may then evaluate more records under the reservation.
+	maxRelaxedInstructionCount = 128
 )
 
 // canCombineFilter reports whether selectCandidates accepts p. A delete with IDs looks up only those anyway.
 func (p *pendingDelete) canCombineFilter() bool {
-	return p.isFilterCheap && p.selector.IDs == nil && len(p.selector.Filter) <= maxCombinedFilterBytes
+	return (p.isFilterCheap || p.relaxedFilter != nil) && p.selector.IDs == nil && len(p.selector.Filter) <= maxCombinedFilterBytes
+}
+
+// relaxFilter sets relaxedFilter if the filter is not cheap.
+func (p *pendingDelete) relaxFilter() {
+	if p.isFilterCheap || len(p.selector.Filter) > maxCombinedFilterBytes {
+		return
+	}
+	if root, err := decodeFilter(p.ctx, p.selector.Filter); err == nil {
+		p.relaxedFilter = filter.RelaxFilter(root, maxCheapTermCount, maxRelaxedInstructionCount)
+	}
+}
+
+// decodeFilter meters the compilation of patterns.
+func decodeFilter(ctx context.Context, encoded []byte) (root *filter.Filter, err error) {
+	if _, hasRegex := filter.InspectEncoding(encoded); !hasRegex {
+		return filter.Decode(encoded)
+	}
+	stepErr := overload.RunStep(ctx, filter.RegexCompilationCost, func() { root, err = filter.Decode(encoded) })
+	return root, cmp.Or(stepErr, err)
 }
 
 // candidateSet has the written records that match the filter of some member of a group.
@@ -35,6 +57,9 @@ func selectCandidates(ctx context.Context, members []*pendingDelete, changes cha
 	var err error
 	filters := make([]*filter.Filter, len(members))
 	for index, member := range members {
+		if filters[index] = member.relaxedFilter; filters[index] != nil {
+			continue
+		}
 		if filters[index], err = filter.Decode(member.selector.Filter); err != nil {
 			return nil
 		}

@@ -179,3 +179,25 @@ func TestGroupStartsNoReadAfterItsDeadline(t *testing.T) {
 		t.Errorf("member %d has stale matches and is not deferred", index)
 	}
 }
+
+func TestDeletesByPatternsWithLiteralsShareOneLookup(t *testing.T) {
+	const changeCount, idLength = 2000, 8
+	synctest.Test(t, func(t *testing.T) {
+		reader := &lookupReader{}
+		group := createStaleDeletes(t.Context(), reader, changeCount, idLength, false)
+		for index, member := range group {
+			leaf, err := filter.NewDocumentRegex(fmt.Appendf(nil, "%0*d", idLength, index))
+			if err != nil {
+				t.Fatal(err)
+			}
+			member.selector.Filter = filter.AppendFilter(nil, leaf)
+			member.relaxFilter()
+		}
+		NewCoordinator(nil, reader).refreshGroup(t.Context(), group, 1)
+		for _, member := range group {
+			if member.err != nil || len(member.matches) != 2 || reader.lookupCount > 2*changeCount {
+				t.Fatalf("matches=%v error=%v lookup_count=%d", member.matches, member.err, reader.lookupCount)
+			}
+		}
+	})
+}

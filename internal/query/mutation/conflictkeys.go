@@ -38,10 +38,10 @@ func listConflictKeys(
 	if selector.IDs != nil {
 		return appendIDKeys(nil, selector.IDs), nil
 	}
-	if len(matchIDs) > maxDependentRecordCount || !isFilterCheap(selector.Filter) {
+	if len(matchIDs) > maxDependentRecordCount || !isFilterCheap(selector.Filter) && len(selector.Filter) > maxCombinedFilterBytes {
 		return nil, nil
 	}
-	root, err := filter.Decode(selector.Filter)
+	root, err := decodeFilter(ctx, selector.Filter)
 	if err != nil {
 		return nil, err
 	}

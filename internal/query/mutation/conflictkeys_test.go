@@ -3,6 +3,7 @@ package mutation
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 var (
@@ -91,4 +93,18 @@ func TestDeleteByAnEqualityDoesNotWaitForAPacedLoad(t *testing.T) {
 				count, err, duration, time.Since(startTime))
 		}
 	})
+}
+
+func TestEqualityBesideAPatternGivesConflictKeys(t *testing.T) {
+	pattern, err := filter.NewDocumentRegex([]byte(`(?i)tea\b`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	selector := Selector{Filter: filter.AppendFilter(nil, filter.NewAnd(userFilter, pattern))}
+	keys, err := listConflictKeys(t.Context(), conjunctionReader{}, reference, selector, [][]byte{[]byte("match")})
+	for _, expected := range append(appendIDKeys(nil, [][]byte{[]byte("match"), []byte("dependent")}), shardproto.HashField(userFilter.Key, userFilter.Values[0])) {
+		if err != nil || !slices.Contains(keys, expected) {
+			t.Fatalf("keys=%v error=%v, expected key=%v", keys, err, expected)
+		}
+	}
 }

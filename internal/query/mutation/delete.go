@@ -53,6 +53,7 @@ func (c *Coordinator) DeleteMatches(
 
 // commitMatches completes a delete that logs IDs.
 func (c *Coordinator) commitMatches(pending *pendingDelete) {
+	pending.relaxFilter()
 	switch c.evaluateFeed(pending); {
 	case pending.err != nil:
 	case pending.estimateMatchBytes() > maxBatchMatchBytes:

@@ -46,6 +46,8 @@ type pendingDelete struct {
 	selector      Selector
 	limit         int
 	isFilterCheap bool
+	// relaxedFilter, if not nil, is cheap and matches every record that the filter matches.
+	relaxedFilter *filter.Filter
 	// key is the idempotency key, or nil. A batch has at most one, so a keyed delete is a group of its own.
 	key *shardproto.WriteKey
 

@@ -3,8 +3,8 @@
 Logged filter: 1,100,000 records match, beside one writer of an unrelated record. --control matches
 60,000, so its filter is not logged. The limit is relative to the time of one scan.
 
-Patterns: DELETER_COUNT clients each delete one record per request by $regex, beside a load of
-RECORD_RATE records per second. --control deletes by $contains, so the deletes share one lookup.
+Patterns: DELETER_COUNT clients each delete one record per request by a $regex with the flag i, beside
+a load of RECORD_RATE records per second. --control omits the flag, so the deletes share one lookup.
 """
 
 import collections
@@ -116,10 +116,8 @@ def check_patterns(port: int, is_control: bool) -> tuple[bool, str]:
             for job_id in job_ids[client_index::DELETER_COUNT]:
                 if time.monotonic() > end_time:
                     return
-                condition = (
-                    {"$contains": job_id} if is_control else {"$regex": f"{job_id}$"}
-                )
-                body = {"where_document": condition}
+                pattern = f"{job_id}$" if is_control else f"(?i){job_id}$"
+                body = {"where_document": {"$regex": pattern}}
                 statuses.append(
                     cluster.send_request(0, "POST", path + "/delete", body)[0]
                 )
