@@ -517,6 +517,10 @@ func TestReconciliationBesideOperationsSalvagesNothing(t *testing.T) {
 				if isCommand && address.Service == statemachine.ServiceCatalog && address.Kind == commandSalvageCollection {
 					salvageCount.Add(1)
 				}
+				isDeletion := address.Kind == shardproto.CommandExecuteDeleteIntent || address.Kind == shardproto.CommandDeleteDatabase
+				if isCommand && address.Service == statemachine.ServiceCollections && isDeletion {
+					time.Sleep(time.Second) // A whole scan then lies between the commit and the deletion.
+				}
 				time.Sleep(rand.N(20 * time.Millisecond))
 				return execute()
 			})
