@@ -39,8 +39,9 @@ Its random part also copies disks within operations, and returns each shard to a
 | A pending purge of a source whose successor was in a deleted database | The source is salvaged |
 | The reconciliation looked up a tenant, which waited for its deletion, which waited for the reconciliation | It lists the tenants |
 | The deletion of a tenant renamed a database that a shard had not hidden, without a checkpoint of that | It is marked as changed |
+| An unfinished creation in that database was refused as invalid forever, which stopped the reconciliation: 1 of 50,000 rollbacks | It is refused as not found |
 
-The last two data losses appeared in 2 of 15,000 rollbacks. After their fixes, 30,000 passed (`-lifecycle-seeds 3000`). Collection IDs are random, so a seed repeats only the operations.
+The two rarest data losses appeared in 2 of 15,000 rollbacks. After all fixes, 100,000 passed (`-lifecycle-seeds 10000`). Collection IDs are random, so a seed repeats only the operations.
 
 ## Cost
 

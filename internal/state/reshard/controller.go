@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
@@ -56,7 +57,8 @@ type controller struct {
 	watchedShards  map[statemachine.ShardID]bool
 	nextSurveyTime time.Time
 	// repairedHistory is the last in which a survey of all shards has needed no repair.
-	repairedHistory statemachine.HistoryNumber
+	repairedHistory       statemachine.HistoryNumber
+	reconciliationWarning rate.Sometimes
 	// markedShard is the result of readMarker, or 0 if that is unknown.
 	markedShard statemachine.ShardID
 	hotShard    hotShardTracker
@@ -66,7 +68,7 @@ type controller struct {
 func (config Config) RunController(ctx context.Context, log statemachine.Client) {
 	c := &controller{
 		Config: config, log: log, membership: membership.NewClient(log), shards: shardclient.NewClient(log),
-		watchedShards: map[statemachine.ShardID]bool{},
+		watchedShards: map[statemachine.ShardID]bool{}, reconciliationWarning: rate.Sometimes{Interval: surveyInterval},
 	}
 	for interval := activeInterval; clock.SleepFor(ctx, interval); {
 		if err := c.executeStep(ctx); err != nil && ctx.Err() == nil {
@@ -227,7 +229,9 @@ func (c *controller) finishSurvey(
 		if err := catalog.Reconcile(ctx, c.log, shardCount); err == nil {
 			c.repairedHistory = growth.History
 		} else {
-			c.Logger.Debug("the reconciliation after the accepted loss is incomplete; retrying", "error", err)
+			c.reconciliationWarning.Do(func() {
+				c.Logger.Warn("the reconciliation after the accepted loss is incomplete; retrying", "error", err)
+			})
 		}
 	}
 	// A lost shard must exist again, to answer PrepareHistory and to delete its blobs.

@@ -213,10 +213,11 @@ func (r *Registry) CreateCollection(spec shardproto.CollectionSpec, _ statemachi
 	if r.IsCollectionDeleted(&spec) || r.IsDatabaseHidden(collection.DatabaseID(reference.ID)) {
 		return shardproto.Empty{}, shardproto.NewNotFoundError(reference.ID)
 	}
-	if r.IsDatabaseDeleted(spec.DatabaseID) || r.IsDatabaseHidden(spec.DatabaseID) {
+	database := r.databases.FindValue(spec.DatabaseID)
+	// After a rollback, the shard can have the deletion of a tenant without that of its database.
+	if r.IsDatabaseDeleted(spec.DatabaseID) || database != nil && (database.isHidden || database.Tenant.Name == deletedTenantName) {
 		return shardproto.Empty{}, errcode.Errorf(errcode.NotFound, "Database [%s] does not exist", reference.Database)
 	}
-	database := r.databases.FindValue(spec.DatabaseID)
 	if database != nil && (database.name != reference.Database || database.Tenant.Name != reference.Tenant) {
 		return shardproto.Empty{}, errcode.Errorf(
 			errcode.InvalidArgument,
