@@ -76,6 +76,8 @@ func TestViewKeepsNoLostDeletionInAnUnchangedSegment(t *testing.T) {
 				flushIDs(first)
 				f.appendRecords(record.OperationDelete, record.Record{ID: []byte(first[0])})
 				f.synchronizeRoot()
+				// The disk cache's first scan must precede the rollback, or it makes the view discard itself before the read.
+				time.Sleep(2500 * time.Millisecond)
 				f.replaceLog()
 				flushIDs(first)
 				flushIDs(makeIDs("later", test.laterCount))
