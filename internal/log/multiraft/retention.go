@@ -19,8 +19,10 @@ const (
 	blockingFileCount = 4
 	// checkpointShare is the share of the budget that a checkpoint must be able to release to run early.
 	checkpointShare = 1.0 / 16
-	// pressureCheckpointInterval is how often checkpoints look for released entries above reclaimShare.
-	pressureCheckpointInterval = 500 * time.Millisecond
+	// Above reclaimShare, checkpoints look for released entries after reclaimCheckpointInterval. A busy log stays at that
+	// share, so only a relocation or a usage of pressureShare selects pressureCheckpointInterval.
+	reclaimCheckpointInterval, pressureCheckpointInterval = 2 * time.Second, 500 * time.Millisecond
+	pressureShare                                         = reclaimShare + 2*checkpointShare
 	// Files that are not needed may fill releasedShare of the needed bytes, or minReleasedBytes. A follower
 	// that lacks more is served as fast by a snapshot. And until files are recycled, each new one must be zeroed first.
 	releasedShare    = 0.5
@@ -230,7 +232,11 @@ func (w *walRetention) updatePressure(files []wal.FileInfo, neededFile wal.FileN
 		r.isYieldingWAL = w.diskUsage >= 1 && !isFull && r.checkpoint.RetainedIndex >= r.log.FindFirstIndexFrom(neededFile+blockingFileCount)
 	}
 	hasLongReplay := float64(sumFileBytes(files, w.replayFile+1)) > budget*checkpointShare
-	if hasLongReplay || (reclaimFile != 0 && time.Since(w.lastPressureCheckpoint) >= pressureCheckpointInterval) {
+	interval := reclaimCheckpointInterval
+	if w.diskUsage >= pressureShare || w.relocationLimit != 0 {
+		interval = pressureCheckpointInterval
+	}
+	if hasLongReplay || (reclaimFile != 0 && time.Since(w.lastPressureCheckpoint) >= interval) {
 		w.lastPressureCheckpoint = time.Now()
 		s.checkpointer.wakeSignal.send()
 	}
