@@ -5,6 +5,7 @@ package bufferpool
 import (
 	"math/bits"
 	"sync"
+	"time"
 )
 
 const (
@@ -41,6 +42,11 @@ func AcquireBuffer(sizeBytes int) ([]byte, Buffer) {
 		return make([]byte, sizeBytes), Buffer{}
 	}
 	class := findClass(sizeBytes-1) + 1
+	if capacity := getCapacity(class); capacity >= minListedBytes {
+		if data := largeBuffers.takeBuffer(capacity); data != nil {
+			return (*data)[:sizeBytes], Buffer{data}
+		}
+	}
 	data, isPooled := pools[class].Get().(*[]byte)
 	if !isPooled {
 		data = new(make([]byte, getCapacity(class)))
@@ -50,8 +56,11 @@ func AcquireBuffer(sizeBytes int) ([]byte, Buffer) {
 
 // Release lets a later caller of AcquireBuffer overwrite the memory, and sets b to the zero value. It is optional.
 func (b *Buffer) Release() {
-	if b.data != nil {
-		pools[findClass(len(*b.data))].Put(b.data)
-		b.data = nil
+	if b.data == nil {
+		return
 	}
+	if sizeBytes := len(*b.data); sizeBytes < minListedBytes || !largeBuffers.addBuffer(b.data, time.Now()) {
+		pools[findClass(sizeBytes)].Put(b.data)
+	}
+	b.data = nil
 }

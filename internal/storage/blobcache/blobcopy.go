@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/bufferpool"
 )
 
 const (
@@ -23,6 +24,7 @@ type BlobCopy struct {
 	object collection.ObjectID
 	// buffer starts at bufferPosition of the blob. It holds spans, and then the current segment unless that is in file.
 	buffer         []byte
+	pooled         bufferpool.Buffer
 	bufferPosition int64
 	spans          []span
 	// current is the part of a segment that has been written, if isCopying is set.
@@ -44,7 +46,8 @@ func (b *BlobCopy) BeginSegment(position int64) {
 		return
 	}
 	if b.buffer == nil {
-		b.buffer = acquireRunBuffer()[:0]
+		b.buffer, b.pooled = bufferpool.AcquireBuffer(maxRunBytes)
+		b.buffer = b.buffer[:0:maxRunBytes]
 	}
 	if len(b.buffer) >= copyBatchBytes || b.bufferPosition+int64(len(b.buffer)) != position {
 		b.storeSpans()
@@ -143,7 +146,7 @@ func (b *BlobCopy) storeSpans() {
 func (b *BlobCopy) Close() {
 	if b.DiscardSegment(); b.buffer != nil {
 		b.storeSpans()
-		releaseRunBuffer(b.buffer)
+		b.pooled.Release()
 		b.buffer = nil
 	}
 }

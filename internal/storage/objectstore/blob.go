@@ -5,9 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/nerola/logvec/internal/platform/bufferpool"
 )
 
 // A blob is an immutable byte string of any size, stored as the objects KEY.000000, KEY.000001 and so
@@ -21,17 +22,17 @@ const (
 	listPageSize    = 1000
 )
 
-var partBufferPool = sync.Pool{New: func() any { return new([]byte) }}
-
 func formatPartKey(key string, partIndex int64) string { return fmt.Sprintf("%s.%06x", key, partIndex) }
 
 // BlobWriter uploads a blob while it is written. It is not safe for concurrent use.
 type BlobWriter struct {
-	ctx       context.Context
-	store     Store
-	key       string
-	uploads   *errgroup.Group
-	buffer    *[]byte
+	ctx     context.Context
+	store   Store
+	key     string
+	uploads *errgroup.Group
+	// buffer holds the current part, in the memory of pooled.
+	buffer    []byte
+	pooled    bufferpool.Buffer
 	partCount int64
 	size      int64
 }
@@ -52,17 +53,12 @@ func (w *BlobWriter) Write(data []byte) (int, error) {
 		return 0, context.Cause(w.ctx)
 	}
 	for remaining := data; len(remaining) > 0; {
-		if w.buffer == nil {
-			w.buffer, _ = partBufferPool.Get().(*[]byte)
-			*w.buffer = (*w.buffer)[:0]
+		length := min(len(remaining), PartBytes-len(w.buffer))
+		if requiredBytes := len(w.buffer) + length; requiredBytes > cap(w.buffer) {
+			w.growBuffer(requiredBytes)
 		}
-		length := min(len(remaining), PartBytes-len(*w.buffer))
-		if required := len(*w.buffer) + length; required > cap(*w.buffer) && required > PartBytes/32 {
-			*w.buffer = append(make([]byte, 0, PartBytes), *w.buffer...)
-		}
-		*w.buffer = append(*w.buffer, remaining[:length]...)
-		remaining = remaining[length:]
-		if len(*w.buffer) == PartBytes {
+		w.buffer, remaining = append(w.buffer, remaining[:length]...), remaining[length:]
+		if len(w.buffer) == PartBytes {
 			w.uploadPart()
 		}
 	}
@@ -70,16 +66,27 @@ func (w *BlobWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+func (w *BlobWriter) growBuffer(requiredBytes int) {
+	sizeBytes := 2 * requiredBytes
+	if requiredBytes > PartBytes/32 {
+		sizeBytes = PartBytes
+	}
+	grown, pooled := bufferpool.AcquireBuffer(sizeBytes)
+	w.buffer = append(grown[:0], w.buffer...)
+	w.pooled.Release()
+	w.pooled = pooled
+}
+
 func (w *BlobWriter) uploadPart() {
-	buffer, partKey := w.buffer, formatPartKey(w.key, w.partCount)
-	w.buffer = nil
+	buffer, pooled, partKey := w.buffer, w.pooled, formatPartKey(w.key, w.partCount)
+	w.buffer, w.pooled = nil, bufferpool.Buffer{}
 	w.partCount++
 	w.uploads.Go(func() error {
-		if err := w.store.PutObject(w.ctx, partKey, *buffer); err != nil {
+		if err := w.store.PutObject(w.ctx, partKey, buffer); err != nil {
 			// The HTTP transport may still be reading the buffer of a failed request.
 			return err
 		}
-		partBufferPool.Put(buffer)
+		pooled.Release()
 		return nil
 	})
 }
