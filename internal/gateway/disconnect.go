@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"sync"
 	"time"
 
@@ -35,13 +34,12 @@ type watchedRead struct {
 	isDisconnected bool
 }
 
-// watchDisconnect returns a context that ends if the client disconnects. The caller must call stopWatching.
-func (c *connection) watchDisconnect(ctx context.Context) context.Context {
+// watchDisconnect cancels ctx if the client disconnects. The caller must call stopWatching.
+func (c *connection) watchDisconnect(ctx *lazy.Context) {
 	c.watched.mutex.Lock()
 	defer c.watched.mutex.Unlock()
-	c.watched.ctx = &lazy.Context{Parent: ctx}
+	c.watched.ctx = ctx
 	c.gateway.server.scheduleDisconnectCheck()
-	return c.watched.ctx
 }
 
 func (c *connection) stopWatching() (isDisconnected bool) {

@@ -15,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/lazy"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -83,10 +84,26 @@ type scope struct {
 	owner     *tenant.Tenant
 	// writeKey is nil without an Idempotency-Key header.
 	writeKey *shardproto.WriteKey
+	// contexts is nil until getContexts.
+	contexts *requestContexts
 	// admitted is nil for a route without a tenant, and for administration.
 	admitted                  *overload.Request
 	isDisconnected            bool
 	isBodyStarted, isBodyRead bool
+}
+
+// requestContexts holds the contexts of a request in one allocation. It is not reused, because detached work may retain it.
+type requestContexts struct {
+	admitted   overload.Request
+	cancelable lazy.Context
+	checked    statemachine.CheckedContext
+}
+
+func (s *scope) getContexts() *requestContexts {
+	if s.contexts == nil {
+		s.contexts = &requestContexts{}
+	}
+	return s.contexts
 }
 
 func (e *exchange) generateRequestID() {
@@ -162,12 +179,15 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 		if err := e.connection.checkConnected(); err != nil {
 			return err
 		}
-		ctx = statemachine.AttachCallerCheck(ctx, e.connection.callerCheck)
+		checked := &e.getContexts().checked
+		checked.Context, checked.Check, ctx = ctx, e.connection.callerCheck, checked
 	}
 	if e.admitted != nil {
 		// A write is not canceled, because its chunks or its deletion lock would stay until they expire.
 		if e.route.access == accessRead {
-			ctx = e.connection.watchDisconnect(ctx)
+			cancelable := &e.contexts.cancelable
+			cancelable.Parent, ctx = ctx, cancelable
+			e.connection.watchDisconnect(cancelable)
 			defer func() { e.isDisconnected = e.connection.stopWatching() }()
 		}
 		ctx = e.admitted.AttachTo(ctx)

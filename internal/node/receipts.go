@@ -104,8 +104,9 @@ func (n *Node) persistReceipts(client *logclient.Client, directory string, logge
 	}()
 }
 
-func encodeReceiptSlot(receipt logproto.Receipt) []byte {
-	slot := logproto.AppendReceipt(wire.AppendUint32(make([]byte, 0, receiptSlotBytes), receiptsFormatVersion), receipt)
+// encodeReceiptSlot overwrites buffer if that has the capacity.
+func encodeReceiptSlot(buffer []byte, receipt logproto.Receipt) []byte {
+	slot := logproto.AppendReceipt(wire.AppendUint32(buffer[:0], receiptsFormatVersion), receipt)
 	return wire.AppendUint32(slot, wire.ComputeChecksum(slot))
 }
 
@@ -118,7 +119,7 @@ func (f *receiptFile) readReceipts() (receipts []logproto.Receipt) {
 	for slot := range slices.Chunk(data, receiptSlotBytes) {
 		reader := wire.NewReader(slot)
 		version, receipt := reader.ReadUint32(), logproto.ReadReceipt(&reader)
-		if receipt != (logproto.Receipt{}) && !slices.Equal(slot, encodeReceiptSlot(receipt)) {
+		if receipt != (logproto.Receipt{}) && !slices.Equal(slot, encodeReceiptSlot(nil, receipt)) {
 			f.logger.Warn("ignoring a receipt with a wrong checksum or version", "path", f.path, "shard", len(receipts), "version", version)
 			receipt = logproto.Receipt{}
 		}
@@ -270,7 +271,7 @@ func (f *receiptFile) writeSlots(shards map[statemachine.ShardID]struct{}) (err 
 	start, end := len(f.slots), 0
 	for shard := range shards {
 		position := int(shard) * receiptSlotBytes
-		copy(f.slots[position:], encodeReceiptSlot(f.client.GetReceipt(shard)))
+		encodeReceiptSlot(f.slots[position:], f.client.GetReceipt(shard))
 		start, end = min(start, position), max(end, position+receiptSlotBytes)
 	}
 	_, err = f.file.WriteAt(f.slots[start:end], int64(start))

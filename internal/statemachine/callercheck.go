@@ -45,7 +45,21 @@ type callerCheckKey struct{}
 // AttachCallerCheck makes Propose call check for each command with an OrderKey. Propose returns the error of check only
 // if the command was not applied and never will be.
 func AttachCallerCheck(ctx context.Context, check CallerCheck) context.Context {
-	return context.WithValue(ctx, callerCheckKey{}, check)
+	return &CheckedContext{ctx, check}
+}
+
+// CheckedContext is the result of AttachCallerCheck, for a caller that allocates it together with its own state.
+type CheckedContext struct {
+	context.Context
+	Check CallerCheck
+}
+
+// Value implements context.Context.
+func (c *CheckedContext) Value(key any) any {
+	if key == (callerCheckKey{}) {
+		return c.Check
+	}
+	return c.Context.Value(key)
 }
 
 // CheckCaller runs the CallerCheck of ctx, if it has one.

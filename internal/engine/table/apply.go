@@ -133,7 +133,7 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 		slice = overload.GetTimeSlice(ctx)
 	}
 	if config.Scheduler != nil {
-		meter = new(overload.Meter)
+		meter = v.selectFoldMeter(s, batches)
 		meter.StartUninterruptible(ctx, config.Scheduler, config.Tenant)
 		ctx = meter
 		defer meter.Stop()
@@ -258,4 +258,12 @@ func (v *version) deleteRow(config *Config, location rowLocation, id []byte, off
 	p := &v.parts[location.partIndex]
 	p.removeRow(location.row, offset, config.HistoryDuration > 0)
 	v.logDeletion(offset, id)
+}
+
+// selectFoldMeter allocates a Meter only for a group that reads segments or has a filter. Detached work may retain that one.
+func (v *version) selectFoldMeter(s *scratch, batches []byte) *overload.Meter {
+	if first, _, err := record.ReadBatch(batches); v.segmentCount == 0 && err == nil && !first.HasFilter() {
+		return &s.foldMeter
+	}
+	return new(overload.Meter)
 }

@@ -10,6 +10,7 @@ import (
 
 // scratch holds the temporary memory of one call. Its slices are empty when it is acquired.
 type scratch struct {
+	foldMeter    overload.Meter
 	words        bumpAllocator[uint64]
 	rows         bumpAllocator[uint32]
 	selections   []rowSet
@@ -68,6 +69,7 @@ func (s *scratch) releaseScratch() {
 		s.metadata = nil
 	}
 	s.allowsSuperset, s.defersDeadRows, s.deferredSearchParts = false, false, nil
+	s.foldMeter.Context = nil
 	scratchPool.Put(s)
 }
 

@@ -358,7 +358,7 @@ func TestQueueTimeoutEndsTheWaitInABurst(t *testing.T) {
 		defer stop()
 		time.Sleep(10 * time.Millisecond)
 		startTime := time.Now()
-		_, err := s.AdmitRequestWithin(t.Context(), "tenant", 50*time.Millisecond)
+		_, err := s.AdmitRequestWithin(t.Context(), &Request{}, "tenant", 50*time.Millisecond)
 		if delay := time.Since(startTime); errcode.GetCode(err) != errcode.Overloaded || delay != 50*time.Millisecond {
 			t.Errorf("error = %v after %v, expected Overloaded after 50 ms", err, delay)
 		}

@@ -23,28 +23,28 @@ type requestKey struct{}
 
 // AdmitRequest waits until the node can start a client's request. The caller must call Close.
 func (s *Scheduler) AdmitRequest(ctx context.Context, tenant string) (*Request, error) {
-	return s.admitRequest(ctx, tenant, admissionOptions{})
+	return s.admitRequest(ctx, &Request{}, tenant, admissionOptions{})
 }
 
 // AdmitRequestWithin is AdmitRequest for a client that prefers a refusal to a wait of over queueTimeout. A queueTimeout
-// of 0 sets no limit.
-func (s *Scheduler) AdmitRequestWithin(ctx context.Context, tenant string, queueTimeout time.Duration) (*Request, error) {
-	return s.admitRequest(ctx, tenant, admissionOptions{queueTimeout: queueTimeout})
+// of 0 sets no limit. It initializes request, which must be a zero value, and returns it.
+func (s *Scheduler) AdmitRequestWithin(ctx context.Context, request *Request, tenant string, queueTimeout time.Duration) (*Request, error) {
+	return s.admitRequest(ctx, request, tenant, admissionOptions{queueTimeout: queueTimeout})
 }
 
 // AdmitForwardedRequest is AdmitRequest for a part of a request that another node has admitted. It does not wait,
 // because two nodes could then wait for each other, and a refusal would waste the work of the other parts.
 func (s *Scheduler) AdmitForwardedRequest(ctx context.Context, tenant string) (*Request, error) {
-	return s.admitRequest(ctx, tenant, admissionOptions{isForwarded: true})
+	return s.admitRequest(ctx, &Request{}, tenant, admissionOptions{isForwarded: true})
 }
 
-func (s *Scheduler) admitRequest(ctx context.Context, tenant string, options admissionOptions) (*Request, error) {
+func (s *Scheduler) admitRequest(ctx context.Context, request *Request, tenant string, options admissionOptions) (*Request, error) {
 	admitted, err := s.gate.admitRequest(ctx, tenant, options)
 	if err != nil {
 		return nil, err
 	}
-	memory := reservation{isForwarded: options.isForwarded}
-	return &Request{scheduler: s, tenant: tenant, admitted: admitted, memory: memory}, nil
+	request.scheduler, request.tenant, request.admitted, request.memory.isForwarded = s, tenant, admitted, options.isForwarded
+	return request, nil
 }
 
 // AttachTo returns ctx with r, for GetRequest. It may be called once.

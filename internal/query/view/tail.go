@@ -43,10 +43,7 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 	}
 	isStale := v.isManifestStale.Swap(false)
 	request := shardproto.TailRequest{Reference: v.key.Collection, Hashes: v.key.Hashes, MaxBytes: firstPageBytes << v.key.Hashes.Bits}
-	request.OnLargeReply = func() error {
-		v.hasUnfoldedRecords = true
-		return checkLargeTransfer(ctx)
-	}
+	request.OnLargeReply = v.getLargeReplyHandler(ctx)
 	rows := v.table.Load()
 	if rows != nil {
 		request.Cursor = rows.GetOffset()
@@ -114,6 +111,18 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 		v.updateCharge(0)
 		request.Cursor, tail = cursor, *nextTail
 	}
+}
+
+// getLargeReplyHandler returns the OnLargeReply of a barrier's first page.
+func (v *View) getLargeReplyHandler(ctx context.Context) func() error {
+	if v.onLargeReply == nil {
+		v.onLargeReply = func() error {
+			v.hasUnfoldedRecords = true
+			return v.largeReplyErr
+		}
+	}
+	v.largeReplyErr = checkLargeTransfer(ctx)
+	return v.onLargeReply
 }
 
 // checkLargeTransfer allows the transfer of an oversized batch only to a background barrier.

@@ -89,12 +89,15 @@ type View struct {
 	requiredOffset atomic.Uint64
 	// excerptCount counts the calls of RecordExcerptSearch.
 	excerptCount atomic.Int32
-	// The next four fields belong to the goroutine that runs a barrier.
+	// The fields up to mutex belong to the goroutine that runs a barrier.
 	snapshotRetryTime, lastLargePageTime time.Time
 	// hasUnfoldedRecords is set once the running barrier has found records that the table lacked.
 	hasUnfoldedRecords bool
 	// pageBuffer owns the first page of the running barrier, which the table copies when it folds the page.
 	pageBuffer bufferpool.Buffer
+	// onLargeReply returns largeReplyErr. The barriers share it, and so allocate no closure.
+	onLargeReply  func() error
+	largeReplyErr error
 
 	mutex sync.Mutex // guards the fields below; acquired after the Cache's mutex
 	// Barriers are numbered from 1. state and barrierErr are the result of barrier finishedNumber.

@@ -5,13 +5,18 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nerola/logvec/internal/platform/bufferpool"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-const smallReadRetryInterval = 2 * time.Second
+const (
+	smallReadRetryInterval = 2 * time.Second
+	// tailRequestBytes holds an encoded shardproto.TailRequest, unless its names are long.
+	tailRequestBytes = 256
+)
 
 // readOversizedTail sends bulkBody after the log has refused smallBody as too large. It repeats smallBody meanwhile and
 // returns the first reply, because a flush can replace the batch with a manifest long before a slow transfer ends.
@@ -63,7 +68,8 @@ func (c *Client) ReadTail(ctx context.Context, request shardproto.TailRequest) (
 func (c *Client) readTailFromShard(
 	ctx context.Context, shardID statemachine.ShardID, request shardproto.TailRequest,
 ) (shardproto.Tail, error) {
-	body := shardproto.EncodeTailRequest(&request)
+	body, pooledBody := bufferpool.AcquireBuffer(tailRequestBytes)
+	body = shardproto.AppendTailRequest(body[:0], &request)
 	address := shardproto.GetAddress(shardID, shardproto.ReadTail)
 	address.ReplyBuffer, address.IsRoundPending = request.ReplyBuffer, request.IsRoundPending
 	if request.IsHint && request.PrefersFollower {
@@ -81,7 +87,7 @@ func (c *Client) readTailFromShard(
 	if request.IsBulk && isSizeLimited {
 		limited := request
 		limited.IsBulk = false
-		body = shardproto.EncodeTailRequest(&limited)
+		body = shardproto.AppendTailRequest(nil, &limited)
 	}
 	var reply, refusedBody []byte
 	var err error
@@ -105,13 +111,17 @@ func (c *Client) readTailFromShard(
 					return shardproto.Tail{}, err
 				}
 			}
-			refusedBody, body = body, shardproto.EncodeTailRequest(&request)
+			refusedBody, body = body, shardproto.AppendTailRequest(nil, &request)
 		} else if code != errcode.Truncated {
 			break
 		}
 	}
 	if err != nil {
 		return shardproto.Tail{}, err
+	}
+	// An abandoned concurrent read may still use the body.
+	if refusedBody == nil && !request.PrefersFollower {
+		pooledBody.Release()
 	}
 	return shardproto.DecodeTail(reply)
 }

@@ -91,8 +91,8 @@ const (
 	ReplyIsExpiryDue
 )
 
-func EncodeTailRequest(request *TailRequest) []byte {
-	body := AppendReference(make([]byte, 0, GetAppendOverhead(request.Reference)+48), request.Reference)
+func AppendTailRequest(destination []byte, request *TailRequest) []byte {
+	body := AppendReference(destination, request.Reference)
 	body = wire.AppendBool(
 		wire.AppendBool(wire.AppendBool(body, request.StartAtManifest), request.OmitManifest),
 		request.OmitBatches,
