@@ -42,3 +42,34 @@ func TestFaultyLeaderDelaysAlignedPeersByHalfAnIntervalAtMost(t *testing.T) {
 		})
 	}
 }
+
+func TestAlignedReadsDoNotWaitForSlowSyncs(t *testing.T) {
+	const delay, syncDelay, readCount = 50 * time.Microsecond, 3 * time.Millisecond, 50
+	runCluster(t, 3, 3, 3, func(t *testing.T, c *testCluster) {
+		c.setDelays(delay)
+		for _, n := range c.nodes {
+			n.disk.SyncDelay.Store(int64(syncDelay))
+		}
+		var requests sync.WaitGroup
+		for group := range c.groups {
+			_, leader := c.waitForLeader(group)
+			requests.Go(func() { runOpenLoopSteps(t, c, leader, 4000) })
+			requests.Go(func() {
+				time.Sleep(25 * testBatchInterval)
+				var totalLatency time.Duration
+				for index := range readCount {
+					time.Sleep(time.Duration(index) * testBatchInterval / readCount)
+					startTime := time.Now()
+					if _, err := leader.readCommands(); err != nil {
+						t.Error(err)
+					}
+					totalLatency += time.Since(startTime)
+				}
+				if latency, maxLatency := totalLatency/readCount, testBatchInterval*3/4; latency > maxLatency {
+					t.Errorf("group=%d has mean_read_latency=%v, expected at most %v", group, latency, maxLatency)
+				}
+			})
+		}
+		requests.Wait()
+	})
+}

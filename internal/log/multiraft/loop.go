@@ -140,9 +140,9 @@ func (s *session) runIteration() {
 		s.hasAppendedRecords = false
 		s.wal.Flush()
 	}
-	// Answers to read rounds share the frame that follows the sync. A stalled disk delays them for one batch at most.
+	// Deferred answers to read rounds share the frame that follows the sync. A stalled disk delays them for one batch at most.
 	if epoch != s.aligner.epoch || !s.batcher.isAligned() || len(s.deferredMessages) == 0 {
-		s.transport.queueAnsweredPeers()
+		s.transport.queueAnsweredPeers(epoch == s.aligner.epoch)
 	}
 	s.transport.sendFrames()
 	s.scheduleIteration()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -14,8 +15,13 @@ import (
 // A read round is a heartbeat whose context is the round's number, which a follower of the same term returns. This is
 // Raft's ReadIndex, but outside the library, where each round would cost a Ready on every replica.
 
-// maxPendingReadCount bounds the reads of one group, which accumulate while its quorum is silent.
-const maxPendingReadCount = 1 << 16
+const (
+	// maxPendingReadCount bounds the reads of one group, which accumulate while its quorum is silent.
+	maxPendingReadCount = 1 << 16
+	// maxAnswerDelay is how long the answers to rounds may wait for a follower's sync, unless a round trip is longer.
+	// Beyond it they are worth their own frame (journal/decisions/step-cost.md).
+	maxAnswerDelay = 1500 * time.Microsecond
+)
 
 // Read is the receiver of StartRead. Its methods must not block.
 type Read interface {
@@ -146,7 +152,11 @@ func (r *Replica) handleReadMessage(remote *remoteReplica, m *receivedMessage) b
 		return false
 	case m.messageType == raftpb.MsgHeartbeat && m.commitIndex == 0:
 		answer := raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &r.id, To: &m.from, Term: &r.term, Context: context}
-		r.session.transport.deferAnswer(remote.peer, r.group, &answer, r.getReport())
+		t := &r.session.transport
+		t.deferAnswer(remote.peer, r.group, &answer, r.getReport())
+		if t.answerDelay > max(maxAnswerDelay, r.session.batcher.roundTrip) && r.isPreferredAnswerer(remote.peer.name) {
+			t.queuePeer(remote.peer, 0)
+		}
 	case m.messageType == raftpb.MsgHeartbeatResp:
 		remote.answeredRound = max(remote.answeredRound, binary.LittleEndian.Uint64(context))
 		r.markDirty()
@@ -154,6 +164,23 @@ func (r *Replica) handleReadMessage(remote *remoteReplica, m *receivedMessage) b
 		return false
 	}
 	return true
+}
+
+// isPreferredAnswerer reports whether this replica may answer the rounds of leaderName before its sync. Those are the
+// voters that follow the leader in the cyclic order of names and complete its quorum, so that the groups of a cell
+// share one additional frame per batch. It affects only latency.
+func (r *Replica) isPreferredAnswerer(leaderName string) bool {
+	ownName, voterCount, precedingCount := r.session.config.Node.Name, 0, 0
+	for i := range r.config.Members {
+		if m := &r.config.Members[i]; !m.IsLearner {
+			voterCount++
+			isAfterLeader, isBeforeSelf := m.Name > leaderName, m.Name < ownName
+			if isAfterLeader && isBeforeSelf || ownName < leaderName && (isAfterLeader || isBeforeSelf) {
+				precedingCount++
+			}
+		}
+	}
+	return precedingCount < voterCount/2
 }
 
 // completeReads completes the reads whose round is confirmed and whose index is applied.

@@ -22,7 +22,10 @@ type transport struct {
 	outputPeers []*peer
 	// answeredPeers have answers to read rounds in their frames.
 	answeredPeers []*peer
-	headerBuffer  []byte
+	// firstAnswerTime is when the first of them was added. answerDelay is the moving average of its wait.
+	firstAnswerTime time.Time
+	answerDelay     time.Duration
+	headerBuffer    []byte
 	// received is the message that is being routed.
 	received receivedMessage
 }
@@ -112,12 +115,21 @@ func (t *transport) queueMessage(p *peer, group statemachine.ShardID, m *raftpb.
 // deferAnswer is queueMessage for a message that may wait for queueAnsweredPeers.
 func (t *transport) deferAnswer(p *peer, group statemachine.ShardID, m *raftpb.Message, report replicaReport) {
 	if p.frame.isEmpty() {
+		if len(t.answeredPeers) == 0 {
+			t.firstAnswerTime = time.Now()
+		}
 		t.answeredPeers = append(t.answeredPeers, p)
 	}
 	p.frame.appendMessage(group, m, report)
 }
 
-func (t *transport) queueAnsweredPeers() {
+// queueAnsweredPeers ends the deferral. Without isSyncFinished a new epoch has ended it early, so it cannot lower answerDelay.
+func (t *transport) queueAnsweredPeers(isSyncFinished bool) {
+	if len(t.answeredPeers) > 0 {
+		if delay := time.Since(t.firstAnswerTime); isSyncFinished || delay > t.answerDelay {
+			t.answerDelay += (delay - t.answerDelay) / 8
+		}
+	}
 	for _, p := range t.answeredPeers {
 		if !p.frame.isEmpty() {
 			t.queuePeer(p, 0)

@@ -70,7 +70,7 @@ func WrapListener(listener net.Listener, schedule *PollSchedule) (net.Listener, 
 		wakeFile: os.NewFile(uintptr(wakeEpoll), "epoll"),
 	}
 	events := make([]unix.EpollEvent, eventsPerProcessor)
-	p.schedule.setPoller(func() int { return p.signalReadySockets(events) })
+	p.schedule.setPoller(func() int { return p.signalReadySockets(events) }, p.setPollDelay)
 	go p.runPolls()
 	return p, nil
 }
@@ -155,6 +155,7 @@ func (p *poller) stopIfUnused() {
 // runPolls ignores the errors of calls that fail only for an invalid descriptor.
 func (p *poller) runPolls() {
 	defer func() { _, _ = unix.Close(p.socketEpoll), unix.Close(p.timer) }()
+	defer p.schedule.setPoller(nil, nil) // SetBatch must not use the closed timer.
 	events := make([]unix.EpollEvent, eventsPerProcessor*runtime.GOMAXPROCS(0))
 	wakeSource, _ := p.wakeFile.SyscallConn()
 	_ = wakeSource.Read(func(uintptr) (isDone bool) {
@@ -163,12 +164,17 @@ func (p *poller) runPolls() {
 		}
 		hasBulkWaiter, readyCount := p.bulkWaiterCount.Load() > 0, p.signalReadySockets(events)
 		if interval := p.schedule.finishPoll(time.Now()); interval > 0 && readyCount > 0 && readyCount < len(events) && !hasBulkWaiter {
-			_ = unix.TimerfdSettime(p.timer, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(interval))}, nil)
+			p.setPollDelay(interval)
 		} else {
 			_ = unix.EpollCtl(p.wakeEpoll, unix.EPOLL_CTL_MOD, p.socketEpoll, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
 		}
 		return false
 	})
+}
+
+// setPollDelay starts the timer. A delay of zero would stop it.
+func (p *poller) setPollDelay(delay time.Duration) {
+	_ = unix.TimerfdSettime(p.timer, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(max(1, int64(delay)))}, nil)
 }
 
 func (p *poller) signalReadySockets(buffer []unix.EpollEvent) (readyCount int) {

@@ -26,6 +26,8 @@ type PollSchedule struct {
 	lastPollTime  time.Time
 	// pollSockets wakes the ready sockets, and returns their number.
 	pollSockets func() int
+	// setPollDelay moves the next delayed poll.
+	setPollDelay func(time.Duration)
 }
 
 // SetBatch announces a batch that the next one follows after duration.
@@ -36,6 +38,10 @@ func (s *PollSchedule) SetBatch(startTime time.Time, duration time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.batchEndTime, s.batchDuration = startTime.Add(duration), duration
+	// The previous poll could only estimate the start of this batch, which is usually later.
+	if s.setPollDelay != nil && duration >= minSynchronizedDuration {
+		s.setPollDelay(time.Until(s.batchEndTime) - pollAdvance)
+	}
 }
 
 // PollEarly polls now if the polls follow the batches. It returns the number of sockets that became ready within elapsed.
@@ -52,10 +58,10 @@ func (s *PollSchedule) PollEarly() (readyCount int, elapsed time.Duration) {
 	return pollSockets(), time.Since(lastPollTime)
 }
 
-func (s *PollSchedule) setPoller(pollSockets func() int) {
+func (s *PollSchedule) setPoller(pollSockets func() int, setPollDelay func(time.Duration)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pollSockets = pollSockets
+	s.pollSockets, s.setPollDelay = pollSockets, setPollDelay
 }
 
 // finishPoll returns the delay between a poll at now and the next one. With zero, the next ready socket causes it.

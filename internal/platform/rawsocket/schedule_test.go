@@ -1,7 +1,9 @@
 package rawsocket
 
 import (
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -25,4 +27,17 @@ func TestPollsPrecedeTheBatches(t *testing.T) {
 	if delay := new(PollSchedule).finishPoll(time.Now()); delay != 0 {
 		t.Errorf("delay=%v without a log, expected 0", delay)
 	}
+}
+
+func TestLateBatchMovesItsPoll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var schedule PollSchedule
+		var delays []time.Duration
+		schedule.setPoller(nil, func(delay time.Duration) { delays = append(delays, delay) })
+		schedule.SetBatch(time.Now(), minSynchronizedDuration-1)
+		schedule.SetBatch(time.Now().Add(-2*time.Millisecond), 8*time.Millisecond)
+		if expected := []time.Duration{6*time.Millisecond - pollAdvance}; !slices.Equal(delays, expected) {
+			t.Errorf("delays=%v, expected %v", delays, expected)
+		}
+	})
 }
