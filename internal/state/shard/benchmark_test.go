@@ -16,6 +16,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/process"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/shard/registry"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -181,15 +182,15 @@ func TestIdleCollectionFitsMemoryBudget(t *testing.T) {
 	before := measureHeapBytes()
 	driver, _ := createIdleCollections(collectionCount, 3)
 	driver.WriteChanges(discardedKeys{})
-	if bytesPerCollection := (measureHeapBytes() - before) / collectionCount; bytesPerCollection > 500 {
-		t.Errorf("an idle collection takes %.0f bytes, expected at most 500", bytesPerCollection)
+	if bytesPerCollection := (measureHeapBytes() - before) / collectionCount; bytesPerCollection > 360 {
+		t.Errorf("an idle collection takes %.0f bytes, expected at most 360", bytesPerCollection)
 	}
 	if _, hasTail := driver.queues.FindOldestIndex(); hasTail || driver.queues.HasMerge() {
 		t.Errorf("idle collections are queued: has_tail=%v has_merge=%v", hasTail, driver.queues.HasMerge())
 	}
 	for _, c := range driver.registry.ListCollections() {
-		if slices.Max(c.Schedule.QueueKeys[:]) != 0 {
-			t.Fatalf("an idle collection has queue_keys=%v", c.Schedule.QueueKeys)
+		if schedule := c.GetSchedule(); schedule != (registry.ScheduleState{}) {
+			t.Fatalf("an idle collection has schedule=%+v", schedule)
 		}
 	}
 }

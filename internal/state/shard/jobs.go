@@ -86,7 +86,9 @@ func (m *Machine) endTask(job *jobs.Job, index int, installed []manifest.Entry, 
 	if installed == nil {
 		planner.RecordFailure(c, task, job.StartTime, now)
 	} else if task.Kind != shardproto.TaskFlushDelta {
-		c.Schedule.FailureCount = 0
+		schedule := c.GetSchedule()
+		schedule.FailureCount = 0
+		c.SetSchedule(schedule)
 	}
 	if job.Plan.Tasks.IsLastOfCollection(index) {
 		if installed == nil {
@@ -236,11 +238,15 @@ func (m *Machine) installOutput(
 	if task.IsFlush() {
 		m.registry.AdvanceCompactedOffset(c, compactedOffset, now)
 		m.uploads.RemoveFlushedUploads(c)
-		c.Schedule.IsPurgeRequested, c.Schedule.IsFlushRequested = c.Schedule.IsFlushRequested, false
 	} else if c.Derived.DeltaSize.Records < oldBacklog {
 		m.queues.ChargeIndexing(c, oldBacklog-c.Derived.DeltaSize.Records, now)
 	}
-	c.Schedule.IsIndexingRequested = c.Schedule.IsIndexingRequested && c.Derived.DeltaSize.Records >= max(1, oldBacklog)
+	schedule := c.GetSchedule()
+	if task.IsFlush() {
+		schedule.IsPurgeRequested, schedule.IsFlushRequested = schedule.IsFlushRequested, false
+	}
+	schedule.IsIndexingRequested = schedule.IsIndexingRequested && c.Derived.DeltaSize.Records >= max(1, oldBacklog)
+	c.SetSchedule(schedule)
 	m.expiries.RecordManifest(c, entries)
 	c.Stored.Version++
 	m.registry.MarkCollection(c)

@@ -19,18 +19,20 @@ const maxFlushBackoff = 2 * time.Second
 // RecordFailure counts one failure for all tasks that ran at the same time, such as those of a collection's partitions.
 func RecordFailure(c *registry.Collection, task *shardproto.Task, startTime, now statemachine.Time) {
 	const maxFailureCount = 16
-	backoff := min(MinBackoff<<c.Schedule.FailureCount, MaxBackoff)
+	schedule := c.GetSchedule()
+	backoff := min(MinBackoff<<schedule.FailureCount, MaxBackoff)
 	if task.Kind == shardproto.TaskFlushDelta {
 		c.Activity.FlushRetryTime = now + statemachine.Time(min(backoff, maxFlushBackoff))
 	}
-	if c.Schedule.FailureCount > 0 && startTime < c.Schedule.RetryTime {
+	if schedule.FailureCount > 0 && startTime < schedule.RetryTime {
 		return
 	}
 	// The duration of the attempt counts against MaxBackoff, because it may have waited for a fault that has ended.
-	c.Schedule.RetryTime = now + statemachine.Time(
+	schedule.RetryTime = now + statemachine.Time(
 		min(backoff, max(MaxBackoff/4, MaxBackoff-time.Duration(now-startTime))),
 	)
-	if c.Schedule.FailureCount++; c.Schedule.FailureCount > maxFailureCount {
-		c.Schedule.FailureCount -= 2 // isHandedOver needs the parity.
+	if schedule.FailureCount++; schedule.FailureCount > maxFailureCount {
+		schedule.FailureCount -= 2 // isHandedOver needs the parity.
 	}
+	c.SetSchedule(schedule)
 }

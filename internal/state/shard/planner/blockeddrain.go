@@ -10,12 +10,12 @@ import (
 func (p *planBuilder) planBlockedDrain() {
 	for _, id := range p.listBlocked(p.queryTime) {
 		c := p.registry.FindVisible(id)
-		if len(p.tasks) > 0 || c == nil || p.getMergeCutoffTime(c) < c.Schedule.RetryTime {
+		if len(p.tasks) > 0 || c == nil || p.getMergeCutoffTime(c) < c.GetSchedule().RetryTime {
 			continue
 		}
 		if c.Derived.DeltaSize.Records > 0 {
 			p.addDeltaMerges(c)
-		} else if c.Schedule.QueueKeys[queueFlush] != notQueued && p.queryTime >= c.Activity.FlushRetryTime {
+		} else if c.GetSchedule().QueueKeys[queueFlush] != notQueued && p.queryTime >= c.Activity.FlushRetryTime {
 			batches, _ := c.FindBatches(c.Stored.CompactedOffset)
 			task, _ := newFlush(c, shardproto.TaskFlushDelta, batches, p.getDeltaLimit())
 			if p.canIndex(c) {

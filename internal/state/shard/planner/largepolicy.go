@@ -182,7 +182,7 @@ func (p mergePolicy) getFullMergeTime(
 	oldestRows, changeTime := indexed[0].GetShare(uint64(indexed[0].RowCount)), indexed[1].WriteTime
 	switch {
 	// A requested purge ignores deadRows, which shows neither their size nor IDs that were deleted and inserted again.
-	case finalCount >= MaxFinalSegments, c.Schedule.IsPurgeRequested && newerRows > 0:
+	case finalCount >= MaxFinalSegments, c.GetSchedule().IsPurgeRequested && newerRows > 0:
 		return changeTime
 	case newerRows < oldestRows:
 		return purgeTime

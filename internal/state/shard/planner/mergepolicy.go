@@ -41,7 +41,7 @@ func newMerge(
 			ID: c.ID, Kind: kind, Hashes: run[0].Hashes,
 			Offsets: collection.OffsetRange{Start: run[0].Offsets.Start, End: run[len(run)-1].Offsets.End},
 		},
-		queue: queue, dueTime: max(dueTime, c.Schedule.RetryTime), segmentCount: len(run), firstObject: run[0].Object,
+		queue: queue, dueTime: max(dueTime, c.GetSchedule().RetryTime), segmentCount: len(run), firstObject: run[0].Object,
 	}
 	for index := range run {
 		merge.byteCount += run[index].Length
@@ -75,7 +75,7 @@ func (p mergePolicy) listMerges(c *registry.Collection, entries []manifest.Entry
 
 // getIdleTime returns when to index deltas that wait for the end of a burst.
 func getIdleTime(c *registry.Collection, delay statemachine.Time) statemachine.Time {
-	if c.Schedule.IsIndexingRequested || c.Schedule.IsPurgeRequested {
+	if schedule := c.GetSchedule(); schedule.IsIndexingRequested || schedule.IsPurgeRequested {
 		return c.Stored.LastFlushTime
 	}
 	return c.Stored.LastFlushTime + delay
@@ -83,7 +83,9 @@ func getIdleTime(c *registry.Collection, delay statemachine.Time) statemachine.T
 
 func (q *Queues) requestIndexing(id collection.ID, _ statemachine.Time) (shardproto.Empty, error) {
 	if c := q.registry.FindVisible(id); c != nil && c.Derived.DeltaSize.Records > 0 {
-		c.Schedule.IsIndexingRequested = true
+		schedule := c.GetSchedule()
+		schedule.IsIndexingRequested = true
+		c.SetSchedule(schedule)
 		q.UpdateMergeQueues(c, c.GetEntries())
 	}
 	return shardproto.Empty{}, nil
@@ -100,15 +102,17 @@ func (p mergePolicy) getThrottleTime(c *registry.Collection, deltas []manifest.E
 		return 0
 	}
 	recordCount := uint64(deltas[len(deltas)-1].Offsets.End - deltas[0].Offsets.Start)
-	return max(c.Schedule.IndexedUntil, deltas[0].WriteTime) + p.config.GetIndexingTime(recordCount)
+	return max(c.GetSchedule().IndexedUntil, deltas[0].WriteTime) + p.config.GetIndexingTime(recordCount)
 }
 
 // ChargeIndexing spends Config.CompactionRate. The time that a job itself took is credited up to one second.
 func (q *Queues) ChargeIndexing(c *registry.Collection, recordCount uint64, now statemachine.Time) {
-	c.Schedule.IndexedUntil = max(
-		c.Schedule.IndexedUntil+q.policy.config.GetIndexingTime(recordCount),
-		now-statemachine.Time(time.Second),
-	)
+	if q.policy.config.CompactionRate <= 0 {
+		return
+	}
+	schedule := c.GetSchedule()
+	schedule.IndexedUntil = max(schedule.IndexedUntil+q.policy.config.GetIndexingTime(recordCount), now-statemachine.Time(time.Second))
+	c.SetSchedule(schedule)
 }
 
 // listSmallMerges rewrites a small collection as one indexed segment when it has become idle. The

@@ -233,7 +233,7 @@ func (p *planBuilder) getMergeCutoffTime(c *registry.Collection) statemachine.Ti
 	}
 	if cutoffTime := p.getCutoffTime(c); c.Stored.LastFlushTime <= cutoffTime {
 		// A failing merge would claim the deltas, or restart the backoff, before every attempt to move them.
-		if c.Schedule.FailureCount >= 2 && c.Stored.PartitionBits > 0 &&
+		if c.GetSchedule().FailureCount >= 2 && c.Stored.PartitionBits > 0 &&
 			slices.ContainsFunc(c.GetEntries(), p.isSharedDeltaBlockingPurge) {
 			return max(-1, cutoffTime-statemachine.Time(2*policy.IdlePollDelay))
 		}
@@ -308,7 +308,7 @@ func newFlush(
 
 // canIndex is false for a failing or throttled collection, whose log and segments are moved without indexing.
 func (p *planBuilder) canIndex(c *registry.Collection) bool {
-	return c.Schedule.FailureCount == 0 && p.config.CompactionRate <= 0
+	return c.GetSchedule().FailureCount == 0 && p.config.CompactionRate <= 0
 }
 
 func (p *planBuilder) getDeltaLimit() collection.LogSize {
@@ -326,9 +326,9 @@ func (p *planBuilder) planPackFlush() {
 		age := p.now - batches[0].Time
 		isDue := p.isFlushDue(&batches[0], p.now) || isRequestedFlushDue(c, &batches[0], p.now)
 		if !isDue && (!isReclaiming || age < statemachine.Time(p.config.FlushAge/2)) {
-			return c.Schedule.IsFlushRequested // Older tails may follow.
+			return c.GetSchedule().IsFlushRequested // Older tails may follow.
 		}
-		awaitsDrain := c.Schedule.QueueKeys[queueLargeTail] != notQueued &&
+		awaitsDrain := c.GetSchedule().QueueKeys[queueLargeTail] != notQueued &&
 			age < statemachine.Time(p.config.FlushAge)+drainGracePeriod &&
 			(age < MaxIndexingDelay || !retainsFullLog(&batches[0], p.log))
 		if awaitsDrain || p.queryTime < c.Activity.FlushRetryTime {
@@ -430,7 +430,7 @@ func compareDueTimes(left, right plannedMerge) int { return cmp.Compare(left.due
 
 // addDueMerges adds the collection's due merges of one queue, and reports whether the job has room for more.
 func (p *planBuilder) addDueMerges(c *registry.Collection, queue queueID, cutoffTime statemachine.Time) bool {
-	if c.Schedule.QueueKeys[queue] > makeQueueKey(cutoffTime) {
+	if c.GetSchedule().QueueKeys[queue] > makeQueueKey(cutoffTime) {
 		return p.hasRoom()
 	}
 	entries := c.GetEntries()
@@ -460,7 +460,7 @@ func (p *planBuilder) addMerge(c *registry.Collection, merge *plannedMerge) {
 	p.segmentCount += merge.segmentCount
 	if merge.queue == queuePackMerge {
 		// Each failure shrinks the job, which isolates a collection that crashes compactors.
-		p.maxTasks = min(p.maxTasks, max(1, p.config.MaxPackCollections>>(2*c.Schedule.FailureCount)))
+		p.maxTasks = min(p.maxTasks, max(1, p.config.MaxPackCollections>>(2*c.GetSchedule().FailureCount)))
 	}
 }
 
@@ -493,12 +493,12 @@ func (p *planBuilder) planRewrites() {
 			c := p.registry.GetSlot(member)
 			// Polls repeat this scan while the copies run, so it skips busy small collections without decoding them.
 			isBusy := len(c.GetTasks()) > 0 && p.queues.policy.isSmall(c)
-			if !c.IsVisible() || p.getPackCutoffTime(c, p.queryTime) < c.Schedule.RetryTime || isBusy {
+			if !c.IsVisible() || p.getPackCutoffTime(c, p.queryTime) < c.GetSchedule().RetryTime || isBusy {
 				continue
 			}
 			p.addRewrites(c, pack.ID)
 			if !p.hasRoom() {
-				if c.Schedule.FailureCount > 0 {
+				if c.GetSchedule().FailureCount > 0 {
 					p.addLaterRewrites(c, visitedPacks)
 				}
 				return false
@@ -550,7 +550,7 @@ func (p *planBuilder) addRewrites(c *registry.Collection, pack collection.Object
 // one backoff.
 func (p *planBuilder) addRewrite(c *registry.Collection, kind shardproto.TaskKind, run []manifest.Entry) {
 	merge := newMerge(c, kind, run, queuePackMerge, 0)
-	sharesAttempt := c.Schedule.FailureCount > 0 &&
+	sharesAttempt := c.GetSchedule().FailureCount > 0 &&
 		slices.ContainsFunc(p.tasks, func(task shardproto.Task) bool { return task.ID == c.ID })
 	if sharesAttempt || p.admitToPack(merge.byteCount) {
 		p.addMerge(c, &merge)

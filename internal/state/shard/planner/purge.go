@@ -16,19 +16,20 @@ const earlyFlushDivisor = 16
 
 // needsEarlyFlush reports whether the tail of c may hold enough skipped adds and overwrites to matter for a quota.
 func needsEarlyFlush(c *registry.Collection) bool {
-	return !c.Schedule.IsFlushRequested && c.GetTailSize(c.Stored.CompactedOffset).Bytes*earlyFlushDivisor > c.Derived.SegmentBytes
+	return !c.GetSchedule().IsFlushRequested && c.GetTailSize(c.Stored.CompactedOffset).Bytes*earlyFlushDivisor > c.Derived.SegmentBytes
 }
 
 func isRequestedFlushDue(c *registry.Collection, oldest *registry.Batch, cutoffTime statemachine.Time) bool {
-	return c.Schedule.IsFlushRequested && oldest.Time <= cutoffTime
+	return c.GetSchedule().IsFlushRequested && oldest.Time <= cutoffTime
 }
 
 // listPurgeCandidates returns collections of a tenant that wait for a flush or a merge, and have no request.
 func (q *Queues) listPurgeCandidates(tenantName string, _ *statemachine.Query) (ids []collection.ID, _ error) {
 	visitCount := 0
 	for c := range q.registry.IterateTenant(tenantName) {
-		keys := &c.Schedule.QueueKeys
-		if !c.Schedule.IsPurgeRequested && keys[queueDrain]|keys[queuePackMerge]|keys[queueLargeMerge] != notQueued || needsEarlyFlush(c) {
+		schedule := c.GetSchedule()
+		keys := &schedule.QueueKeys
+		if !schedule.IsPurgeRequested && keys[queueDrain]|keys[queuePackMerge]|keys[queueLargeMerge] != notQueued || needsEarlyFlush(c) {
 			ids = append(ids, c.ID)
 		}
 		visitCount++
@@ -42,7 +43,9 @@ func (q *Queues) listPurgeCandidates(tenantName string, _ *statemachine.Query) (
 func (q *Queues) requestPurge(ids []collection.ID, _ statemachine.Time) (shardproto.Empty, error) {
 	for _, id := range ids {
 		if c := q.registry.FindVisible(id); c != nil {
-			c.Schedule.IsPurgeRequested, c.Schedule.IsFlushRequested = true, c.Schedule.IsFlushRequested || needsEarlyFlush(c)
+			schedule := c.GetSchedule()
+			schedule.IsPurgeRequested, schedule.IsFlushRequested = true, schedule.IsFlushRequested || needsEarlyFlush(c)
+			c.SetSchedule(schedule)
 			q.UpdateQueues(c, c.GetEntries())
 		}
 	}

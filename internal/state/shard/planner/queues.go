@@ -64,18 +64,26 @@ func NewQueues(config *policy.Config, collections *registry.Registry) *Queues {
 	return q
 }
 
-func (q *Queues) setQueueKey(c *registry.Collection, queue queueID, key uint64) {
-	oldKey := c.Schedule.QueueKeys[queue]
-	if key == oldKey {
-		return
+// setQueueKeys sets the keys of consecutive queues, from firstQueue on.
+func (q *Queues) setQueueKeys(c *registry.Collection, firstQueue queueID, keys ...uint64) {
+	schedule, hasChanged := c.GetSchedule(), false
+	for index, key := range keys {
+		queue := firstQueue + queueID(index)
+		oldKey := schedule.QueueKeys[queue]
+		if key == oldKey {
+			continue
+		}
+		if oldKey != notQueued {
+			q.queues[queue].Delete(queueEntry{oldKey, c.Slot})
+		}
+		if key != notQueued {
+			q.queues[queue].ReplaceOrInsert(queueEntry{key, c.Slot})
+		}
+		schedule.QueueKeys[queue], hasChanged = key, true
 	}
-	if oldKey != notQueued {
-		q.queues[queue].Delete(queueEntry{oldKey, c.Slot})
+	if hasChanged {
+		c.SetSchedule(schedule)
 	}
-	if key != notQueued {
-		q.queues[queue].ReplaceOrInsert(queueEntry{key, c.Slot})
-	}
-	c.Schedule.QueueKeys[queue] = key
 }
 
 // visitQueue calls visit for the visible collections with keys up to maxKey, in order, until it returns false.
@@ -92,7 +100,7 @@ func (q *Queues) UpdateTailQueues(c *registry.Collection) {
 	if tail, _ := c.FindBatches(c.Stored.CompactedOffset); len(tail) > 0 {
 		retentionKey = makeQueueKey(tail[0].Location.Index)
 		offset, flushCount, isExtensible := c.GetFlushProgress()
-		if flushCount == 0 && c.Schedule.IsFlushRequested {
+		if flushCount == 0 && c.GetSchedule().IsFlushRequested {
 			flushKey = makeQueueKey(statemachine.RaftIndex(0))
 		} else if flushCount == 0 {
 			flushKey = retentionKey
@@ -104,9 +112,7 @@ func (q *Queues) UpdateTailQueues(c *registry.Collection) {
 			largeTailKey = makeQueueKey(unclaimed[0].Location.Index)
 		}
 	}
-	q.setQueueKey(c, queueRetention, retentionKey)
-	q.setQueueKey(c, queueFlush, flushKey)
-	q.setQueueKey(c, queueLargeTail, largeTailKey)
+	q.setQueueKeys(c, queueRetention, retentionKey, flushKey, largeTailKey)
 }
 
 // UpdateQueues runs when a collection's entries or claims have changed.
@@ -122,16 +128,13 @@ func (q *Queues) UpdateMergeQueues(c *registry.Collection, entries []manifest.En
 			keys[merge.queue] = key
 		}
 	}
-	for queue := queueDrain; queue < queueCount; queue++ {
-		q.setQueueKey(c, queue, keys[queue])
-	}
+	q.setQueueKeys(c, queueDrain, keys[queueDrain:]...)
 }
 
 // RemoveCollection takes c out of every queue.
 func (q *Queues) RemoveCollection(c *registry.Collection) {
-	for queue := range queueCount {
-		q.setQueueKey(c, queue, notQueued)
-	}
+	var keys [queueCount]uint64
+	q.setQueueKeys(c, queueRetention, keys[:]...)
 }
 
 // VisitTails calls visit for the visible collections that have a tail, oldest first, until it returns false.

@@ -22,7 +22,7 @@ func getCutoffTime(r shardproto.Responsibility, config *policy.Config, now state
 // isHandedOver reports whether secondaries get the next attempt at a merge that keeps failing. The cause may be in
 // either compactor, so they alternate.
 func isHandedOver(c *registry.Collection) bool {
-	return c.Schedule.FailureCount >= 3 && c.Schedule.FailureCount%2 == 1
+	return c.GetSchedule().FailureCount >= 3 && c.GetSchedule().FailureCount%2 == 1
 }
 
 // getHandoverCutoffTime is getCutoffTime for such an attempt: a primary waits until every secondary has polled.

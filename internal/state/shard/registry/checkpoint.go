@@ -43,8 +43,8 @@ type changeSet struct {
 }
 
 func (r *Registry) MarkCollection(c *Collection) {
-	if !c.isDirty {
-		c.isDirty = true
+	if !c.Derived.isDirty {
+		c.Derived.isDirty = true
 		r.changes.collections = append(r.changes.collections, c.Slot)
 	}
 }
@@ -106,8 +106,8 @@ func (r *Registry) writeCollections(writer statemachine.ChangeWriter, changes *c
 	}
 	var key, value []byte
 	for _, index := range changes.collections {
-		if c := r.collections.getSlot(index); c.isDirty {
-			c.isDirty = false
+		if c := r.collections.getSlot(index); c.Derived.isDirty {
+			c.Derived.isDirty = false
 			key, value = append(append(key[:0], checkpoint.KeyCollection), c.ID[:]...), c.appendStored(value[:0])
 			writer.SetKey(key, value)
 		}

@@ -49,13 +49,12 @@ type Collection struct {
 	table    *collectionTable // nil in a free slot
 	Activity *Activity        // nil while idle
 
-	ID       collection.ID
-	Stored   StoredState
-	Derived  DerivedState
-	Schedule ScheduleState
+	ID      collection.ID
+	Stored  StoredState
+	Derived DerivedState
 
 	Slot, previousSlot, nextSlot Slot
-	isDirty                      bool
+	scheduleIndex                scheduleIndex
 }
 
 // StoredState is the part of a collection that its checkpoint key determines. It is equal on all replicas, and a
@@ -85,23 +84,9 @@ type DerivedState struct {
 	trimmedFingerprint   uint32
 	HasOversizedMetadata bool
 	hasFeedTombstones    bool
+	// isDirty says that the checkpoint key is stale. It uses the padding of this struct.
+	isDirty bool
 }
-
-// ScheduleState decides only when the planner proposes a job. It is not stored and differs between replicas, so no
-// result of Apply may depend on it.
-type ScheduleState struct {
-	QueueKeys [queueKeyCount]uint64
-	RetryTime statemachine.Time
-	// IndexedUntil is the time up to which Config.CompactionRate has been spent.
-	IndexedUntil                          statemachine.Time
-	FailureCount                          uint8
-	IsIndexingRequested, IsPurgeRequested bool
-	// IsFlushRequested makes the tail due at once, and becomes IsPurgeRequested with its flush.
-	IsFlushRequested bool
-}
-
-// queueKeyCount is the number of the planner's queues.
-const queueKeyCount = 6
 
 // IsVisible says that jobs see the collection, as they do a hidden one. It is false from the permanent deletion of the
 // collection or of its database. It reads the database, which costs three cache misses, only while one is
@@ -148,6 +133,7 @@ type collectionTable struct {
 	byID      slab.Index[collection.ID, Slot]
 	byHash    hashIndex
 	active    activeIndex
+	schedules scheduleTable
 	ordered   *btree.BTreeG[collection.ID]
 	entries   slab.Store
 	databases *slab.Table[collection.DatabaseID, Database]
@@ -235,6 +221,7 @@ func (t *collectionTable) removeCollection(c *Collection) {
 	t.byHash.removeCollection(c)
 	t.active.removeCollection(c.ID)
 	t.ordered.Delete(c.ID)
+	c.SetSchedule(ScheduleState{})
 	t.freeSlots = append(t.freeSlots, c.Slot)
 	*c = Collection{}
 }

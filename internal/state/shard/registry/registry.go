@@ -281,7 +281,7 @@ func (r *Registry) describeCollections(
 				Exists: true, Space: c.Stored.Space, Dimension: int(c.Stored.Dimension), Version: c.Stored.Version,
 				HeadOffset: c.Stored.HeadOffset, CompactedOffset: c.Stored.CompactedOffset, BacklogRecords: c.GetBacklog().Records,
 				StoredBytes:        c.getCountedBytes() + c.GetTailSize(c.Stored.CompactedOffset).Bytes,
-				CanRequestIndexing: c.Derived.DeltaSize.Records > 0 && !c.Schedule.IsIndexingRequested,
+				CanRequestIndexing: c.Derived.DeltaSize.Records > 0 && !c.GetSchedule().IsIndexingRequested,
 			}
 		}
 	}
