@@ -1,13 +1,18 @@
 package raftstore
 
 import (
+	"bufio"
+	"cmp"
 	"errors"
+	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 
 	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -69,5 +74,44 @@ func (c *CheckpointStore) verifyTable(path string) error {
 	if err != nil {
 		return errors.Join(err, readable.Close())
 	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	return errors.Join(verifyBlocks(reader, file), reader.Close())
+}
+
+// verificationReadBytes is the size of the reads of verifyBlocks.
+const verificationReadBytes = 64 << 10
+
+// verifyBlocks checks the blocks that sstable.Reader.ValidateBlockChecksums does. That method allocates and decompresses
+// each, so the scrubs of an idle node would fill its heap with garbage.
+func verifyBlocks(table *sstable.Reader, file io.ReaderAt) error {
+	layout, err := table.Layout()
+	if err != nil {
+		return err
+	}
+	handles := slices.Grow(append(layout.Index, layout.TopIndex, layout.RangeDel, layout.RangeKey,
+		layout.Properties, layout.MetaIndex, layout.BlobReferenceIndex), len(layout.Data)+len(layout.Filter))
+	for _, data := range layout.Data {
+		handles = append(handles, data.Handle)
+	}
+	for _, filter := range layout.Filter {
+		handles = append(handles, filter.Handle)
+	}
+	slices.SortFunc(handles, func(left, right block.Handle) int { return cmp.Compare(left.Offset, right.Offset) })
+	reader := bufio.NewReaderSize(io.NewSectionReader(file, 0, math.MaxInt64), verificationReadBytes)
+	var data []byte
+	var position uint64
+	for _, handle := range slices.Compact(slices.DeleteFunc(handles, func(handle block.Handle) bool { return handle.Length == 0 })) {
+		size := int(handle.Length) + block.TrailerLen
+		data = slices.Grow(data[:0], size)[:size]
+		if _, err = reader.Discard(int(handle.Offset - position)); err == nil {
+			_, err = io.ReadFull(reader, data)
+		}
+		if err == nil {
+			err = block.ValidateChecksum(table.BlockReader().ChecksumType(), data, handle)
+		}
+		if err != nil {
+			return err
+		}
+		position = handle.Offset + uint64(size)
+	}
+	return nil
 }

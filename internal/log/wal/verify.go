@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,6 +16,17 @@ const (
 	// evictionBytes is the largest folio of the page cache, which evicts only whole folios.
 	evictionBytes = 2 << 20
 )
+
+// verificationBuffers are reused, so that the scrubs of an idle node leave no garbage.
+type verificationBuffers struct {
+	reader    *bufio.Reader
+	data      []byte
+	locations []Location
+}
+
+var verificationBufferPool = sync.Pool{New: func() any {
+	return &verificationBuffers{reader: bufio.NewReaderSize(nil, verificationReadBytes)}
+}}
 
 // evictingReader reads a file from the disk. It evicts only the part that it is about to read back, because flushes read the
 // rest long before a paced verification does, and a write to an evicted page of a recycled file may have to read it first.
@@ -43,9 +55,14 @@ func (l *Log) VerifyFile(number FileNumber, pace func(sizeBytes int) bool) error
 	l.mutex.Lock()
 	end := f.usedBytes
 	l.mutex.Unlock()
-	reader := bufio.NewReaderSize(io.LimitReader(&evictingReader{file: f.handle}, int64(end)), min(end, verificationReadBytes))
-	var data []byte
-	var locations []Location
+	buffers := verificationBufferPool.Get().(*verificationBuffers)
+	reader, data, locations := buffers.reader, buffers.data, buffers.locations
+	reader.Reset(io.LimitReader(&evictingReader{file: f.handle}, int64(end)))
+	defer func() {
+		reader.Reset(nil)
+		buffers.data, buffers.locations = data, locations
+		verificationBufferPool.Put(buffers)
+	}()
 	for offset := 0; offset < end; offset += len(data) {
 		prefix, err := reader.Peek(batchHeaderBytes)
 		header, isValid := decodeBatchHeader(prefix, offset, f.salt)
