@@ -78,6 +78,7 @@ func newRoleCommand(role, summary string, heapGrowthPercent int, start func(cont
 		signal.Ignore(syscall.SIGHUP)
 		panics.SetLogger(p.logger)
 		process.ConfigureRuntime(heapGrowthPercent, p.processorCount)
+		go process.ReleaseIdleHeap(command.Context())
 		return p.runRole(command.Context(), start)
 	}
 	return command

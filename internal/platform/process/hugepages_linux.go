@@ -38,3 +38,12 @@ func canMapBytes(sizeBytes int64) bool {
 	mapping, err := unix.Mmap(-1, 0, int(sizeBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	return err == nil && unix.Munmap(mapping) == nil
 }
+
+// allowHugePages decides whether page faults and khugepaged create huge pages in this process. Existing ones stay.
+func allowHugePages(isAllowed bool) {
+	isDisabled := uintptr(1)
+	if isAllowed {
+		isDisabled = 0
+	}
+	_ = unix.Prctl(unix.PR_SET_THP_DISABLE, isDisabled, 0, 0, 0) // A refusal costs only memory.
+}

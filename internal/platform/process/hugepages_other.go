@@ -3,3 +3,5 @@
 package process
 
 func adviseHugePages(int64) {}
+
+func allowHugePages(bool) {}
