@@ -54,6 +54,7 @@ type cluster struct {
 	transport *http.Transport
 	// deletionSignal, if not nil, is closed when the history clients send their next deletion.
 	deletionSignal atomic.Pointer[chan struct{}]
+	log            *logclient.Client
 	shards         *shardclient.Client
 	membership     *membership.Client
 
@@ -116,7 +117,7 @@ func runCluster(t *testing.T, random *rand.Rand, totals *counters, run func(*clu
 			t.Fatal(err)
 		}
 		defer client.Close()
-		c.shards, c.membership = shardclient.NewClient(client), membership.NewClient(client)
+		c.log, c.shards, c.membership = client, shardclient.NewClient(client), membership.NewClient(client)
 		run(c)
 	})
 }
