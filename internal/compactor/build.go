@@ -142,6 +142,7 @@ func (p *segmentPlan) writeSegment(ctx context.Context, fetcher table.Fetcher, c
 			Segments: segments, EarlierBatches: p.earlierBatches, Batches: input.Batches, IndexedBatches: p.indexedBatches,
 			BatchOffset: input.Manifest.CompactedOffset, StartOffset: startOffset, Cache: caches.lookups, InputCache: caches.inputs, Trials: caches.trials,
 			ClusterVersion: p.job.ClusterVersion, ChecksumSalt: p.computeChecksumSalt(), RetainedOffset: input.RetainedOffset,
+			IndexesText: input.IndexesText,
 		}, output)
 	case shardproto.TaskConcatenate:
 		entry, err = concatenateDeltas(ctx, fetcher, replaced, p.hashes, output)

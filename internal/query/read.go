@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/table"
@@ -68,6 +69,10 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 		AdmitResult: metered.admitResult, WorkerSlots: e.searchWorkerSlots,
 	}
 	answered.Output, err = op.ReadTables(ctx, &metered.input)
+	readsText := op.Terms != nil || op.CountedTerms != nil || selector.Filter != nil && selector.Filter.NeedsDocument()
+	if readsText && slices.ContainsFunc(tables, (*table.Table).NeedsTextIndex) {
+		views[0].RequestTextIndex()
+	}
 	if bypass.IsBypassing() {
 		views[0].FreeCacheSpace()
 	}

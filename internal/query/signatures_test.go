@@ -5,19 +5,66 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/text"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/query/plan"
+	"github.com/nerola/logvec/internal/query/view"
 )
 
-// The documents exceed 2 MiB, so their segment stores signatures and an inverted index.
+// createLargeTextModel flushes over 2 MiB of documents into one segment.
+func createLargeTextModel(cluster *testCluster) *recordModel {
+	model := &recordModel{modelCollection: cluster.createCollection("tenant", 4), records: map[string]*modelRecord{}, padding: strings.Repeat(" ", 500)}
+	model.writeRecords(record.OperationUpsert, formatIDs(0, 4500))
+	cluster.truncateLog()
+	return model
+}
+
+func TestTextIndexIsStoredOnlyAfterAReadHasNeededIt(t *testing.T) {
+	options := clusterOptions{diskCacheBytes: 1 << 30}
+	options.shard.LargeBytes = 4 << 10
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		selectText := func(text string) Selector {
+			return Selector{Filter: filter.AppendFilter(nil, filter.NewDocumentContains([]byte(text)))}
+		}
+		countRows := plan.CountRows
+		search := plan.Plan{Rank: plan.Rank{Terms: &text.Query{Terms: []text.WeightedTerm{{Term: 1, Weight: 1}}}}, Limit: 1}
+		for _, needingPlan := range []plan.Plan{countRows(selectText("word7")), search} {
+			model := createLargeTextModel(cluster)
+			readManifestAfter := func(reads ...plan.Plan) *collection.Manifest {
+				for _, read := range reads {
+					_, err := cluster.nodes[0].serveRead(t.Context(), &operation{Plan: read, key: view.Key{Collection: model.reference}})
+					requireNoError(t, err)
+				}
+				time.Sleep(5 * time.Second)
+				return cluster.getManifest(model.modelCollection)
+			}
+			fewRows := selectText("word7")
+			fewRows.IDs = [][]byte{[]byte(formatIDs(0, 1)[0])}
+			before := readManifestAfter(countRows(Selector{}), countRows(fewRows), countRows(selectText("d7")))
+			if len(before.Segments) != 1 || before.Segments[0].IsTextIndexed {
+				t.Fatalf("segments=%+v, expected one without a text index", before.Segments)
+			}
+			after := readManifestAfter(needingPlan)
+			if len(after.Segments) != 1 || !after.Segments[0].IsTextIndexed || after.Segments[0].Length < before.Segments[0].Length+collection.MinTextIndexBytes/4 {
+				t.Fatalf("segments=%+v, expected %+v with a text index", after.Segments, before.Segments)
+			}
+			if repeated := readManifestAfter(needingPlan, needingPlan); repeated.Version != after.Version {
+				t.Fatalf("segments=%+v were rewritten again", repeated.Segments)
+			}
+		}
+	})
+}
+
+// The first filters scan the documents, and the later ones read stored signatures and a stored inverted index.
 func TestStoredTextSectionsMatchModel(t *testing.T) {
 	options := clusterOptions{diskCacheBytes: 1 << 30}
 	options.shard.LargeBytes = 4 << 10
 	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
-		model := &recordModel{modelCollection: cluster.createCollection("tenant", 4), records: map[string]*modelRecord{}, padding: strings.Repeat(" ", 500)}
-		model.writeRecords(record.OperationUpsert, formatIDs(0, 4500))
-		cluster.truncateLog()
+		model := createLargeTextModel(cluster)
 		model.writeRecords(record.OperationUpsert, model.sampleIDs(100, 4500))
 		model.writeRecords(record.OperationDelete, model.sampleIDs(100, 4500))
 		var createFilter func(depth int) *filter.Filter
@@ -36,7 +83,16 @@ func TestStoredTextSectionsMatchModel(t *testing.T) {
 				return filter.NewDocumentContains([]byte(phrase[model.random.IntN(4):]))
 			}
 		}
-		for index := range 40 {
+		for index := range 52 {
+			if index == 12 {
+				time.Sleep(5 * time.Second)
+				if segments := cluster.getManifest(model.modelCollection).Segments; !segments[0].IsTextIndexed {
+					t.Fatalf("segments=%+v, expected a text index in the first", segments)
+				}
+				cluster.restartNodes()
+				model.writeRecords(record.OperationUpsert, model.sampleIDs(100, 4500))
+				model.writeRecords(record.OperationDelete, model.sampleIDs(100, 4500))
+			}
 			where := createFilter(index % 3)
 			expected := model.findRecords(func(r *modelRecord) bool { return where.MatchRecord(nil, []byte(r.document)) })
 			var result Result

@@ -12,14 +12,37 @@ One layout serves memtables and segments, documents and sparse vectors: immutabl
 - **Scores are exact.** Terms are added by descending weight. Once the remaining ones cannot take a new row into the result, only earlier candidates are read (MaxScore).
 - **Small parts are indexed by their first search.** For a merged segment of 2 million rows that would stall searches for about 10 s, so segments store the index from 2 MiB of documents.
 
-Compactors do not know which collections are searched by text, so all of them pay. Writing 100,000 rows of 384 dimensions and 305 bytes of English, in µs of CPU per row, alternately on reserved cores of a busy machine:
+At first, every collection paid for the index. Writing 100,000 rows of 384 dimensions and 305 bytes of English, in µs of CPU per row, alternately on reserved cores of a busy machine:
 
 | | Without the sections | With index and signatures |
 |---|---|---|
 | uax29 for all text; a Go map | 5.3, 3.5, 4.3 | 13.5, 15.1, 14.9 |
 | Split at spaces first; open addressing, probed in batches | 6.1, 5.8, 4.3 | 11.5, 10.1, 11.7 |
 
-The two changes were not timed apart. The index takes about 150 bytes per row and the signatures 95, which adds 11% to such a segment. A replicated flag that the first `$bm25` sets would save both for other collections. It is not built.
+The two changes were not timed apart. The index takes about 150 bytes per row and the signatures 95, which adds 11% to such a segment.
+
+## Only for collections that use it
+
+The main job never searches text, and a full-size run filled the disks of the pool. `BenchmarkTextIndexCost`, three runs on one core of a busy machine, in µs per row:
+
+| Rows | Flush without; with the index | Merge | Bytes per row |
+|---|---|---|---|
+| 1,000, which never had one | 1.4, 1.6, 1.8; 1.1, 1.5, 1.5 | 1.8, 1.8, 1.5; 1.2, 1.3, 1.3 | 1,981 |
+| 20,000 | 8.7, 9.3, 7.7; 13.2, 16.0, 11.4 | 8.0, 8.5, 12.4; 11.0, 13.4, 22.8 | 2,611; 2,869 |
+| 250,000 | 7.3, 10.1, 10.0; 13.5, 15.0, 14.4 | 8.9, 8.8, 8.8; 12.9, 13.1, 13.5 | 2,613; 2,861 |
+
+So the index was a third of the CPU of large flushes and merges, and 9% of their bytes. Caches fill whole segments, so it was also 9% of the fills and of the disk.
+The guess that it explained most of a row's 2.8 KB was wrong: the vector index and the covering index take twice as much.
+
+| Option | Assessment |
+|---|---|
+| Never store it, and build it on query nodes | Not built. 250 bytes of memory per row, and 10 s of CPU after each merge of 2 million rows and after each failover |
+| Store it, but do not fill caches with it | Not built. It saves no CPU of compactors and no stored byte |
+| A setting of the collection | Not built. Chroma's clients enable the full-text index by default, so it would be on everywhere, or off where it is needed |
+| **A replicated flag, which the first read that misses the index sets** | Unused, it costs one bit. The first use rewrites the collection, while query nodes answer from an index in memory |
+
+The flag of a manifest entry says that it was written after the request, and not that it has an index. So the planner also rewrites the segments of earlier releases, and never one twice.
+A document filter beside a selective condition, such as one user, reads few documents and requests nothing. H1's script still gives 1.2 and 2.1 ms, because the rewrite ends during its first round.
 
 ## Document signatures
 

@@ -44,6 +44,8 @@ type Contents struct {
 	GetWriteOffset func(row uint32) collection.Offset
 	// IsPartition is set for the rows of a partitioned collection.
 	IsPartition bool
+	// IndexesText adds the text index: the inverted index and the signatures of the documents. It needs version.TextSections.
+	IndexesText bool
 	// Trials may be nil.
 	Trials *index.TrialHistory
 }
@@ -113,7 +115,7 @@ func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (co
 	w.output.writeBytes(appendDirectory(directoryBuffer[:0], d, w.output.format))
 	return w.output.finishSegment(collection.Segment{
 		Kind: collection.SegmentIndexed, Offsets: d.offsets, RowCount: uint32(d.rowCount), TombstoneCount: uint32(d.tombstoneCount),
-		HasOversizedMetadata: w.maxMetadataBytes > record.MaxMetadataBytes, FirstExpiry: w.firstExpiry,
+		HasOversizedMetadata: w.maxMetadataBytes > record.MaxMetadataBytes, FirstExpiry: w.firstExpiry, IsTextIndexed: contents.IndexesText,
 		FeedTombstoneBytes: w.measureFeedTombstones(),
 		OverwriteCount:     uint32(sort.Search(d.rowCount, func(row int) bool { return contents.Rows.GetInsertionOffset(uint32(row)) >= d.offsets.Start })),
 	})

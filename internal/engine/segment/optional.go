@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nerola/logvec/internal/engine/index"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/version"
 )
 
@@ -16,10 +17,6 @@ const (
 	sectionOverflowPostings   sectionType = 14
 	sectionDocumentSignatures sectionType = 16
 )
-
-// minTextSectionBytes is the size of a column below which a query node scans it in 2 ms, and indexes it in 30 ms. Most
-// flushes and small merges stay below it.
-const minTextSectionBytes = 2 << 20
 
 // optionalSection is a typed section that is loaded by its first use.
 type optionalSection struct {
@@ -45,21 +42,30 @@ func (w *indexedWriter) writeOptionalSection(kind sectionType, writeContent func
 	w.directory.addOptionalSection(kind, extent{position, w.output.bodySize - position}, parameters)
 }
 
+// needsStoredIndex reports whether column is too large to index at its first search.
+func (d *directory) needsStoredIndex(column Column) bool {
+	if d.rowCount < index.MinIndexedRowCount { // A smaller segment is downloaded whole, and copied into a memtable.
+		return d.columns[column].values.length >= maxSmallSize
+	}
+	return d.columns[column].values.length >= collection.MinTextIndexBytes
+}
+
+// LacksTextIndex reports whether the documents are large enough for a text index, and the segment has none.
+func (s *Indexed) LacksTextIndex() bool {
+	return !s.HasSignatures() && s.directory.needsStoredIndex(ColumnDocument)
+}
+
 // writeTextSections follows writePostings.
 func (w *indexedWriter) writeTextSections(ctx context.Context) error {
 	if w.contents.ClusterVersion < version.TextSections {
 		return nil
 	}
-	columns, minBytes := &w.directory.columns, minTextSectionBytes
-	if w.directory.rowCount < index.MinIndexedRowCount { // A smaller segment is downloaded whole, and copied into a memtable.
-		minBytes = maxSmallSize
-	}
-	if columns[ColumnDocument].values.length >= minBytes {
+	if w.contents.IndexesText && w.directory.needsStoredIndex(ColumnDocument) {
 		w.writeOptionalSection(sectionTextPostings, func() []byte { return w.writeTermBlocks(ctx, "") })
 		w.writeOptionalSection(sectionDocumentSignatures, func() []byte { return w.writeSignatures(ctx) })
 	}
 	for _, key := range w.sparseKeys {
-		if columns[ColumnMetadata].values.length >= minBytes {
+		if w.directory.needsStoredIndex(ColumnMetadata) {
 			w.writeOptionalSection(sectionSparsePostings, func() []byte { return w.writeTermBlocks(ctx, key) })
 		}
 	}

@@ -89,7 +89,7 @@ func writeSegmentAtVersion(t testing.TB, records recordList, active version.Vers
 	t.Helper()
 	var output bytes.Buffer
 	entry, err := WriteIndexed(t.Context(), &output, &Contents{
-		ClusterVersion: active, ChecksumSalt: 0x9e3779b9,
+		ClusterVersion: active, ChecksumSalt: 0x9e3779b9, IndexesText: active >= version.TextSections,
 		Space: collection.SpaceCosine, Dimension: 2, Offsets: testOffsets, Rows: records, Tombstones: testTombstones,
 	})
 	requireNoError(t, err)

@@ -71,10 +71,11 @@ func (s *Indexed) findSignatures() int {
 	return slices.IndexFunc(s.directory.optionalSections, func(section *optionalSection) bool { return section.kind == sectionDocumentSignatures })
 }
 
-// CanExcludeRows reports whether ExcludeRowsWithout may be called for literal.
-func (s *Indexed) CanExcludeRows(literal []byte) bool {
-	return len(literal) >= gramBytes && s.findSignatures() >= 0
-}
+// HasGram reports whether ExcludeRowsWithout can use literal.
+func HasGram(literal []byte) bool { return len(literal) >= gramBytes }
+
+// HasSignatures reports whether ExcludeRowsWithout may be called.
+func (s *Indexed) HasSignatures() bool { return s.findSignatures() >= 0 }
 
 // HasLoadedSignatures reports whether ExcludeRowsWithout would fetch nothing.
 func (s *Indexed) HasLoadedSignatures() bool {

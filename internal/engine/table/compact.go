@@ -24,8 +24,9 @@ type Compaction struct {
 	Config Config
 	// ClusterVersion is that of the collection's shard, and selects the format of the output.
 	ClusterVersion clusterversion.Version
-	// ChecksumSalt is that of segment.Contents.
+	// ChecksumSalt and IndexesText are those of segment.Contents.
 	ChecksumSalt uint32
+	IndexesText  bool
 	// Segments are the manifest's entries from the oldest through the last input. Those that end at or
 	// before StartOffset only resolve later operations, and the others are the inputs.
 	Segments []collection.Segment
@@ -104,7 +105,7 @@ func Compact(ctx context.Context, compaction *Compaction, output io.Writer) (_ c
 		Space: config.Space, Dimension: v.dimension, Offsets: collection.OffsetRange{Start: startOffset, End: v.offset},
 		IsPartition: config.Hashes.Bits > 0, Trials: compaction.Trials,
 		Rows: rows, GetMetadata: rows.getMetadata,
-		ClusterVersion: compaction.ClusterVersion, ChecksumSalt: compaction.ChecksumSalt,
+		ClusterVersion: compaction.ClusterVersion, ChecksumSalt: compaction.ChecksumSalt, IndexesText: compaction.IndexesText,
 		Tombstones: tombstoneIDs, GetWriteOffset: rows.getWriteOffset,
 	})
 	entry.Hashes = config.Hashes

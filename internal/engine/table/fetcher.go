@@ -93,6 +93,8 @@ type openSegment struct {
 	keyColumns  atomic.Pointer[segmentKeyColumns]
 	filterCount atomic.Int32
 	termIndexes termIndexCache
+	// needsTextIndex is set once a read has scanned or indexed the documents, because the segment lacks a text index.
+	needsTextIndex atomic.Bool
 }
 
 func (s *openSegment) holdsEntry(entry *collection.Segment) bool {

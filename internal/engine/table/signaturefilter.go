@@ -6,27 +6,34 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/engine/segment"
 )
 
 // shouldUseSignatures reports whether signatures cost less than a scan of selectedCount documents. Their first use fetches a
-// third of the size of all documents.
+// third of the size of all documents. It records the need for signatures that the segment lacks.
 func (p *part) shouldUseSignatures(selectedCount int, node *filter.Filter) bool {
 	const minSelectedCount = 256
-	return selectedCount >= minSelectedCount && p.canUseSignatures(node) &&
-		(selectedCount*columnFetchRatio > p.rowCount || p.segment.HasLoadedSignatures())
+	if p.segment == nil || selectedCount < minSelectedCount || !canUseSignatures(node) {
+		return false
+	}
+	if selectedCount*columnFetchRatio <= p.rowCount {
+		return p.segment.HasLoadedSignatures()
+	}
+	p.segment.recordTextSearch()
+	return p.segment.HasSignatures()
 }
 
-// canUseSignatures reports whether applySignatures can exclude a row of the part.
-func (p *part) canUseSignatures(node *filter.Filter) bool {
+// canUseSignatures reports whether applySignatures can exclude a row.
+func canUseSignatures(node *filter.Filter) bool {
 	switch {
-	case p.segment == nil || !node.NeedsDocument():
+	case !node.NeedsDocument():
 		return false
 	case node.Kind == filter.KindAnd:
-		return slices.ContainsFunc(node.Children, p.canUseSignatures)
+		return slices.ContainsFunc(node.Children, canUseSignatures)
 	case node.Kind == filter.KindOr:
-		return !slices.ContainsFunc(node.Children, func(child *filter.Filter) bool { return !p.canUseSignatures(child) })
+		return !slices.ContainsFunc(node.Children, func(child *filter.Filter) bool { return !canUseSignatures(child) })
 	default:
-		return slices.ContainsFunc(node.GetRequiredLiterals(), p.segment.CanExcludeRows)
+		return slices.ContainsFunc(node.GetRequiredLiterals(), segment.HasGram)
 	}
 }
 
@@ -41,7 +48,7 @@ func (p *part) applySignatures(ctx context.Context, s *scratch, bitmap []uint64,
 		}
 	}
 	for _, literal := range node.GetRequiredLiterals() {
-		if !p.segment.CanExcludeRows(literal) {
+		if !segment.HasGram(literal) {
 			continue
 		}
 		if err := p.segment.ExcludeRowsWithout(ctx, bitmap, literal); err != nil {
@@ -52,7 +59,7 @@ func (p *part) applySignatures(ctx context.Context, s *scratch, bitmap []uint64,
 }
 
 func (p *part) applySignaturesToDisjunction(ctx context.Context, s *scratch, bitmap []uint64, node *filter.Filter) error {
-	if !p.canUseSignatures(node) {
+	if !canUseSignatures(node) {
 		return nil
 	}
 	defer s.freeAllocations(s.markAllocations())

@@ -98,6 +98,9 @@ func (p *part) getTermBlocks(ctx context.Context, reader *rowReader, sparseKey s
 		return nil, ctx.Err()
 	}
 	if p.segment != nil {
+		if sparseKey == "" {
+			p.segment.recordTextSearch()
+		}
 		if blocks, err := p.segment.FetchTermBlocks(ctx, sparseKey); err != nil {
 			return nil, err
 		} else if blocks != nil {

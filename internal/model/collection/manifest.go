@@ -75,14 +75,21 @@ type Segment struct {
 	Kind        SegmentKind
 	// HasOversizedMetadata is set if a row of an indexed segment exceeds record.MaxMetadataBytes.
 	HasOversizedMetadata bool
+	// IsTextIndexed is set if the segment was written after its collection had requested a text index. It then has one,
+	// unless its documents are below MinTextIndexBytes. It needs version.TextSections.
+	IsTextIndexed bool
 }
+
+// MinTextIndexBytes is the size of a column below which a segment stores no index of it. A query node scans that
+// size in 2 ms, and indexes it in 30 ms.
+const MinTextIndexBytes = 2 << 20
 
 // HasFeedTombstones reports whether the segment has tombstones that shadow nothing, and so serve only a change feed.
 // That needs version.ChangeFeed.
 func (s *Segment) HasFeedTombstones() bool { return s.Offsets.Start == 0 && s.TombstoneCount > 0 }
 
 // These are stored in the byte of the SegmentKind. With expiryFlag, the uint32 FirstExpiry follows the checksum.
-const oversizedMetadataFlag, expiryFlag = 0x80, 0x40
+const oversizedMetadataFlag, expiryFlag, textIndexedFlag = 0x80, 0x40, 0x20
 
 // Manifest lists the segments of one version of a collection.
 //
@@ -117,6 +124,9 @@ func AppendSegment(destination []byte, segment *Segment) []byte {
 	if segment.FirstExpiry != 0 {
 		kindAndFlag |= expiryFlag
 	}
+	if segment.IsTextIndexed {
+		kindAndFlag |= textIndexedFlag
+	}
 	destination = append(destination, kindAndFlag, segment.Hashes.Bits)
 	for _, value := range [...]uint64{
 		uint64(segment.Hashes.Prefix),
@@ -140,8 +150,9 @@ func AppendSegment(destination []byte, segment *Segment) []byte {
 func ReadSegment(reader *wire.Reader) Segment {
 	kindAndFlag := reader.ReadUint8()
 	segment := Segment{
-		Kind:                 SegmentKind(kindAndFlag &^ (oversizedMetadataFlag | expiryFlag)),
+		Kind:                 SegmentKind(kindAndFlag &^ (oversizedMetadataFlag | expiryFlag | textIndexedFlag)),
 		HasOversizedMetadata: kindAndFlag&oversizedMetadataFlag != 0,
+		IsTextIndexed:        kindAndFlag&textIndexedFlag != 0,
 		Hashes:               HashRange{Bits: reader.ReadUint8(), Prefix: uint32(reader.ReadUvarint())},
 		Object: ObjectID{
 			Epoch: FencingEpoch(reader.ReadUvarint()), Shard: uint32(reader.ReadUvarint()), Sequence: uint32(reader.ReadUvarint()),

@@ -42,7 +42,8 @@ const (
 	// Expiry adds a wall clock to each data shard, record batches of format 3, and the expiry times of collections and
 	// of manifest entries.
 	Expiry
-	// TextSections makes compactors store inverted indexes of documents and sparse vectors, document signatures, and overflow postings.
+	// TextSections makes compactors store inverted indexes of sparse vectors and overflow postings. It adds the request after
+	// which they also store a collection's text index.
 	TextSections
 	// QuotaCopies stores each tenant's max_collections in its catalog too.
 	QuotaCopies

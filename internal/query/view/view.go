@@ -85,6 +85,8 @@ type View struct {
 	isSplitting, isRetired atomic.Bool
 	// isRoundPending is the statemachine.Address.IsRoundPending of the running barrier.
 	isRoundPending atomic.Bool
+	// isTextIndexRequested is set while RequestTextIndex runs, and after its success.
+	isTextIndexRequested atomic.Bool
 	// requiredOffset is the highest offset at which a coordinator has asked a partition to answer.
 	requiredOffset atomic.Uint64
 	// excerptCount counts the calls of RecordExcerptSearch.

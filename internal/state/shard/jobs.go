@@ -266,6 +266,9 @@ func (m *Machine) getJob(epoch collection.FencingEpoch, query *statemachine.Quer
 		if reply.Collections = wire.AppendBool(reply.Collections, canRun); !canRun {
 			continue
 		}
+		if c.Stored.IndexesText {
+			reply.TextIndexedTasks = append(reply.TextIndexedTasks, index)
+		}
 		described := *c
 		if task.Kind == shardproto.TaskFlushDelta {
 			described.Stored.Entries = slab.Handle{}

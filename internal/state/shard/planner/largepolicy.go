@@ -109,7 +109,7 @@ func (p mergePolicy) appendIndexedMerges(
 		for start > 0 && !c.IsClaimed(&indexed[start-1]) && !p.isFinal(&indexed[start-1]) {
 			start--
 		}
-		if run := p.selectSharedRun(indexed[start:end]); len(run) > 0 {
+		if run := p.selectRun(indexed[start:end], isShared); len(run) > 0 {
 			merges = append(merges, newMerge(c, shardproto.TaskMerge, run, queueLargeMerge, run[len(run)-1].WriteTime))
 		} else if run := p.selectTier(indexed[start:end]); len(run) > 0 {
 			dueTime := run[len(run)-1].WriteTime
@@ -136,10 +136,13 @@ func (p mergePolicy) isLoadMergeDue(run []manifest.Entry) bool {
 	return (run[0].Offsets.Start+phase)/interval != (run[len(run)-1].Offsets.End+phase)/interval
 }
 
-// selectSharedRun returns the oldest entries that a split has left shared with other partitions. The run ends
+// isShared reports whether a split has left entry shared with other partitions.
+func isShared(entry manifest.Entry) bool { return entry.SharedBits > 0 }
+
+// selectRun returns the oldest entries that need a rewrite, and those between them. The run ends
 // once its segments reach a partition's limit, which bounds the disk space that its merge needs.
-func (p mergePolicy) selectSharedRun(entries []manifest.Entry) []manifest.Entry {
-	start := slices.IndexFunc(entries, func(entry manifest.Entry) bool { return entry.SharedBits > 0 })
+func (p mergePolicy) selectRun(entries []manifest.Entry, needsRewrite func(manifest.Entry) bool) []manifest.Entry {
+	start := slices.IndexFunc(entries, needsRewrite)
 	if start < 0 {
 		return nil
 	}
@@ -151,7 +154,7 @@ func (p mergePolicy) selectSharedRun(entries []manifest.Entry) []manifest.Entry 
 		total = total.AddSize(
 			collection.LogSize{Records: uint64(entries[index].RowCount), Bytes: entries[index].Length},
 		)
-		if entries[index].SharedBits > 0 {
+		if needsRewrite(entries[index]) {
 			end = index + 1
 		}
 	}

@@ -69,6 +69,7 @@ func (p mergePolicy) listMerges(c *registry.Collection, entries []manifest.Entry
 		indexed, deltas := manifest.SplitByKind(partition)
 		merges = p.appendDeltaMerges(merges, c, deltas)
 		merges = p.appendIndexedMerges(merges, c, indexed, isLoading)
+		merges = p.appendTextIndexMerge(merges, c, indexed)
 	}
 	return merges
 }

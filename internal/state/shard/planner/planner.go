@@ -1,5 +1,5 @@
 // Package planner decides which compaction jobs of a shard are due. Of the registry it changes only
-// registry.ScheduleState and the retry times.
+// registry.ScheduleState, the retry times and StoredState.IndexesText.
 package planner
 
 import (
@@ -561,6 +561,7 @@ func (p *planBuilder) addRewrite(c *registry.Collection, kind shardproto.TaskKin
 func (p *Planner) Register(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandRequestIndexing, version.Base, p.queues.requestIndexing)
 	dispatch.AddCommand(table, shardproto.CommandRequestPurge, version.Base, p.queues.requestPurge)
+	dispatch.AddCommand(table, shardproto.CommandRequestTextIndex, version.TextSections, p.queues.requestTextIndex)
 	dispatch.AddRead(table, shardproto.ReadPurgeCandidates, p.queues.listPurgeCandidates)
 	dispatch.AddRead(table, shardproto.ReadPlan, p.planJob)
 	dispatch.AddRead(table, shardproto.ReadDueClassesInScope, p.getDueClasses)

@@ -28,9 +28,9 @@ func (d *Database) createRecord() databaseRecord {
 	return stored
 }
 
-// These are stored in the byte of the space: the first from version.RecycleBin, and the others from version.Expiry.
-// With hasExpiryFlag, the uint32 NextExpiry follows the partition bits.
-const sharesRangesFlag, hasTTLFlag, hasExpiryFlag = 0x80, 0x40, 0x20
+// These are stored in the byte of the space: the first from version.RecycleBin, the next two from version.Expiry, and the
+// last from version.TextSections. With hasExpiryFlag, the uint32 NextExpiry follows the partition bits.
+const sharesRangesFlag, hasTTLFlag, hasExpiryFlag, indexesTextFlag = 0x80, 0x40, 0x20, 0x10
 
 // changeSet lists what changed since the last checkpoint. Duplicates are harmless.
 type changeSet struct {
@@ -123,6 +123,9 @@ func (c *Collection) appendStored(destination []byte) []byte {
 	if c.Stored.HasTTL {
 		spaceAndFlag |= hasTTLFlag
 	}
+	if c.Stored.IndexesText {
+		spaceAndFlag |= indexesTextFlag
+	}
 	if c.Stored.NextExpiry == 0 {
 		destination = append(destination, spaceAndFlag, c.Stored.PartitionBits)
 	} else {
@@ -202,8 +205,8 @@ func (r *Registry) LoadCollection(id collection.ID, value []byte) (*Collection, 
 	}
 	c := r.collections.insertCollection(id, database)
 	spaceAndFlag := reader.ReadUint8()
-	c.Stored.SharesRanges = spaceAndFlag&sharesRangesFlag != 0
-	c.Stored.Space = collection.Space(spaceAndFlag &^ (sharesRangesFlag | hasTTLFlag | hasExpiryFlag))
+	c.Stored.SharesRanges, c.Stored.IndexesText = spaceAndFlag&sharesRangesFlag != 0, spaceAndFlag&indexesTextFlag != 0
+	c.Stored.Space = collection.Space(spaceAndFlag &^ (sharesRangesFlag | hasTTLFlag | hasExpiryFlag | indexesTextFlag))
 	c.Stored.HasTTL, c.Stored.PartitionBits = spaceAndFlag&hasTTLFlag != 0, reader.ReadUint8()
 	if spaceAndFlag&hasExpiryFlag != 0 {
 		c.Stored.NextExpiry = collection.ExpirySecond(reader.ReadUint32())

@@ -74,6 +74,8 @@ type StoredState struct {
 	SharesRanges bool
 	// HasTTL is shardproto.WriteChecks.HasTTL.
 	HasTTL bool
+	// IndexesText is set permanently by shardproto.CommandRequestTextIndex.
+	IndexesText bool
 }
 
 // DerivedState caches functions of the manifest entries and of the log.

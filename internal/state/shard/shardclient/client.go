@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/manifest"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -64,6 +65,14 @@ func (c *Client) ExecuteDeleteIntent(ctx context.Context, intent shardproto.Dele
 // it may have reached only some shards, and must be repeated.
 func (c *Client) DeleteDatabase(ctx context.Context, id collection.DatabaseID) error {
 	return c.proposeToSlots(ctx, c.GetSlotTable().GetAllSlots(), shardproto.CommandDeleteDatabase, id)
+}
+
+// RequestTextIndex makes compactors store the text index of a collection, and rewrite its large segments that have none.
+func (c *Client) RequestTextIndex(ctx context.Context, reference collection.Reference) error {
+	if err := c.RequireVersion(ctx, reference, version.TextSections, "a stored text index"); err != nil {
+		return err
+	}
+	return c.proposeToOwner(ctx, reference.ID, shardproto.CommandRequestTextIndex, reference)
 }
 
 // RequestIndexing makes a collection's delta segments due now, instead of when it has been idle. A restart may forget it.

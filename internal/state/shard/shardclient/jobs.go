@@ -2,6 +2,7 @@ package shardclient
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
@@ -22,6 +23,8 @@ type Input struct {
 	Manifest collection.Manifest
 	// RetainedOffset, if not nil, is the offset from which a change feed needs the tombstones.
 	RetainedOffset *collection.Offset
+	// IndexesText is set if the collection has requested a text index.
+	IndexesText bool
 	// Batches is the log range of a flush, after ReadJobLog.
 	Batches []byte
 	// Err is set if the task cannot run, for example because its collection was deleted.
@@ -118,6 +121,7 @@ func (c *Client) ReadJob(ctx context.Context, job *Job) error {
 				Dimension: int(reader.ReadUvarint()),
 				Manifest:  manifest.ReadManifest(&reader),
 			}
+			_, job.Inputs[index].IndexesText = slices.BinarySearch(reply.TextIndexedTasks, index)
 			if retention := reply.Retentions.FindRetention(task.ID); retention != nil {
 				job.Inputs[index].RetainedOffset = &retention.Offset
 			}

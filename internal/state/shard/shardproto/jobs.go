@@ -43,6 +43,8 @@ type JobReply struct {
 	IsUrgent       bool                `cbor:",omitempty"`
 	ClusterVersion version.Version     `cbor:",omitempty"`
 	Retentions     TombstoneRetentions `cbor:",omitempty"`
+	// TextIndexedTasks holds the ascending indexes of the tasks whose collection has requested a text index.
+	TextIndexedTasks []int `cbor:",omitempty"`
 }
 
 // MaxParallelFlushes bounds the flushes of one collection. They run on one compactor.

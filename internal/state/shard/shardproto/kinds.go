@@ -92,6 +92,9 @@ const (
 // CommandAppendIf is the body of another append, followed by AppendConditionSuffix.
 const CommandAppendIf statemachine.Kind = 43
 
+// CommandRequestTextIndex takes a collection.Reference, and makes compactors store its text index from then on.
+const CommandRequestTextIndex statemachine.Kind = 60
+
 // ReadKeyStatus looks up an idempotency key.
 const ReadKeyStatus statemachine.Kind = 40
 

@@ -64,6 +64,8 @@ type MovedCollection struct {
 	// These need version.Expiry.
 	NextExpiry collection.ExpirySecond `cbor:"14,keyasint,omitempty"`
 	HasTTL     bool                    `cbor:"15,keyasint,omitempty"`
+	// IndexesText needs version.TextSections.
+	IndexesText bool `cbor:"16,keyasint,omitempty"`
 	// ChangeFeed needs version.ChangeFeed.
 	ChangeFeed *FeedState `cbor:"20,keyasint,omitempty"`
 	Origin     Origin     `cbor:"30,keyasint,omitzero"`

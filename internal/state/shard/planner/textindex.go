@@ -1,0 +1,37 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/state/shard/manifest"
+	"github.com/nerola/logvec/internal/state/shard/registry"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+func (q *Queues) requestTextIndex(reference collection.Reference, _ statemachine.Time) (shardproto.Empty, error) {
+	c, err := q.registry.RequireCollection(reference)
+	if err == nil && !c.Stored.IndexesText {
+		c.Stored.IndexesText = true
+		q.registry.MarkCollection(c)
+		q.UpdateMergeQueues(c, c.GetEntries())
+	}
+	return shardproto.Empty{}, err
+}
+
+func mayLackTextIndex(entry manifest.Entry) bool {
+	return !entry.IsTextIndexed && entry.Length >= collection.MinTextIndexBytes
+}
+
+// appendTextIndexMerge rewrites the segments of one partition that precede the request for a text index. The merges of a
+// partition run one at a time, and the others are preferred, because they add the index too.
+func (p mergePolicy) appendTextIndexMerge(merges []plannedMerge, c *registry.Collection, indexed []manifest.Entry) []plannedMerge {
+	if !c.Stored.IndexesText || slices.ContainsFunc(indexed, isShared) {
+		return merges
+	}
+	if run := p.selectRun(indexed, mayLackTextIndex); len(run) > 0 && !c.HasClaimedEntry(run) {
+		merges = append(merges, newMerge(c, shardproto.TaskMerge, run, queueLargeMerge, c.Stored.LastFlushTime))
+	}
+	return merges
+}
