@@ -20,10 +20,20 @@ from pathlib import Path
 from typing import NamedTuple
 
 import pytest
-from extension_support import client, collection, database, http_client  # noqa: F401
+from extension_support import (  # noqa: F401
+    PARTITION_ROW_COUNT,
+    client,
+    collection,
+    database,
+    http_client,
+)
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[1] / "bin" / "logvec"
-FLAG_SETS = {"default": [], "flush-age-50ms": ["--flush-age", "50ms"]}
+FLAG_SETS = {
+    "default": [],
+    "flush-age-50ms": ["--flush-age", "50ms"],
+    "partitions": ["--flush-age", "50ms", "--partition-rows", str(PARTITION_ROW_COUNT)],
+}
 # `logvec up` uses this many consecutive ports.
 PORT_COUNT = 100
 # Below the ephemeral ports, and below those of the Go tests, which run at the same time.
@@ -39,6 +49,8 @@ IS_EXTERNAL_SERVER = bool(os.environ.get("LOGVEC_URL"))
 class Server(NamedTuple):
     endpoints: list[str]
     auth_headers: dict[str, str]
+    is_partitioned: bool = False
+    metrics_urls: tuple[str, ...] = ()
 
 
 def pytest_configure(config):
@@ -48,6 +60,9 @@ def pytest_configure(config):
     )
     config.addinivalue_line(
         "markers", "waits_for_flush: takes a minute with the default --flush-age"
+    )
+    config.addinivalue_line(
+        "markers", "reads_partitions: also runs on collections that have split"
     )
 
 
@@ -112,16 +127,23 @@ def server(request):
         yield Server([os.environ["LOGVEC_URL"].rstrip("/")], headers)
         return
     with run_cluster(FLAG_SETS[request.param]) as cluster:
-        yield Server(cluster["endpoints"], {"x-chroma-token": cluster["admin_key"]})
+        headers = {"x-chroma-token": cluster["admin_key"]}
+        urls = tuple(
+            node["metrics_url"]
+            for node in cluster["nodes"]
+            if node["role"] in ("query", "server")
+        )
+        yield Server(cluster["endpoints"], headers, request.param == "partitions", urls)
+
+
+def is_deselected(item):
+    """A test that waits for a flush needs a cluster that flushes at once. Only marked tests run on partitions."""
+    flag_set = item.callspec.params.get("server") if hasattr(item, "callspec") else None
+    if flag_set == "partitions":
+        return not item.get_closest_marker("reads_partitions")
+    return flag_set == "default" and bool(item.get_closest_marker("waits_for_flush"))
 
 
 def pytest_collection_modifyitems(config, items):
-    """Run the tests that wait for a flush only on the cluster that flushes at once."""
-    deselected = [
-        item
-        for item in items
-        if item.get_closest_marker("waits_for_flush")
-        and item.callspec.params["server"] == "default"
-    ]
-    config.hook.pytest_deselected(items=deselected)
-    items[:] = [item for item in items if item not in deselected]
+    config.hook.pytest_deselected(items=list(filter(is_deselected, items)))
+    items[:] = [item for item in items if not is_deselected(item)]

@@ -3,6 +3,7 @@
 conftest.py registers the fixtures. Each test has its own database.
 """
 
+import re
 import time
 import uuid
 from collections.abc import Iterator
@@ -19,6 +20,9 @@ Json = dict[str, Any]
 REQUEST_TIMEOUT_SECONDS = 60
 FLUSH_TIMEOUT_SECONDS = 150
 WRITE_BATCH_SIZE = 5000
+# The --partition-rows of a partitioned server.
+PARTITION_ROW_COUNT = 2
+SCATTER_PATTERN = re.compile(r"^logvec_query_scatters_total (.+)$", re.MULTILINE)
 
 
 def generate_name() -> str:
@@ -169,12 +173,39 @@ def create_database(http_client: httpx.Client, tenant: str, name: str) -> Databa
     return Database(http_client, tenant, name)
 
 
+def split_after_each_add(session: httpx.Client, server: Any) -> None:
+    """Make each add of session wait until partitions answer the reads of its collection. Other writes stay in the log."""
+
+    def count_scatters() -> float:
+        texts = [session.get(url).text for url in server.metrics_urls]
+        return sum(map(float, SCATTER_PATTERN.findall("\n".join(texts))))
+
+    def wait_for_split(response: httpx.Response) -> None:
+        path, _, route = str(response.request.url).rpartition("/")
+        if route != "add" or not response.is_success:
+            return
+        response.read()
+        Collection(session, path, "", "").wait_until_flushed()
+        deadline = time.monotonic() + FLUSH_TIMEOUT_SECONDS
+        previous_count = count_scatters()
+        while (
+            parse_response(session.get(f"{path}/count")) > PARTITION_ROW_COUNT
+            and count_scatters() == previous_count
+        ):
+            assert time.monotonic() < deadline, f"path={path} has not split"
+            time.sleep(0.02)
+
+    session.event_hooks["response"].append(wait_for_split)
+
+
 @pytest.fixture(scope="module")
 def http_client(server: Any) -> Iterator[httpx.Client]:
     base_url = f"{server.endpoints[0]}/api/v2"
     with httpx.Client(
         base_url=base_url, headers=server.auth_headers, timeout=REQUEST_TIMEOUT_SECONDS
     ) as client:
+        if server.is_partitioned:
+            split_after_each_add(client, server)
         yield client
 
 
@@ -208,4 +239,6 @@ def client(server: Any, database: Database) -> Any:
     )
     # The client has no timeout and no public setting for one.
     client._server._session.timeout = httpx.Timeout(REQUEST_TIMEOUT_SECONDS)
+    if server.is_partitioned:
+        split_after_each_add(client._server._session, server)
     return client

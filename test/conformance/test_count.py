@@ -1,8 +1,10 @@
 """Filtered and grouped counts."""
 
+import pytest
 from extension_support import Collection, Database, assert_error, build_metadatas
 
 
+@pytest.mark.reads_partitions
 def test_count_applies_both_filters(collection: Collection) -> None:
     collection.write_documents("update", {"a": "tea", "b": "tea", "c": "coffee"})
     assert collection.call_route("count") == {"count": 3}
@@ -17,6 +19,7 @@ def test_count_applies_both_filters(collection: Collection) -> None:
     }
 
 
+@pytest.mark.reads_partitions
 def test_groups_sort_by_count_and_then_by_value(database: Database) -> None:
     collection = database.create_collection(
         build_metadatas(a="1", b=None, c=1, d=True, e=1.0, f=[1], g=0.5)
@@ -38,6 +41,7 @@ def test_10000_groups_are_allowed(database: Database) -> None:
     assert collection.call_route("count", group_by="value")["groups"] == expected
 
 
+@pytest.mark.reads_partitions
 def test_groups_follow_updates_before_and_after_a_flush(collection: Collection) -> None:
     collection.write_metadatas("update", {"a": {"pinned": True}, "b": {"user": None}})
     expected = [{"value": value, "count": 1} for value in ("ann", "bob", None)]

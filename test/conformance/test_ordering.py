@@ -2,7 +2,10 @@
 
 from typing import Any
 
+import pytest
 from extension_support import Collection, Database, Json, assert_error, build_metadatas
+
+pytestmark = pytest.mark.reads_partitions
 
 MAX_PAGE_COUNT = 100
 

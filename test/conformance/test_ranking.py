@@ -5,6 +5,8 @@ import math
 import pytest
 from extension_support import Collection, Database, Json, build_metadatas
 
+pytestmark = pytest.mark.reads_partitions
+
 DOCUMENTS: Json = {
     "a": "green tea",
     "b": "tea tea and more tea",
@@ -146,3 +148,19 @@ def test_key_reads_numbers_and_selects_no_candidates(database: Database) -> None
     }
     assert_scores(search_scores(collection, rank), expected)
     assert search_scores(collection, key) == {}
+
+
+@pytest.mark.waits_for_flush
+def test_query_returns_equal_distances_in_insertion_order(database: Database) -> None:
+    ids = [f"id-{index * 37 % 100}" for index in range(100)]
+    collection = database.create_collection(dict.fromkeys(ids[:60]))
+    collection.wait_until_flushed()
+    collection.call_route("delete", ids=ids[:1])
+    collection.write_metadatas(
+        "upsert", {key: {"pinned": True} for key in ids[60:] + ids[:5]}
+    )
+    for result_count in (3, 70, 100):
+        result = collection.call_route(
+            "query", query_embeddings=[[1]], n_results=result_count
+        )
+        assert result["ids"] == [(ids[1:] + ids[:1])[:result_count]]

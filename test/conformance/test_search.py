@@ -37,6 +37,8 @@ from extension_support import (
 )
 from search_model import COLUMNS, SPECIAL_KEYS, ReferenceModel
 
+pytestmark = pytest.mark.reads_partitions
+
 DIMENSION = 8
 TERM_COUNT = 40
 WORDS = ["tea", "coffee", "bicycle", "train", "garden", "piano"]
