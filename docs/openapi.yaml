@@ -760,6 +760,21 @@ paths:
       responses:
         "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v2/tenants/{tenant}/databases/{database}/query:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/database"
+    post:
+      operationId: queryCollections
+      summary: Find the nearest records of several collections for each vector
+      x-access: read
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CollectionsQuery"}}}}
+      responses:
+        "200":
+          description: Success
+          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/CollectionsQueryResult"}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v2/tenants/{tenant}/databases/{database}/swap_collections:
     parameters:
       - $ref: "#/components/parameters/tenant"
@@ -1117,6 +1132,15 @@ components:
         versions: {type: array, items: {$ref: "#/components/schemas/Versions"}}
         distances: {type: [array, "null"], items: {type: array, items: {type: number}}}
         include: {$ref: "#/components/schemas/Include"}
+    CollectionsQuery:
+      allOf: [{$ref: "#/components/schemas/Query"}]
+      required: [collections]
+      properties:
+        collections: {type: array, minItems: 1, maxItems: 64, uniqueItems: true, items: {type: string, format: uuid}, description: They have one space and one dimension}
+    CollectionsQueryResult:
+      allOf: [{$ref: "#/components/schemas/QueryResult"}]
+      properties:
+        collection_ids: {type: array, items: {type: array, items: {type: string, format: uuid}}}
     SparseVector:
       type: object
       required: [indices, values]

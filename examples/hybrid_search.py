@@ -3,11 +3,11 @@
 from dataclasses import dataclass
 from typing import Any
 
-import httpx
+import logvec
 import numpy as np
 from chromadb import K, Knn, Rrf, Search
 from chromadb.execution.expression.operator import Rank
-from common import connect_client, embed_text, get_url_and_key
+from common import connect_client, embed_text
 
 
 @dataclass
@@ -43,23 +43,14 @@ similar = Knn(query=embed_text("green tea"), limit=1, return_rank=True, default=
 hybrid = Search().where(K("user") == "ann").rank(Rrf([similar, keywords])).limit(5)
 print("hybrid:", memories.search(hybrid.select(K.DOCUMENT))["documents"])
 
-# The client has no parameters for an order or a cursor.
-url, key = get_url_and_key()
-database_path = f"tenants/{memories.tenant}/databases/{memories.database}"
-body: dict[str, Any] = {
-    "where": {"user": "ann"},
-    "order_by": [{"key": "created_at", "direction": "desc"}],
-    "limit": 2,
-    "cursor": "",
-}
-while body["cursor"] is not None:
-    response = httpx.post(
-        f"{url}/api/v2/{database_path}/collections/{memories.id}/get",
-        headers={"x-chroma-token": key},
-        json=body,
+# Chroma's client has no parameters for an order or a cursor.
+order_by = [{"key": "created_at", "direction": "desc"}]
+cursor: str | None = ""
+while cursor is not None:
+    page = logvec.Collection(memories).get_page(
+        order_by, 2, cursor, where={"user": "ann"}
     )
-    page = response.raise_for_status().json()
-    print("latest:", page["ids"])
-    body["cursor"] = page["next_cursor"]
+    print("latest:", [record.id for record in page.records])
+    cursor = page.next_cursor
 
 client.delete_collection(memories.name)

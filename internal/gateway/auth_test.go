@@ -25,6 +25,7 @@ var validBodies = map[string][]string{
 		`{"read_token":2,"operations":[{"operation":"delete","payload":{"ids":["secret-other"]}}]}`,
 	},
 
+	"query_collections": {`{"collections":["{collection_id}"],"query_embeddings":[[1]]}`, `{"collections":["{collection_id}"],"query_embeddings":[]}`},
 	"fork":              {`{"new_name":"forked"}`},
 	"count_matches":     {`{}`, `{"ids":[]}`, `{"where":{"k":1},"group_by":"k"}`},
 	"changes":           {`{}`, `{"limit":1,"include":[]}`},
@@ -43,7 +44,7 @@ func forEachRequest(s *testServer, owner, collectionOwner testTenant, check func
 			bodies = []string{""}
 		}
 		for _, body := range bodies {
-			check(r, strings.Replace(r.method, anyMethod, "POST", 1), replacer.Replace(r.pattern), body)
+			check(r, strings.Replace(r.method, anyMethod, "POST", 1), replacer.Replace(r.pattern), replacer.Replace(body))
 		}
 	}
 }
@@ -79,7 +80,7 @@ func TestEveryRouteHidesAnotherTenantsCollectionID(t *testing.T) {
 	caller, other := s.createTenant("caller"), s.createTenant("other")
 	s.requireUnchanged(other) // This loads the view, which must not answer the caller either.
 	forEachRequest(s, caller, other, func(r *route, method, path, body string) {
-		if r.hasCollectionID && r.method != anyMethod {
+		if r.hasCollectionID && r.method != anyMethod || r.name == "query_collections" {
 			s.requireResponse(caller.key, method, path, body, 404, "does not exist")
 			s.requireResponse(testAdminKey, method, path, body, 404)
 		}
@@ -93,7 +94,7 @@ func TestReadOnlyKeyChangesNothing(t *testing.T) {
 	forEachRequest(s, owner, owner, func(r *route, method, path, body string) {
 		switch {
 		case r.method == anyMethod:
-		case r.name == "query" || r.name == "get" || r.name == "search" || r.name == "count_matches" || r.name == "changes" || r.name == snapshotGetRoute ||
+		case strings.HasPrefix(r.name, "query") || r.name == "get" || r.name == "search" || r.name == "count_matches" || r.name == "changes" || r.name == snapshotGetRoute ||
 			(method == "GET" && !strings.HasSuffix(r.name, "_tenants") && r.name != "list_keys" && r.name != "list_usage" &&
 				r.name != "routes"):
 			s.requireResponse(owner.readOnlyKey, method, path, body, 200)

@@ -13,7 +13,7 @@ const (
 	collectionKeyRoutes = "identity get_tenant get_database get_collection get_collection_by_id query upsert add update delete get search count " +
 		"count_matches changes patch indexing_status issue_time cancel fork_count " + snapshotGetRoute + " " + commitRoute
 	databaseKeyRoutes = collectionKeyRoutes + " create_collection list_collections count_collections update_collection delete_collection " +
-		"swap_collections fork list_deleted_collections restore_collection purge_collection"
+		"query_collections swap_collections fork list_deleted_collections restore_collection purge_collection"
 	applicationKeyRoutes = databaseKeyRoutes + " create_database list_databases get_quota get_usage"
 
 	collectionKeyBody = `{"database":"main","collection":"notes"}`
@@ -62,7 +62,7 @@ func TestScopedKeysReachNoOtherDatabase(t *testing.T) {
 			if strings.Contains(r.pattern, "{database}") {
 				s.requireResponse(key, method, path, body, 403, "outside the scope")
 			}
-			if r.hasCollectionID && r.method != anyMethod {
+			if r.hasCollectionID && r.method != anyMethod || r.name == "query_collections" {
 				s.requireResponse(key, method, strings.Replace(path, "/main/", "/scoped/", 1), body, foreignIDStatus)
 				s.requireResponse(key, method, strings.Replace(path, "/main/", "/*/", 1), body, foreignIDStatus)
 			}

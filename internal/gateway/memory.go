@@ -22,13 +22,21 @@ const (
 // disabled index.
 func decodeBody[T any](ctx context.Context, g *Gateway, e *exchange, parse func(body []byte) (T, error)) (T, error) {
 	decoded, err := parseMetered(ctx, g, e, parse)
-	if required, feature := e.parser.GetRequiredVersion(); err == nil && required > version.Base {
+	if err == nil {
+		err = g.checkRequirements(ctx, e)
+	}
+	return decoded, err
+}
+
+// checkRequirements checks the body that e.parser has decoded against the collection of e.reference.
+func (g *Gateway) checkRequirements(ctx context.Context, e *exchange) (err error) {
+	if required, feature := e.parser.GetRequiredVersion(); required > version.Base {
 		err = g.config.Shards.RequireVersion(ctx, e.reference, required, feature)
 	}
 	if err == nil && catalog.MayRestrictFilters(e.reference.ID) && e.parser.HasFilter() {
 		err = g.checkWithSchema(ctx, e, e.parser.CheckFilters)
 	}
-	return decoded, err
+	return err
 }
 
 // parseMetered calls parse as a metered computation. A body of short IDs decodes to 60 times its

@@ -38,7 +38,7 @@ func newMetrics(g *Gateway) *metrics {
 		Name: "logvec_http_connections", Help: "Open HTTP connections.",
 	}, func() float64 { return float64(len(g.server.connectionSlots)) })
 	return &metrics{
-		windows: []*latencyWindow{newLatencyWindow("read", "query", "get", "count", "search"), newLatencyWindow("write", "add", "upsert", "update", "delete")},
+		windows: []*latencyWindow{newLatencyWindow("read", "query", "query_collections", "get", "count", "search"), newLatencyWindow("write", "add", "upsert", "update", "delete")},
 		evictedConnections: factory.NewCounter(prometheus.CounterOpts{
 			Name: "logvec_http_evicted_connections_total", Help: "Connections closed at the connection limit: without a valid key, or above their tenant's share.",
 		}),

@@ -94,15 +94,19 @@ func (g *Gateway) queryRecords(ctx context.Context, e *exchange) error {
 	if len(selection.Vectors) == 0 {
 		_, err = g.describeCollection(ctx, e.reference)
 	} else {
-		err = g.config.Queries.Search(ctx, &query.SearchRequest{
-			Collection: e.reference, Selector: selection.Selector, Vectors: selection.Vectors,
-			ResultCount: selection.Limit, Include: selection.Include.GetStoredColumns(),
-		}, &e.result)
+		err = g.config.Queries.Search(ctx, new(makeSearchRequest(e, &selection)), &e.result)
 	}
 	if err != nil {
 		return err
 	}
 	return g.renderResult(ctx, e, resultFormat{render: payload.AppendQueryResponse, include: selection.Include})
+}
+
+func makeSearchRequest(e *exchange, selection *payload.Selection) query.SearchRequest {
+	return query.SearchRequest{
+		Collection: e.reference, Selector: selection.Selector, Vectors: selection.Vectors,
+		ResultCount: selection.Limit, Include: selection.Include.GetStoredColumns(),
+	}
 }
 
 func (g *Gateway) getRecords(ctx context.Context, e *exchange) error {

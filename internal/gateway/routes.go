@@ -81,6 +81,7 @@ func (g *Gateway) createRoutes() []route {
 	addRoute("GET", collectionPath+"/indexing_status", "indexing_status", accessRead, g.getIndexingStatus)
 	addRoute("POST", collectionPath+"/issue_time", "issue_time", accessWrite, g.createIssueTime)
 	addRoute("POST", collectionPath+"/cancel", "cancel", accessWrite, g.cancelWrite)
+	addRoute("POST", databasePath+"/query", "query_collections", accessRead, g.queryCollections)
 
 	addRoute("POST", databasePath+"/collections", "create_collection", accessReadOrCreate, g.createCollection)
 	addRoute("GET", databasePath+"/collections", "list_collections", accessRead, g.listCollections)

@@ -72,7 +72,7 @@ func TestDeletedKeyIsRefusedForVersion4IDOfSuccessor(t *testing.T) {
 	node, _ := s.startSecondNode()
 	node.requireResponse(successor.key, "GET", successor.collectionPath+"/count", "", 200)
 	forEachRequest(node, successor, successor, func(r *route, method, path, body string) {
-		if r.hasCollectionID {
+		if r.hasCollectionID || r.name == "query_collections" {
 			if response := node.sendText(deleted.key, method, path, body); response.status != 401 {
 				t.Errorf("%s %s: status=%d, expected 401", r.name, body, response.status)
 			}

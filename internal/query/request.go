@@ -55,6 +55,14 @@ type SearchRequest struct {
 	Include     Include
 }
 
+func (r *SearchRequest) makePlan() plan.Plan {
+	search := plan.Plan{Selector: r.Selector, Rank: plan.Rank{Vectors: r.Vectors}, Limit: min(r.ResultCount, maxRowCount), Include: r.Include}
+	if search.Vectors == nil {
+		search.Vectors = [][]float32{}
+	}
+	return search
+}
+
 // GetRequest asks for a page of records.
 type GetRequest struct {
 	Collection collection.Reference

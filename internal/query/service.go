@@ -193,12 +193,7 @@ func (s *Service) NotifyLookup(reference collection.Reference) {
 
 // Search returns the nearest records of each vector.
 func (s *Service) Search(ctx context.Context, request *SearchRequest, result *Result) error {
-	op := operation{key: view.Key{Collection: request.Collection}, Plan: plan.Plan{
-		Selector: request.Selector, Rank: plan.Rank{Vectors: request.Vectors}, Limit: min(request.ResultCount, maxRowCount), Include: request.Include,
-	}}
-	if op.Vectors == nil {
-		op.Vectors = [][]float32{}
-	}
+	op := operation{key: view.Key{Collection: request.Collection}, Plan: request.makePlan()}
 	_, err := s.readRows(ctx, &op, result)
 	return err
 }

@@ -219,6 +219,13 @@ EXTENSION_PLANTS: dict[str, tuple[str, str, str, bytes, Plant]] = {
         b'{"label":',
         change_request(lambda request: request.pop("where")),
     ),
+    "short_collections_query": (
+        "not_linearizable_group",
+        "POST",
+        "/query",
+        b'"collections"',
+        change_request(lambda request: request.update(n_results=1)),
+    ),
     "missing_group": (
         "invalid_groups",
         "POST",

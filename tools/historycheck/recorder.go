@@ -206,21 +206,27 @@ func (r *recorder) sendGet(o *Operation, collectionID string, body object) {
 	}
 }
 
-// sendQuery uses the route that o.Kind names: query or search.
-func (r *recorder) sendQuery(o *Operation, collectionID string, where any) {
-	var response struct {
-		IDs               [1][]string
-		Embeddings        [1][][]float32
-		Documents         [1][]string
-		Metadatas         [1][]map[string]int64
-		Distances, Scores [1][]float64
-	}
-	vector := generateVector(o.Query.Vector, o.Query.Index, r.dimension)
-	body := object{
+type queryResponse struct {
+	IDs               [1][]string
+	CollectionIDs     [1][]string `json:"collection_ids"`
+	Embeddings        [1][][]float32
+	Documents         [1][]string
+	Metadatas         [1][]map[string]int64
+	Distances, Scores [1][]float64
+}
+
+func buildQuery(vector []float32, where any) object {
+	return object{
 		"query_embeddings": [][]float32{vector}, "n_results": resultCount,
 		"where": where, "include": []string{"embeddings", "documents", "metadatas", "distances"},
 	}
-	distances := &response.Distances[0]
+}
+
+// sendQuery uses the route that o.Kind names: query or search.
+func (r *recorder) sendQuery(o *Operation, collectionID string, where any) {
+	var response queryResponse
+	vector := generateVector(o.Query.Vector, o.Query.Index, r.dimension)
+	body, distances := buildQuery(vector, where), &response.Distances[0]
 	if o.Kind == "search" {
 		distances, body = &response.Scores[0], object{"searches": []object{{
 			"filter": where, "rank": object{"$knn": object{"query": vector, "limit": resultCount}},

@@ -190,6 +190,9 @@ func (w *workload) readGroup(c *collection, endpoint int) *Operation {
 	if w.hasExtensions && rand.IntN(3) == 0 {
 		return w.countOrSortGroup(c, endpoint)
 	}
+	if w.hasExtensions && rand.IntN(8) == 0 {
+		return w.queryGroupOfTwoCollections(c, endpoint)
+	}
 	o := w.createOperation(c.name, "group", c.groups.selectKey(false), "get", endpoint)
 	switch rand.IntN(3) {
 	case 0:

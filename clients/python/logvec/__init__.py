@@ -1,6 +1,7 @@
 """logvec's extensions and safe retries for a collection of chromadb.HttpClient."""
 
-from logvec.collection import ChangePage, Collection, Record, Transaction
+from logvec.collection import ChangePage, Collection, Page, Record, Transaction
+from logvec.query import Match, query_collections
 from logvec.transport import (
     ConflictError,
     CursorExpiredError,
@@ -13,8 +14,11 @@ __all__ = [
     "Collection",
     "ConflictError",
     "CursorExpiredError",
+    "Match",
+    "Page",
     "Record",
     "RequestError",
     "Transaction",
     "UnknownOutcomeError",
+    "query_collections",
 ]

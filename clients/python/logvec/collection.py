@@ -49,6 +49,13 @@ class ChangePage:
     has_more: bool
 
 
+@dataclass(frozen=True)
+class Page:
+    records: list[Record]
+    # It is None on the last page.
+    next_cursor: str | None
+
+
 RECORD_COLUMNS = ["versions", "documents", "metadatas"]
 
 
@@ -96,6 +103,20 @@ class Collection:
                 "get", {**selector, "limit": limit, "include": RECORD_COLUMNS}
             )
         )
+
+    def get_page(
+        self,
+        order_by: Sequence[Mapping[str, str]],
+        limit: int,
+        cursor: str = "",
+        **selector: Unpack[Selector],
+    ) -> Page:
+        """Return the records after cursor, which is the next_cursor of a call with the same order_by and selector."""
+        body = {"order_by": order_by, "limit": limit, "cursor": cursor}
+        page = self._transport.send_read(
+            "get", {**selector, **body, "include": RECORD_COLUMNS}
+        )
+        return Page(parse_records(page), page["next_cursor"])
 
     def count_records(self, **selector: Unpack[Selector]) -> int:
         return int(self._transport.send_read("count", {**selector})["count"])

@@ -42,11 +42,14 @@ type Row struct {
 
 // CompareByDistance defines the order of search results: by unrounded distance, and then by insertion.
 func CompareByDistance(left, right *Row) int {
-	order := cmp.Compare(left.Distance, right.Distance)
+	return cmp.Or(compareDistances(left, right), cmp.Compare(left.InsertionOffset, right.InsertionOffset))
+}
+
+func compareDistances(left, right *Row) int {
 	if left.HasRankingDistance && right.HasRankingDistance {
-		order = cmp.Compare(left.RankingDistance, right.RankingDistance)
+		return cmp.Compare(left.RankingDistance, right.RankingDistance)
 	}
-	return cmp.Or(order, cmp.Compare(left.InsertionOffset, right.InsertionOffset))
+	return cmp.Compare(left.Distance, right.Distance)
 }
 
 // AppendRow appends the encoding of row.
@@ -127,7 +130,7 @@ func (r Rows) CountRows() int {
 // MergeByDistance returns the resultCount nearest rows of search results. The last one gets index.MarkOmittedTie if
 // the next has its distance.
 func MergeByDistance(results []Rows, resultCount int) Rows {
-	merged := mergeRows(results, 0, resultCount+1, func(left, right *Row) bool { return CompareByDistance(left, right) < 0 })
+	merged := mergeRows(results, 0, resultCount+1, nil, func(left, right *Row) bool { return CompareByDistance(left, right) < 0 })
 	fromLast, omitted := Rows(nil), merged
 	for rowCount := 0; rowCount < resultCount && len(omitted) > 0; rowCount++ {
 		fromLast = omitted
@@ -146,17 +149,26 @@ func MergeByDistance(results []Rows, resultCount int) Rows {
 
 // MergeByInsertion returns one page of the union of get results. limit may be NoLimit.
 func MergeByInsertion(results []Rows, skipCount, limit int) Rows {
-	return mergeRows(results, skipCount, limit, func(left, right *Row) bool { return left.InsertionOffset < right.InsertionOffset })
+	return mergeRows(results, skipCount, limit, nil, func(left, right *Row) bool { return left.InsertionOffset < right.InsertionOffset })
 }
 
-func mergeRows(results []Rows, skipCount, limit int, isBefore func(left, right *Row) bool) Rows {
+// MergeCollections returns the resultCount nearest rows of the search results of at most 256 collections, and the index
+// of each row's result. Equal distances are in the order of results.
+func MergeCollections(results []Rows, resultCount int) (merged Rows, resultIndexes []byte) {
+	merged = mergeRows(results, 0, resultCount, &resultIndexes, func(left, right *Row) bool { return compareDistances(left, right) < 0 })
+	return merged, resultIndexes
+}
+
+// mergeRows prefers the earlier result at a tie. If resultIndexes is not nil, it appends the index of each row's result.
+func mergeRows(results []Rows, skipCount, limit int, resultIndexes *[]byte, isBefore func(left, right *Row) bool) Rows {
 	type input struct {
 		row                  Row
 		remaining, following Rows
+		index                int
 	}
 	inputs := make([]input, len(results))
 	for index, result := range results {
-		inputs[index].remaining = result
+		inputs[index].remaining, inputs[index].index = result, index
 		inputs[index].following = result.decodeFirstRow(&inputs[index].row)
 	}
 	var merged Rows
@@ -174,7 +186,9 @@ func mergeRows(results []Rows, skipCount, limit int, isBefore func(left, right *
 			skipCount--
 		} else {
 			merged = append(merged, first.remaining[:len(first.remaining)-len(first.following)]...)
-			limit--
+			if limit--; resultIndexes != nil {
+				*resultIndexes = append(*resultIndexes, byte(first.index))
+			}
 		}
 		first.remaining = first.following
 		first.following = first.remaining.decodeFirstRow(&first.row)

@@ -26,6 +26,9 @@ const (
 	// maxResultCount bounds n_results times the number of query vectors.
 	maxResultCount = 1_000_000
 
+	// maxQueriedCollectionCount bounds a query over several collections.
+	maxQueriedCollectionCount = 64
+
 	// maxOrderKeyCount bounds order_by, and each list of keys in the group_by of a search.
 	maxOrderKeyCount = 8
 

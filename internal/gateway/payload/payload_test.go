@@ -24,6 +24,8 @@ func parseByRoute(p *Parser, routeName, body string) (err error) {
 		_, err = p.ParseGet(data)
 	case "query":
 		_, err = p.ParseQuery(data)
+	case "query_collections":
+		_, err = p.ParseCollectionsQuery(data)
 	case "delete":
 		_, err = p.ParseDelete(data)
 	case "create":
@@ -40,6 +42,10 @@ func parseByRoute(p *Parser, routeName, body string) (err error) {
 
 // invalidRequests lists a route, a body and the start of the expected message.
 var invalidRequests = [][3]string{
+	{"query", `{"query_embeddings":[],"collections":[]}`, "collections: unknown field"},
+	{"query_collections", `{"query_embeddings":[]}`, "collections: expected 1 to 64 collection IDs"},
+	{"query_collections", `{"collections":["notes"]}`, `collections[0]: expected a collection ID, which is a UUID, got "notes"`},
+	{"query_collections", `{"collections":["00000000-0000-4000-8000-00000000000a","00000000-0000-4000-8000-00000000000A"]}`, "collections[1]: the collection ID"},
 	{"add", `{"embeddings":[]}`, "ids: the field is required"},
 	{"add", `{"ids":["a"],"embeddings":null}`, "embeddings: the field is required"},
 	{"add", `{"ids":["a"],"embeddings":[null]}`, "embeddings[0]: expected an array of numbers, got null"},
@@ -300,7 +306,7 @@ func FuzzParser(f *testing.F) {
 				t.Fatalf("body=%q produced the invalid JSON %q", body, text)
 			}
 		}
-		for _, routeName := range []string{"add", "update", "get", "query", "delete", "create", "modify", "tenant", "quota"} {
+		for _, routeName := range []string{"add", "update", "get", "query", "query_collections", "delete", "create", "modify", "tenant", "quota"} {
 			if err := parseByRoute(&parser, routeName, body); err == nil {
 				requireJSON([]byte(body))
 			} else if code := errcode.GetCode(err); code != errcode.InvalidArgument && code != errcode.TooLarge {

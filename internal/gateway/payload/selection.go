@@ -6,6 +6,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/query"
@@ -52,6 +53,8 @@ type Selection struct {
 	Limit   int
 	Offset  int
 	Vectors [][]float32
+	// CollectionIDs is set by ParseCollectionsQuery.
+	CollectionIDs []collection.ID
 	// OrderKeys is nil for insertion order without a cursor.
 	OrderKeys []table.OrderKey
 	// Cursor is nil if the request has none, and empty for the first page.
@@ -106,9 +109,13 @@ func (p *Parser) parseGet(body []byte, validNames []string) (Selection, error) {
 
 // ParseQuery decodes the body of a query.
 func (p *Parser) ParseQuery(body []byte) (Selection, error) {
+	return p.parseQuery(body, queryFieldNames)
+}
+
+func (p *Parser) parseQuery(body []byte, validNames []string) (Selection, error) {
 	selection := Selection{Include: includeDocuments | includeMetadatas | includeDistances, Limit: defaultResultCount}
 	hasVectors := false
-	err := p.parseSelection(body, &selection, queryFieldNames, func(name []byte) bool {
+	err := p.parseSelection(body, &selection, validNames, func(name []byte) bool {
 		switch string(name) {
 		case "include":
 			selection.Include = p.readInclude()
@@ -116,6 +123,11 @@ func (p *Parser) ParseQuery(body []byte) (Selection, error) {
 			selection.Limit = p.decoder.ReadCount(maxResultCount)
 		case "query_embeddings":
 			selection.Vectors, hasVectors = p.readQueryVectors(), true
+		case collectionsName:
+			if !slices.Contains(validNames, collectionsName) {
+				return false
+			}
+			selection.CollectionIDs = p.readCollectionIDs()
 		default:
 			return false
 		}

@@ -60,6 +60,17 @@ func mergeByDistance(p *Plan, outputs []Output, _ int) (Output, error) {
 	return Output{Lists: merged}, nil
 }
 
+// MergeCollections combines the outputs of a plan with vectors for several collections. The summary has one byte for each
+// row of the lists: the index of its output.
+func (p *Plan) MergeCollections(outputs []Output) Output {
+	merged := Output{Lists: make([]table.Rows, len(p.Vectors))}
+	for listIndex := range merged.Lists {
+		rows, outputIndexes := table.MergeCollections(collectLists(outputs, listIndex), p.Limit)
+		merged.Lists[listIndex], merged.Summary = rows, append(merged.Summary, outputIndexes...)
+	}
+	return merged
+}
+
 // readByOrder returns the length-prefixed sort key of each row as the summary.
 func readByOrder(ctx context.Context, p *Plan, input *Input) (Output, error) {
 	rows, sortKeys, err := input.Tables.GetOrdered(ctx, new(p.makeGetRequest(input)), p.Order)
