@@ -3,6 +3,7 @@ package text
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/nerola/logvec/internal/platform/wire"
 )
@@ -110,47 +111,56 @@ func (b *Block) readRows(buffer *[]byte, list postingList) (rows []uint16, bitma
 // match is a row of a postingList, and the index of its value.
 type match struct{ row, valueIndex uint16 }
 
-// appendMatches appends the rows of list that are in mask, in ascending order.
-func (b *Block) appendMatches(matches []match, buffer *[]byte, list postingList, mask []uint64) []match {
+// findMatches returns the rows of list that are in mask, in ascending order. It reuses the array of matches.
+func (b *Block) findMatches(matches []match, buffer *[]byte, list postingList, mask []uint64) []match {
 	rows, bitmap := b.readRows(buffer, list)
+	matches, matchCount := slices.Grow(matches[:0], list.rowCount)[:list.rowCount], 0
 	for valueIndex, row := range rows {
-		if mask[row/64]&(1<<(row%64)) != 0 {
-			matches = append(matches, match{row, uint16(valueIndex)})
-		}
+		matches[matchCount] = match{row, uint16(valueIndex)}
+		matchCount += int(mask[row/64] >> (row % 64) & 1)
 	}
 	earlierCount := 0
 	for wordIndex, word := range bitmap {
 		for remaining := word & mask[wordIndex]; remaining != 0; remaining &= remaining - 1 {
 			bit := bits.TrailingZeros64(remaining)
-			matches = append(matches, match{uint16(64*wordIndex + bit), uint16(earlierCount + bits.OnesCount64(word&(remaining&-remaining-1)))})
+			matches[matchCount] = match{uint16(64*wordIndex + bit), uint16(earlierCount + bits.OnesCount64(word&(remaining&-remaining-1)))}
+			matchCount++
 		}
 		earlierCount += bits.OnesCount64(word)
 	}
-	return matches
+	return matches[:matchCount]
 }
 
-// arrayReader reads an array of unsigned numbers, one window at a time.
+// arrayReader reads an array of unsigned numbers. Its window is one of them, or all.
 type arrayReader struct {
-	source                    Source
-	position, length, width   int
-	windowStart, windowLength int
-	window, buffer            []byte
+	source                  Source
+	position, length, width int
+	windowStart, readCount  int
+	window, buffer          []byte
 }
 
-// openArray prepares about readCount reads in ascending order.
-func (r *arrayReader) openArray(source Source, position, length, width, readCount int) {
+func (r *arrayReader) openArray(source Source, position, length, width int) {
+	r.source, r.position, r.length, r.width, r.window, r.readCount = source, position, length, width, nil, 0
+}
+
+// prepareReads precedes readCount reads. It returns the whole array once that costs less than the reads so far, or nil.
+func (r *arrayReader) prepareReads(readCount int) []byte {
 	// A read of a mapped file costs as much as this many further bytes of it.
 	const readOverheadBytes = 512
-	r.source, r.position, r.length, r.width, r.window, r.windowLength = source, position, length, width, nil, 1
-	if readCount*readOverheadBytes > length*width {
-		r.windowLength = length
+	sizeBytes := r.length * r.width
+	if r.readCount += readCount; r.readCount*readOverheadBytes <= sizeBytes {
+		return nil
 	}
+	if len(r.window) < sizeBytes {
+		r.window, r.windowStart = r.source.ReadBytes(&r.buffer, r.position, sizeBytes), 0
+	}
+	return r.window
 }
 
 func (r *arrayReader) readNumber(index int) uint32 {
 	offset := (index - r.windowStart) * r.width
 	if uint(offset) >= uint(len(r.window)) {
-		r.window = r.source.ReadBytes(&r.buffer, r.position+index*r.width, min(r.windowLength, r.length-index)*r.width)
+		r.window = r.source.ReadBytes(&r.buffer, r.position+index*r.width, r.width)
 		r.windowStart, offset = index, 0
 	}
 	switch r.width {
@@ -163,11 +173,11 @@ func (r *arrayReader) readNumber(index int) uint32 {
 	}
 }
 
-func (r *arrayReader) openLengths(block *Block, readCount int) {
-	r.openArray(block.Source, block.PostingBytes, block.RowCount, block.LengthWidth, readCount)
+func (r *arrayReader) openLengths(block *Block) {
+	r.openArray(block.Source, block.PostingBytes, block.RowCount, block.LengthWidth)
 }
 
-func (r *arrayReader) openValues(block *Block, list postingList, readCount int) {
+func (r *arrayReader) openValues(block *Block, list postingList) {
 	rowBytes, _ := block.measureRows(list.rowCount)
-	r.openArray(block.Source, list.position+rowBytes, block.countValues(list.rowCount), list.valueWidth, readCount)
+	r.openArray(block.Source, list.position+rowBytes, block.countValues(list.rowCount), list.valueWidth)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // These estimate the time to find a term in a block, and to read one of its postings or entries.
@@ -62,7 +63,8 @@ func (s *Scorer) AddStatistics(statistics *Statistics, block *Block, mask []uint
 	}
 	statistics.RowCount += block.RowCount - excludedCount
 	if statistics.TokenCount += block.TokenCount; excludedCount > 0 && block.TokenCount > 0 {
-		s.lengths.openLengths(block, excludedCount)
+		s.lengths.openLengths(block)
+		s.lengths.prepareReads(excludedCount)
 		for wordIndex, word := range mask {
 			for word = ^word; word != 0 && 64*wordIndex+bits.TrailingZeros64(word) < block.RowCount; word &= word - 1 {
 				statistics.TokenCount -= int(s.lengths.readNumber(64*wordIndex + bits.TrailingZeros64(word)))
@@ -105,6 +107,7 @@ func (s *Scorer) ScoreBlock(block *Block, mask []uint64, maxScore float32, visit
 	// The margins cover the rounding of a score to float32, and that of the sums.
 	minSum := baseScore - float64(math.Nextafter32(maxScore, float32(math.Inf(1)))) - 1e-9*(baseScore+s.lists[0].remainingBound)
 	clear(candidates)
+	s.lengths.openLengths(block)
 	s.sums = slices.Grow(s.sums[:0], block.RowCount)[:block.RowCount]
 	for _, list := range s.lists {
 		if list.remainingBound < minSum {
@@ -112,7 +115,7 @@ func (s *Scorer) ScoreBlock(block *Block, mask []uint64, maxScore float32, visit
 				return s.meter.GetError()
 			}
 		}
-		s.matches = block.appendMatches(s.matches[:0], &s.buffer, list.postingList, mask)
+		s.matches = block.findMatches(s.matches, &s.buffer, list.postingList, mask)
 		s.addMatches(block, list)
 		if err := s.meter.Charge(time.Duration(2*len(s.matches)) * postingCost); err != nil {
 			return err
@@ -151,39 +154,62 @@ func (s *Scorer) findMaxValue(block *Block, list postingList) float64 {
 	if s.query.SparseKey == "" {
 		return bm25K1 + 1
 	}
-	s.values.openValues(block, list, 0)
+	s.values.openValues(block, list)
 	return float64(math.Float32frombits(s.values.readNumber(list.rowCount)))
 }
 
-// addMatches adds the values of matches to their rows, which become candidates. The conversions forbid fused
-// multiply-adds, so that every CPU gives the same sums.
+// addMatches adds the values of matches to their rows, which become candidates.
 func (s *Scorer) addMatches(block *Block, list scoredList) {
-	s.values.openValues(block, list.postingList, len(s.matches))
-	s.lengths.openLengths(block, len(s.matches))
+	s.values.openValues(block, list.postingList)
+	values, lengths := s.values.prepareReads(len(s.matches)), s.lengths.prepareReads(len(s.matches))
 	isText, lengthFactor := s.query.SparseKey == "", bm25K1*bm25B/s.query.MeanLength
-	for _, current := range s.matches {
-		stored := s.values.readNumber(int(current.valueIndex))
-		var value float64
-		if frequency := float64(stored); isText {
-			length := float64(s.lengths.readNumber(int(current.row)))
-			value = frequency * (bm25K1 + 1) / (frequency + bm25K1*(1-bm25B) + float64(lengthFactor*length))
-		} else {
-			value = float64(math.Float32frombits(stored))
+	switch hasArrays := isText && values != nil && lengths != nil && list.valueWidth == 1; {
+	case hasArrays && block.LengthWidth == 1:
+		addTextMatches(s, values, lengths, list.weight, lengthFactor)
+	case hasArrays && block.LengthWidth == 2:
+		addTextMatches(s, values, wire.CastFromBytes[uint16](lengths), list.weight, lengthFactor)
+	default:
+		for _, current := range s.matches {
+			stored := s.values.readNumber(int(current.valueIndex))
+			value := float64(math.Float32frombits(stored))
+			if isText {
+				value = computeTextValue(float64(stored), float64(s.lengths.readNumber(int(current.row))), lengthFactor)
+			}
+			addToRow(&s.candidates, s.sums, current.row, list.weight, value)
 		}
-		// The product clears the sum of a new candidate without a branch.
-		word, bit := &s.candidates[current.row/64], current.row%64
-		sum := math.Float64frombits(math.Float64bits(s.sums[current.row]) * (*word >> bit & 1))
-		*word, s.sums[current.row] = *word|1<<bit, sum+float64(list.weight*value)
 	}
 }
 
+// addTextMatches is the loop of addMatches without calls.
+func addTextMatches[Length uint8 | uint16](s *Scorer, frequencies []byte, lengths []Length, weight, lengthFactor float64) {
+	candidates, sums := &s.candidates, s.sums
+	for _, current := range s.matches {
+		addToRow(candidates, sums, current.row, weight, computeTextValue(float64(frequencies[current.valueIndex]), float64(lengths[current.row]), lengthFactor))
+	}
+}
+
+// The conversions here and in addToRow forbid fused multiply-adds, so that every CPU gives the same sums.
+func computeTextValue(frequency, length, lengthFactor float64) float64 {
+	return frequency * (bm25K1 + 1) / (frequency + bm25K1*(1-bm25B) + float64(lengthFactor*length))
+}
+
+func addToRow(candidates *[MaxBlockRowCount / 64]uint64, sums []float64, row uint16, weight, value float64) {
+	// The product clears the sum of a new candidate without a branch.
+	word := &candidates[row/64]
+	sums[row] = math.Float64frombits(math.Float64bits(sums[row])*(*word>>(row%64)&1)) + float64(weight*value)
+	*word |= 1 << (row % 64)
+}
+
 func (s *Scorer) removeCandidatesBelow(candidates []uint64, minSum float64) (remainingCount int) {
+	sums := s.sums
 	for wordIndex, word := range candidates {
-		kept := word
+		var kept uint64
 		for ; word != 0; word &= word - 1 {
-			if s.sums[64*wordIndex+bits.TrailingZeros64(word)] < minSum {
-				kept &^= word & -word
+			lowestBit := word & -word
+			if sums[64*wordIndex+bits.TrailingZeros64(word)] < minSum {
+				lowestBit = 0
 			}
+			kept |= lowestBit
 		}
 		candidates[wordIndex], remainingCount = kept, remainingCount+bits.OnesCount64(kept)
 	}
