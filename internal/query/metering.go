@@ -31,8 +31,6 @@ const (
 	filterByteCost = 20 * time.Nanosecond
 	idLookupCost   = 300 * time.Nanosecond
 	resultByteCost = time.Nanosecond
-	// planCost estimates a plan on a small table.
-	planCost = 20 * time.Microsecond
 
 	reservationMessage = "result_bytes=%d needs a reservation"
 )

@@ -1,8 +1,8 @@
 package query
 
 import (
-	"cmp"
 	"context"
+	"sync"
 
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
@@ -39,18 +39,16 @@ func (e *executor) runSearches(ctx context.Context, root *view.View, state view.
 	}
 	metered := e.startMeteredRead(ctx, op)
 	defer metered.finishRead()
-	runner := fusion.Runner{Meter: &metered.Meter, MaxResultBytes: MaxResultBytes}
+	runner := fusion.Runner{Meter: &metered.Meter, MaxResultBytes: MaxResultBytes, IsLarge: state.Table == nil || state.Table.GetMemoryBytes() >= minSharedScanBytes}
+	var answerMutex sync.Mutex // guards answered
 	runner.RunPlan = func(ctx context.Context, read plan.Plan) (plan.Output, error) {
-		// A short plan stays below the quantum of its own Meter, so a long sequence of them is charged here.
-		if err := cmp.Or(metered.Charge(planCost), ctx.Err()); err != nil {
-			return plan.Output{}, err
-		}
-		metered.Stop() // The plan needs the processor slot.
 		step := operation{Plan: read, key: op.key, isHedge: op.isHedge, isOnSnapshot: state.Table != nil}
 		if state.Table == nil {
 			step.maxUnreservedBytes = op.maxUnreservedBytes
 		}
 		stepAnswer, err := e.readCollection(ctx, root, &state, &step)
+		answerMutex.Lock()
+		defer answerMutex.Unlock()
 		answered.tier, answered.heldRowCount = max(answered.tier, stepAnswer.tier), max(answered.heldRowCount, stepAnswer.heldRowCount)
 		return stepAnswer.Output, err
 	}

@@ -6,10 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/query/plan"
 )
@@ -65,11 +68,12 @@ func (r *Runner) collectCandidates(ctx context.Context, search *plan.Search) (ca
 		}
 	}
 	candidatesByOffset := map[collection.Offset]*candidate{}
-	for index, retriever := range search.Retrievers {
-		rows, err := r.runRetriever(ctx, search.Filter, &retriever)
-		if err != nil {
-			return nil, err
-		}
+	lists, err := r.runRetrievers(ctx, search)
+	if err != nil {
+		return nil, err
+	}
+	for index, rows := range lists {
+		retriever := &search.Retrievers[index]
 		rowCount, rank := rows.CountRows(), 0
 		if err := cmp.Or(r.Meter.ReserveMemory(rowCount*(candidateBytes+4*len(defaults))), r.Meter.Charge(time.Duration(rowCount)*candidateCost)); err != nil {
 			return nil, err
@@ -91,6 +95,37 @@ func (r *Runner) collectCandidates(ctx context.Context, search *plan.Search) (ca
 	return slices.DeleteFunc(candidates, func(current *candidate) bool { return current.missingCount > 0 }), nil
 }
 
+// runRetrievers returns the list of each retriever. On a large collection, a scan of vectors runs on shared workers at
+// its own pace, so the other retrievers use that time.
+func (r *Runner) runRetrievers(ctx context.Context, search *plan.Search) (_ []table.Rows, err error) {
+	const plansPerRetriever, maxConcurrentRetrievers = 2, 3
+	lists := make([]table.Rows, len(search.Retrievers))
+	if !r.IsLarge || len(lists) < 2 {
+		for index := 0; index < len(lists) && err == nil; index++ {
+			if err = r.preparePlans(ctx, plansPerRetriever); err == nil {
+				lists[index], err = r.runRetriever(ctx, search.Filter, &search.Retrievers[index])
+			}
+		}
+		return lists, err
+	}
+	if err := r.preparePlans(ctx, plansPerRetriever*len(lists)); err != nil {
+		return nil, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRetrievers)
+	for index := range lists {
+		group.Go(func() (err error) {
+			defer panics.Recover(&err)
+			if err = ctx.Err(); err == nil {
+				lists[index], err = r.runRetriever(ctx, search.Filter, &search.Retrievers[index])
+			}
+			return err
+		})
+	}
+	return lists, group.Wait()
+}
+
+// runRetriever does not use r.Meter.
 func (r *Runner) runRetriever(ctx context.Context, filter []byte, retriever *plan.Retriever) (table.Rows, error) {
 	rank := plan.Rank{Terms: retriever.Terms}
 	if retriever.Terms == nil {
@@ -121,7 +156,7 @@ func (r *Runner) readFields(ctx context.Context, candidates []*candidate, includ
 	for index, current := range candidates {
 		ids[index], unread[current.insertionOffset] = current.ID, current
 	}
-	rows, err := r.readList(ctx, plan.Plan{Selector: plan.Selector{IDs: ids}, Limit: table.NoLimit, Include: include})
+	rows, err := r.prepareAndReadList(ctx, plan.Plan{Selector: plan.Selector{IDs: ids}, Limit: table.NoLimit, Include: include})
 	for row := range rows.IterateRows() {
 		if current := unread[row.InsertionOffset]; current != nil {
 			current.Record = row.Record

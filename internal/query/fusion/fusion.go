@@ -4,6 +4,7 @@
 package fusion
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -18,6 +19,8 @@ import (
 type Runner struct {
 	// RunPlan returns the output for a whole collection. All its calls read one snapshot.
 	RunPlan func(ctx context.Context, read plan.Plan) (plan.Output, error)
+	// IsLarge makes the retrievers of a search call RunPlan concurrently.
+	IsLarge bool
 	// Meter is charged for the work between those calls. It may be nil.
 	Meter          *overload.Meter
 	MaxResultBytes int
@@ -39,6 +42,23 @@ func (r *Runner) RunSearches(ctx context.Context, searches []plan.Search) (plan.
 	return plan.Output{Lists: lists}, nil
 }
 
+// preparePlans precedes planCount calls of RunPlan. A short plan stays below the quantum of its own Meter, so a long
+// sequence of them is charged here.
+func (r *Runner) preparePlans(ctx context.Context, planCount int) error {
+	const smallPlanCost = 20 * time.Microsecond
+	if r.Meter != nil {
+		defer r.Meter.Stop() // The plans need the processor slot.
+	}
+	return cmp.Or(r.Meter.Charge(time.Duration(planCount)*smallPlanCost), ctx.Err())
+}
+
+func (r *Runner) prepareAndReadList(ctx context.Context, read plan.Plan) (table.Rows, error) {
+	if err := r.preparePlans(ctx, 1); err != nil {
+		return nil, err
+	}
+	return r.readList(ctx, read)
+}
+
 func (r *Runner) readList(ctx context.Context, read plan.Plan) (table.Rows, error) {
 	output, err := r.RunPlan(ctx, read)
 	if err != nil {
@@ -50,7 +70,7 @@ func (r *Runner) readList(ctx context.Context, read plan.Plan) (table.Rows, erro
 func (r *Runner) runSearch(ctx context.Context, search *plan.Search) (table.Rows, error) {
 	projector := newProjector(search, r.Meter)
 	if len(search.Expression) == 0 {
-		rows, err := r.readList(ctx, plan.Plan{
+		rows, err := r.prepareAndReadList(ctx, plan.Plan{
 			Selector: plan.Selector{Filter: search.Filter}, SkipCount: search.SkipCount, Limit: search.Limit, Include: search.Include,
 		})
 		if err != nil {
