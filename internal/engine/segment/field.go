@@ -76,7 +76,7 @@ func (s *Indexed) fetchField(ctx context.Context, fieldNumber int) (*fieldIndex,
 	return s.fields[fieldNumber].Load(), nil
 }
 
-// PreloadFields loads the postings and the rank columns that filters have used in earlier, a segment of the same collection.
+// PreloadFields loads the postings, the rank columns and the optional sections that reads have used in earlier, a segment of the same collection.
 // A query would otherwise wait for that.
 func (s *Indexed) PreloadFields(ctx context.Context, earlier *Indexed) error {
 	for earlierNumber, section := range earlier.directory.fields {
@@ -96,7 +96,7 @@ func (s *Indexed) PreloadFields(ctx context.Context, earlier *Indexed) error {
 			field.getRanks()
 		}
 	}
-	return nil
+	return s.preloadOptionalSections(ctx, earlier)
 }
 
 // loadPostings sets sortKeys and rows. They take heapBytes if the disk cache is full.

@@ -137,3 +137,17 @@ func (s *Indexed) loadOptionalSection(ctx context.Context, section *optionalSect
 	}
 	return section.loaded.Load(), nil
 }
+
+// preloadOptionalSections loads the cached sections of the types that earlier has loaded.
+func (s *Indexed) preloadOptionalSections(ctx context.Context, earlier *Indexed) error {
+	for _, section := range s.directory.optionalSections {
+		isUsed := func(other *optionalSection) bool { return other.kind == section.kind && other.loaded.Load() != nil }
+		if !slices.ContainsFunc(earlier.directory.optionalSections, isUsed) || !s.file.hasExtent(section.extent) {
+			continue
+		}
+		if _, err := s.loadOptionalSection(ctx, section); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -70,6 +70,20 @@ func TestTextSectionFixture(t *testing.T) {
 	}
 }
 
+func TestPreloadLoadsOnlyTheOptionalSectionsThatReadsHaveUsed(t *testing.T) {
+	earlier, _ := openCompressedFixture(t, "testdata/v2-text.segment.gz", nil)
+	later, _ := openCompressedFixture(t, "testdata/v2-text.segment.gz", nil)
+	_, err := earlier.FetchTermBlocks(t.Context(), "terms")
+	requireNoError(t, err)
+	requireNoError(t, later.Prefetch(t.Context()))
+	requireNoError(t, later.PreloadFields(t.Context(), earlier))
+	for _, section := range later.directory.optionalSections {
+		if isLoaded := section.loaded.Load() != nil; isLoaded != (section.kind == sectionSparsePostings) {
+			t.Errorf("section_type=%d: is_loaded=%t", section.kind, isLoaded)
+		}
+	}
+}
+
 func countSetBits(bitmap []uint64) (count int) {
 	for _, word := range bitmap {
 		count += bits.OnesCount64(word)
