@@ -36,6 +36,11 @@ var (
 		"ids": generateList(20_000, formatID), "embeddings": generateList(20_000, func(int) any { return generateVector() }),
 		"metadatas": generateList(20_000, func(index int) any { return object{fmt.Sprint("a", index): 1, fmt.Sprint("b", index): "x"} }),
 	}
+	manySearches = object{"searches": generateList(256, func(int) any {
+		keywords := object{"$bm25": object{"query": "e t a o i n s h r d l u", "limit": 1000, "default": 0}}
+		return object{"rank": object{"$sum": slices.Repeat([]any{keywords}, 3)}, "limit": object{"limit": 10}}
+	})}
+	longOrder  = object{"order_by": []object{{"key": "absent"}, {"key": "#id"}}, "offset": 999_000, "limit": 10}
 	largeWrite = object{
 		"ids": generateList(100_000, formatID), "embeddings": generateList(100_000, func(int) any { return generateVector() }),
 	}
@@ -84,6 +89,15 @@ var loads = []load{
 	{name: "vectors", clientCount: 32, prepareRequest: prepareRecords(4000, 0, "query", manyVectors)},
 	{name: "large-searches", clientCount: 32, prepareRequest: prepareDataset(dataset{recordCount: 150_000, vector: generateWideVector()[:384]}, "query", object{
 		"query_embeddings": generateList(256, func(int) any { return generateWideVector()[:384] }),
+	})},
+	{name: "keyword-searches", clientCount: 32, prepareRequest: prepareRecords(1_000_000, 100, "search", manySearches)},
+	{name: "order", clientCount: 32, prepareRequest: prepareRecords(1_000_000, 0, "get", longOrder)},
+	{name: "groups", clientCount: 32, prepareRequest: prepareRecords(65_000, 0, "count", object{"group_by": "user"})},
+	{name: "collections", clientCount: 32, prepareRequest: prepareCollectionsQuery(dataset{recordCount: 4000}, object{
+		"query_embeddings": manyVectors["query_embeddings"].([]any)[:64], "n_results": 244,
+	})},
+	{name: "collections-regex", clientCount: 32, prepareRequest: prepareCollectionsQuery(dataset{recordCount: 100, documentBytes: 4 << 10}, object{
+		"query_embeddings": []any{generateVector()}, "where_document": slowRegex["where_document"],
 	})},
 	{name: "unknown-field", clientCount: 4, isInvalid: true, prepareRequest: func(_ context.Context, sender *tenant) request {
 		return newPost(sender.CollectionPath+"/get", object{"unknown": strings.Repeat("\n", 90<<20)})

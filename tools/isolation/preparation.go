@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -46,6 +47,20 @@ func prepareDataset(data dataset, route string, body object) func(context.Contex
 	return func(ctx context.Context, sender *tenant) request {
 		sender.addRecords(ctx, sender.CollectionPath, data)
 		return newPost(sender.CollectionPath+"/"+route, body)
+	}
+}
+
+// prepareCollectionsQuery sends body to the largest number of collections that one query may have.
+func prepareCollectionsQuery(data dataset, body object) func(context.Context, *tenant) request {
+	return func(ctx context.Context, sender *tenant) request {
+		query := maps.Clone(body)
+		query["collections"] = generateList(64, func(index int) any {
+			var created struct{ ID string }
+			sender.postSetup(ctx, sender.CollectionsPath, object{"name": fmt.Sprint("collection-", index)}, &created)
+			sender.addRecords(ctx, sender.CollectionsPath+"/"+created.ID, data)
+			return created.ID
+		})
+		return newPost(strings.TrimSuffix(sender.CollectionsPath, "collections")+"query", query)
 	}
 }
 
