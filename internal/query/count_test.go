@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
 )
@@ -49,5 +50,43 @@ func TestCountsMatchModelAcrossCompactionsAndSplits(t *testing.T) {
 		cluster.truncateLog()
 		cluster.waitUntilMoved(model)
 		mutateAndCheck()
+	})
+}
+
+func (m *recordModel) checkGroupedCount(node *testNode, key string) {
+	where, isMatch := m.createFilter()
+	var values []any
+	for _, r := range m.findRecords(isMatch) {
+		value := r.metadata[key]
+		if classifyModelValue(value) == classArray {
+			value = nil
+		}
+		values = append(values, value)
+	}
+	expected := map[string]int{}
+	for _, value := range values {
+		var canonical record.Value
+		if value != nil {
+			canonical = filter.AppendCanonicalValue(nil, encodeModelValue(value))
+		}
+		expected[string(canonical)]++
+	}
+	request := CountRequest{Collection: m.reference, Selector: Selector{Filter: filter.AppendFilter(nil, where)}, GroupKey: []byte(key)}
+	result, err := node.CountMatches(m.t.Context(), &request)
+	requireNoError(m.t, err)
+	actual := map[string]int{}
+	for _, group := range result.Groups {
+		actual[string(group.Value)] = group.RowCount
+	}
+	if !maps.Equal(actual, expected) {
+		m.t.Fatalf("key=%s, filter=%q: counts=%v, expected %v", key, request.Filter, actual, expected)
+	}
+}
+
+// Large segments count the keys with few values through their postings.
+func TestGroupsOfEveryTypeMatchModelAcrossCompactionsAndSplits(t *testing.T) {
+	runRecordModelTest(t, func(model *recordModel, node *testNode) {
+		model.checkGroupedCount(node, selectElement(model.random, modelKeys))
+		model.checkGroupedCount(node, selectElement(model.random, modelKeys))
 	})
 }

@@ -26,6 +26,8 @@ type fieldIndex struct {
 	// at most a few adjacent lines of sortKeys, which may have left the page cache, and none for a frequent value.
 	spans    []postingSpan
 	lastKeys []uint64
+	// runCount is the number of distinct sort keys.
+	runCount int
 
 	rankOnce sync.Once
 	hasRanks atomic.Bool
@@ -126,7 +128,7 @@ func (f *fieldIndex) buildSpans() bool {
 			f.spans, f.lastKeys, spanLength = append(f.spans, postingSpan{firstKey: runKey}), append(f.lastKeys, 0), 0
 		}
 		f.spans[len(f.spans)-1].end, f.lastKeys[len(f.spans)-1] = end, runKey
-		spanLength, runStart = spanLength+end-runStart, end
+		spanLength, runStart, f.runCount = spanLength+end-runStart, end, f.runCount+1
 	}
 	for start, sortKeys := range f.sortKeys.iterateRanges(0, f.sortKeys.getLength()) {
 		for index, sortKey := range sortKeys {

@@ -3,7 +3,6 @@ package segment
 import (
 	"context"
 	"iter"
-	"slices"
 )
 
 // ScalarPostings holds the rows that have a scalar under one metadata key. A range without rows must not be read.
@@ -59,24 +58,51 @@ func (r PostingRange) IterateRuns(bitmap []uint64, isDescending bool) iter.Seq2[
 	}
 }
 
-// findSelected returns the first or the last position whose row is in bitmap, or -1.
+// findSelected returns the first or the last position whose row is in bitmap, or -1. Its reads grow to whole blocks.
 func (r PostingRange) findSelected(bitmap []uint64, isLast bool) int {
-	var buffer [128]uint32
-	isSelected := func(row uint32) bool { return bitmap[row/64]&(1<<(row%64)) != 0 }
-	for ; !isLast && r.start < r.end; r.start += len(buffer) {
-		if index := slices.IndexFunc(r.field.rows.readRange(buffer[:], r.start, min(r.start+len(buffer), r.end)), isSelected); index >= 0 {
-			return r.start + index
+	var firstBuffer [128]uint32
+	for buffer := firstBuffer[:]; r.start < r.end; {
+		start, end := r.start, min(r.start+len(buffer), r.end)
+		if isLast {
+			start, end = max(r.start, r.end-len(buffer)), r.end
 		}
-	}
-	for ; r.start < r.end; r.end -= len(buffer) {
-		start := max(r.start, r.end-len(buffer))
-		for index, row := range slices.Backward(r.field.rows.readRange(buffer[:], start, r.end)) {
-			if isSelected(row) {
-				return start + index
+		foundIndex := -1
+		for index, row := range r.field.rows.readRange(buffer, start, end) {
+			if bitmap[row/64]&(1<<(row%64)) == 0 {
+				continue
 			}
+			if foundIndex = index; !isLast {
+				break
+			}
+		}
+		if foundIndex >= 0 {
+			return start + foundIndex
+		}
+		if isLast {
+			r.end = start
+		} else {
+			r.start = end
+		}
+		if len(buffer) < blockSize {
+			buffer = make([]uint32, 2*len(buffer))
 		}
 	}
 	return -1
+}
+
+// HasFewValues reports whether each run of a whole field is one value, and there are at most maxCount.
+func (r PostingRange) HasFewValues(maxCount int) bool {
+	return r.start == r.end || !r.field.hasCollisions && r.field.runCount <= maxCount
+}
+
+// CountRows returns the number of rows of the range that are in bitmap.
+func (r PostingRange) CountRows(bitmap []uint64) (rowCount int) {
+	for _, rows := range r.field.rows.iterateRanges(r.start, r.end) {
+		for _, row := range rows {
+			rowCount += int(bitmap[row/64] >> (row % 64) & 1)
+		}
+	}
+	return rowCount
 }
 
 // IterateRows yields the rows of the range that are in bitmap. Those of one run ascend.

@@ -156,13 +156,18 @@ func (g Group) GetOrdered(ctx context.Context, request *GetRequest, order *Order
 func (v *version) buildStringOrders(ctx context.Context, selections []rowSet, key *OrderKey) error {
 	var segments []*openSegment
 	for partIndex, p := range v.getSegmentParts() {
-		if key.Source == OrderByMetadata && p.segment.LacksStringOrder(key.MetadataKey) && p.shouldBuildStringOrder(selections[partIndex].countRows()) {
+		if p.needsStringOrder(key, &selections[partIndex]) {
 			segments = append(segments, p.segment)
 		}
 	}
 	return v.runTasks(ctx, len(segments), func(ctx context.Context, _ *scratch, index int) error {
 		return segments[index].BuildStringOrder(ctx, key.MetadataKey)
 	})
+}
+
+// needsStringOrder reports whether key would scan many strings of a segment.
+func (p *part) needsStringOrder(key *OrderKey, selection *rowSet) bool {
+	return key.Source == OrderByMetadata && p.segment.LacksStringOrder(key.MetadataKey) && p.shouldBuildStringOrder(selection.countRows())
 }
 
 type orderedRow struct {
@@ -187,6 +192,8 @@ type orderedPage struct {
 	// bufferBytes covers the longest sort key so far, and its copy.
 	bufferBytes int
 	err         error
+	// tiePage is the last result of startTiePage, or nil.
+	tiePage *orderedPage
 }
 
 func newOrderedPage(order *Order, request *GetRequest, meter *overload.Meter) *orderedPage {
@@ -196,6 +203,20 @@ func newOrderedPage(order *Order, request *GetRequest, meter *overload.Meter) *o
 		page.rows.limit = min(page.rows.limit, request.SkipCount+request.Limit)
 	}
 	return page
+}
+
+// startTiePage returns an empty page for the later keys of the rows whose first field is field. It reuses the previous
+// one, with its reservation.
+func (o *orderedPage) startTiePage(field []byte) *orderedPage {
+	if o.tiePage == nil {
+		o.tiePage = newOrderedPage(&Order{Keys: o.Keys[1:]}, &GetRequest{Limit: o.rows.limit}, o.meter)
+	}
+	ties := o.tiePage
+	ties.After, ties.rows.values, ties.rows.isFull, ties.sortKeyBytes = nil, ties.rows.values[:0], false, 0
+	if after, hasPrefix := bytes.CutPrefix(o.After, field); hasPrefix {
+		ties.After = after
+	}
+	return ties
 }
 
 // isAfterPage reports whether every sort key that starts with prefix follows the page, or collecting has failed.

@@ -27,6 +27,7 @@ type orderedWalk struct {
 	partIndex uint32
 	selection *rowSet
 	sortKey   []byte
+	tiedRows  []uint32
 }
 
 func (w *orderedWalk) offerCandidates(ctx context.Context) error {
@@ -176,7 +177,7 @@ func (w *orderedWalk) markPostings(ranges ...segment.PostingRange) []uint64 {
 // offerTies offers ascending rows of a segment whose first field is field.
 func (w *orderedWalk) offerTies(ctx context.Context, field []byte, rows iter.Seq[uint32]) error {
 	if len(w.page.Keys) > 1 {
-		return cmp.Or(w.readAndOfferRows(ctx, rows), w.page.err)
+		return cmp.Or(w.offerTiesByLaterKeys(ctx, field, rows), w.page.err)
 	}
 	for row := range rows {
 		if !w.offerRow(append(w.sortKey[:0], field...), row) && w.part.segment.IsInInsertionOrder() {
@@ -184,6 +185,40 @@ func (w *orderedWalk) offerTies(ctx context.Context, field []byte, rows iter.Seq
 		}
 	}
 	return w.page.err
+}
+
+// offerTiesByLaterKeys reads few rows. It sorts many with a walk of their own, which can use the postings of the second key.
+func (w *orderedWalk) offerTiesByLaterKeys(ctx context.Context, field []byte, rows iter.Seq[uint32]) error {
+	if w.page.isOutsidePage(field) {
+		return nil
+	}
+	defer w.s.freeAllocations(w.s.markAllocations())
+	ties, maxReadCount := rowSet{rowCount: w.part.rowCount, list: w.tiedRows[:0]}, max(8*w.page.rows.limit, w.part.rowCount/1024)
+	for row := range rows {
+		if ties.bitmap != nil {
+			ties.bitmap[row/64] |= 1 << (row % 64)
+		} else if ties.list = append(ties.list, row); len(ties.list) > maxReadCount {
+			ties.convertToBitmap(w.s)
+		}
+	}
+	if ties.bitmap == nil {
+		w.tiedRows = ties.list
+		return w.readAndOfferRows(ctx, slices.Values(ties.list))
+	}
+	later := orderedWalk{page: w.page.startTiePage(field), s: w.s, part: w.part, partIndex: w.partIndex, selection: &ties}
+	err := w.s.meter.Charge(time.Duration(ties.countRows()) * stepCost)
+	if key := &later.page.Keys[0]; err == nil && w.part.needsStringOrder(key, &ties) {
+		err = w.part.segment.BuildStringOrder(ctx, key.MetadataKey)
+	}
+	if err == nil {
+		err = cmp.Or(later.offerCandidates(ctx), later.page.err)
+	}
+	for _, row := range later.page.rows.sortValues() {
+		if w.sortKey = append(append(w.sortKey[:0], field...), row.sortKey...); err != nil || !w.page.offerRow(w.sortKey, row.location) {
+			break
+		}
+	}
+	return err
 }
 
 func (w *orderedWalk) offerNumbers(ctx context.Context, numbers segment.PostingRange) error {

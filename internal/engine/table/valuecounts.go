@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
@@ -77,13 +78,20 @@ func findScalar(metadata record.PatchedMetadata, key []byte) record.Value {
 	return nil
 }
 
-// CountValues reads the metadata of every selected row, and returns an input of MergeValueCounts.
+// CountValues returns an input of MergeValueCounts.
 func (g Group) CountValues(ctx context.Context, request *CountValuesRequest) (_ []byte, err error) {
 	defer pagefault.Recover(pagefault.Enable(), &err)
+	v, err := g.acquireVersion(&request.Selector)
+	if err != nil {
+		return nil, err
+	}
+	defer g.releaseVersion(v)
+	s := acquireScratch()
+	defer s.releaseScratch()
+	selections, err := v.selectRows(ctx, s, &request.Selector)
 	counter, isReserved := valueCounter{rowCounts: map[string]*int{}}, false
 	var value record.Value
-	err = g.visitMetadata(ctx, &request.Selector, func(metadata record.PatchedMetadata) error {
-		scalar := findScalar(metadata, request.Key)
+	addRows := func(scalar record.Value, rowCount int) error {
 		if !isReserved && counter.getMemoryBytes()+len(scalar) > overload.SmallAllocationBytes {
 			isReserved = true
 			if err := overload.GetMeter(ctx).ReserveMemory(MaxValueCounterBytes); err != nil {
@@ -91,32 +99,59 @@ func (g Group) CountValues(ctx context.Context, request *CountValuesRequest) (_ 
 			}
 		}
 		value = filter.AppendCanonicalValue(value[:0], scalar)
-		return counter.addRows(value, 1)
-	})
+		return counter.addRows(value, rowCount)
+	}
+	for partIndex := 0; partIndex < len(selections) && err == nil; partIndex++ {
+		err = v.parts[partIndex].countValues(ctx, s, &selections[partIndex], request.Key, addRows)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return counter.encodeCounts(), nil
 }
 
-// visitMetadata passes the metadata of each selected row to visit, in unspecified order, and charges for a scan of it.
-func (g Group) visitMetadata(ctx context.Context, selector *Selector, visit func(record.PatchedMetadata) error) error {
-	v, err := g.acquireVersion(selector)
-	if err != nil {
-		return err
+// countValues passes the scalars under key to addRows, and nil for the other rows of selection. It reads the
+// metadata of each row, unless the postings of key have far fewer values than selection has rows.
+func (p *part) countValues(ctx context.Context, s *scratch, selection *rowSet, key []byte, addRows func(record.Value, int) error) error {
+	// Reading the value of a run costs as much as scanning about this many rows.
+	const minRowsPerValue = 32
+	if selectedCount := selection.countRows(); p.segment != nil && selectedCount*postingsPerRowMatch > p.rowCount {
+		postings, isIndexed, err := p.segment.FetchScalarPostings(ctx, key)
+		if err != nil {
+			return err
+		}
+		if maxCount := selectedCount / minRowsPerValue; isIndexed && postings.Numbers.HasFewValues(maxCount) && postings.Texts.HasFewValues(maxCount) {
+			selection.convertToBitmap(s)
+			return countPostedValues(ctx, postings, selection, key, addRows)
+		}
 	}
-	defer g.releaseVersion(v)
-	s := acquireScratch()
-	defer s.releaseScratch()
-	selections, err := v.selectRows(ctx, s, selector)
-	if err != nil {
-		return err
+	return p.scanRows(ctx, &s.reader, selection.iterateRows(), segment.ColumnMetadata.GetMask(), func(_ uint32, stored *storedRow) error {
+		return addRows(findScalar(stored.getMetadata(), key), 1)
+	})
+}
+
+func countPostedValues(ctx context.Context, postings segment.ScalarPostings, selection *rowSet, key []byte, addRows func(record.Value, int) error) error {
+	remainingCount := selection.countRows()
+	for _, field := range [...]segment.PostingRange{postings.Numbers, postings.Texts} {
+		if err := overload.GetMeter(ctx).Charge(time.Duration(field.GetRowCount()) * stepCost); err != nil {
+			return err
+		}
+		for _, run := range field.IterateRuns(selection.bitmap, false) {
+			value, err := run.ReadFirstValue(ctx, key)
+			if err != nil {
+				return err
+			}
+			rowCount := run.CountRows(selection.bitmap)
+			if err := addRows(value, rowCount); err != nil {
+				return err
+			}
+			remainingCount -= rowCount
+		}
 	}
-	visitRow := func(_ uint32, stored *storedRow) error { return visit(stored.getMetadata()) }
-	for partIndex := 0; partIndex < len(selections) && err == nil; partIndex++ {
-		err = v.parts[partIndex].scanRows(ctx, &s.reader, selections[partIndex].iterateRows(), segment.ColumnMetadata.GetMask(), visitRow)
+	if remainingCount == 0 {
+		return nil
 	}
-	return err
+	return addRows(nil, remainingCount)
 }
 
 // MergeValueCounts sums the results of CountValues for disjoint sets of rows, into the same encoding.
