@@ -24,9 +24,10 @@ def iterate_route_cases(
     name = send(f"/collections/by-id/{collection_id}", None)[1]["name"]
     small_ids = []
     for index in range(63):
-        small = send("/collections", {"name": f"small-{dimension}-{index}", "get_or_create": True})[
-            1
-        ]
+        small = send(
+            "/collections",
+            {"name": f"small-{dimension}-{index}", "get_or_create": True},
+        )[1]
         send(
             f"/collections/{small['id']}/upsert",
             build_records(list(range(100)), dimension),
@@ -76,7 +77,11 @@ def iterate_route_cases(
         )
 
     def cycle_fork(timed_route: str) -> float:
-        fork_name, other_name, times = f"fork-{uuid.uuid4().hex}", f"small-{dimension}-0", {}
+        fork_name, other_name, times = (
+            f"fork-{uuid.uuid4().hex}",
+            f"small-{dimension}-0",
+            {},
+        )
         times["fork"], fork = send(f"{path}/fork", {"new_name": fork_name})
         times["delete"] = send(f"/collections/{fork_name}", None, "DELETE")[0]
         times["restore"], fork = send(f"/deleted_collections/{fork['id']}/restore", {})

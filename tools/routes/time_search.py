@@ -104,6 +104,20 @@ def load_collection(options: argparse.Namespace, connection: Connection) -> str:
     return path
 
 
+def run_warmup(seconds: int, time_request: Callable[[], float]) -> None:
+    """Send searches while the caches fill and the text index is built. Print the slowest of each 5 s."""
+    start_time, max_times = time.monotonic(), dict[int, float]()
+    while (elapsed := time.monotonic() - start_time) < seconds:
+        interval = 5 * int(elapsed / 5)
+        max_times[interval] = max(max_times.get(interval, 0), time_request())
+        time.sleep(0.1)
+    if max_times:
+        print(
+            "warmup, second=ms:",
+            *(f"{key}={value:.0f}" for key, value in max_times.items()),
+        )
+
+
 @dataclass
 class EncodedRank(Rank):
     encoded: Json
@@ -138,9 +152,11 @@ def iterate_logvec_cases(
     """Yield the name of each case, and a function that returns the milliseconds of one request."""
     connection = Connection(options.url)
     path = load_collection(options, connection)
-    for _ in range(options.warmup_seconds):
-        connection.send_request(f"{path}/count", None)
-        time.sleep(1)
+    cases = build_cases(options.row_count, options.dimension)
+    run_warmup(
+        options.warmup_seconds,
+        lambda: connection.send_request(f"{path}/search", cases["search: hybrid"]())[0],
+    )
     settings = Settings(anonymized_telemetry=False)
     client = chromadb.HttpClient(options.url, headers=get_headers(), settings=settings)
     collection = client.get_collection(f"search-{options.row_count}")
@@ -167,7 +183,6 @@ def iterate_logvec_cases(
             body["cursor"] = deep_cursor
         return connection.send_request(f"{path}/{route}", body)[0]
 
-    cases = build_cases(options.row_count, options.dimension)
     for name, build_body in cases.items():
         yield name, partial(time_read, name, build_body, False)
     for name in CLIENT_CASES:
