@@ -36,7 +36,12 @@ run_bench() {
     --fleet-collections 1 --warmup 0s --audit-share 0 "${data_flags[@]}" "$@" 2>&1
 }
 fetch_url() { curl --silent --header "Authorization: Bearer $(jq -r .admin_key "$description")" "$@"; }
-read_cpu_ticks() { for pid in "${query_pids[@]}"; do cat "/proc/$pid/stat"; done | awk '{ticks += $14 + $15} END {print ticks}'; }
+# read_counters prints a name and a value per line. The values of one name are to be added.
+read_counters() {
+  for index in 0 1; do awk -v node=$index '{print "ticks" node, $14 + $15; print "faults", $12}' "/proc/${query_pids[index]}/stat"; done
+  jq -r '.nodes[] | select(.name | test("^(query|compactor)")) | .metrics_url' "$description" | while read -r url; do fetch_url "$url"; done |
+    sed -n 's/^logvec_compactor_written_bytes_total.*merge"}/merged/p; s/^logvec_query_//p'
+}
 read_cache_bytes() { du --summarize --total --block-size 64M "${CACHE_DIRECTORY:-$directory}"/query-? | tail -1; }
 
 if [ "$mode" = load ]; then
@@ -68,13 +73,18 @@ for scenario in "$@"; do
   if [ -n "${PROFILE_DIRECTORY:-}" ]; then
     (sleep 8 && fetch_url "${metrics_urls[0]%/metrics}/debug/pprof/profile?seconds=5" >"$PROFILE_DIRECTORY/$scenario.pprof") &
   fi
-  start_ticks=$(read_cpu_ticks)
+  read_counters >"$directory/counters"
   run_bench --rate "${rate}e-3" --filtered-share "$filtered_share" --results "$result_count" --duration "${duration}s" ${recall:+--audit-share 0.0001} |
     tee "$directory/$scenario.log" | awk -v name="$scenario" '
       /^query / && NF > 3 {printf "%s: %s/s, p50 %s, p99 %s, p99.9 %s ms, %s failed; ", name, $2, $3, $4, $5, $7}
       /^write / {printf "write p99 %s ms; ", $4}
       /^recall: ./ || /WRONG/ {printf "%s; ", $0}'
-  fetch_url "${metrics_urls[@]}" | awk -v ticks=$(($(read_cpu_ticks) - start_ticks)) -v count=$((rate * duration)) '
-    /^logvec_query_view_bytes/ {bytes += $2}
-    END {printf "%.2f ms of CPU per offered query; views of %.0f MB\n", 10 * ticks / count, bytes / 1e6}'
+  read_counters | awk -v count=$((rate * duration)) '
+    NR == FNR {change[$1] -= $2; next}
+    {change[$1] += $2; total[$1] += $2}
+    END {
+      printf "CPU %.1f + %.1f ms per offered query; views %.0f MB; %d major faults, %d hedges, %d repeated rounds, %.0f MB merged\n",
+        10 * change["ticks0"] / count, 10 * change["ticks1"] / count, total["view_bytes"] / 1e6, change["faults"], change["hedges_total"],
+        change["scatter_rounds_total"] - change["scatters_total"], change["merged"] / 1e6
+    }' "$directory/counters" -
 done
