@@ -18,16 +18,18 @@ var (
 	// distinctMargins apply if Build has found no similar rows. A row that is missed then takes no other with it. They
 	// save three quarters of the disk reads, for 0.0005 of recall (journal/decisions/disk-tier.md).
 	distinctMargins = scanMargins{3, 2.5, 1.5 / 2.5}
+	// largeDistinctMargins replace those in a large search. They halve both the second bits and the records that it reads,
+	// for 0.005 of recall (journal/decisions/scan-kernels.md).
+	largeDistinctMargins = scanMargins{2, 2, 1.5 / 2}
 )
 
 // minLargeSearchRowCount is the size from which the 1-bit scan and the second bits are most of a search's cost.
 const minLargeSearchRowCount = 1 << 20
 
-// selectForSearch returns the margins for a search of rowCount rows. In a large one, the first bit of distinct rows has the
-// margin of the second. That halves the second bits that it reads (journal/decisions/scan-kernels.md).
+// selectForSearch returns the margins for a search of rowCount rows.
 func (m scanMargins) selectForSearch(rowCount int) scanMargins {
-	if rowCount >= minLargeSearchRowCount {
-		m.sign = m.twoBits
+	if m == distinctMargins && rowCount >= minLargeSearchRowCount {
+		return largeDistinctMargins
 	}
 	return m
 }
