@@ -71,7 +71,7 @@ func (b *builder) hasDistinctRows(ctx context.Context, x *Index, rows []uint32, 
 		blockCount := countBlocks(rowCount)
 		blocks := x.blocks[start/vector.BlockRowCount*x.getBlockSize():][:blockCount*x.getBlockSize()]
 		for first := 0; first < len(scans); first += vector.MaxScanCount {
-			group := scans[first:][:vector.MaxScanCount]
+			group := scans[first:min(first+vector.MaxScanCount, len(scans))]
 			for index := range group {
 				masks := append(group[index].Masks[:0], fullMasks[:blockCount]...)
 				masks[blockCount-1] = getLowBits(rowCount - (blockCount-1)*vector.BlockRowCount)

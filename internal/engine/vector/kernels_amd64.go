@@ -72,6 +72,18 @@ func scanSignBlocksAVX2x4(parameters *byte, blocks *byte, blockCount int, dimens
 func scanSignBlocksAVX512x4(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
 
 //go:noescape
+func scanSignBlocksAVX2x5(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+
+//go:noescape
+func scanSignBlocksAVX512x5(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+
+//go:noescape
+func scanSignBlocksAVX2x6(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+
+//go:noescape
+func scanSignBlocksAVX512x6(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+
+//go:noescape
 func fillSignTablesAVX512(tables *byte, terms *float32, tableCount int, inverseStep float32)
 
 //go:noescape

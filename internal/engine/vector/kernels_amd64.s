@@ -1267,195 +1267,205 @@ record_end:
 	JMP   next_block
 
 scan_block:
-	VXORPS       Y0, Y0, Y0
-	MOVQ         (AX), R11
-	VMOVDQU      Y0, (DI)
-	VMOVDQU      Y0, 32(DI)
-	VMOVDQU      Y0, 96(DI)
-	VMOVDQU      Y0, 128(DI)
-	VPBROADCASTD nibbleMask<>+0(SB), Y0
-	MOVQ         dimension+24(FP), R12
-	CMPQ         R12, $0x00000040
-	JL           dimensions_end
+	VXORPS  Y0, Y0, Y0
+	MOVQ    (AX), R11
+	VMOVDQU Y0, (DI)
+	VMOVDQU Y0, 32(DI)
+	VMOVDQU Y0, 96(DI)
+	VMOVDQU Y0, 128(DI)
+	VMOVDQU nibbleMask<>+0(SB), Y0
 
-dimensions:
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      (CX), Y0, Y1
-	VPAND      32(CX), Y0, Y2
-	VMOVDQU    (R11), Y3
-	VPSHUFB    Y1, Y3, Y1
-	VPSHUFB    Y2, Y3, Y2
-	VMOVDQU    (CX), Y3
-	VPSRLW     $0x04, Y3, Y3
-	VPAND      Y0, Y3, Y3
-	VMOVDQU    32(CX), Y4
-	VPSRLW     $0x04, Y4, Y4
-	VPAND      Y0, Y4, Y4
-	VMOVDQU    32(R11), Y5
-	VPSHUFB    Y3, Y5, Y3
-	VPADDB     Y3, Y1, Y1
-	VPSHUFB    Y4, Y5, Y3
-	VPADDB     Y3, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      64(CX), Y0, Y3
-	VPAND      96(CX), Y0, Y4
-	VMOVDQU    64(R11), Y5
-	VPSHUFB    Y3, Y5, Y3
-	VPADDB     Y3, Y1, Y1
-	VPSHUFB    Y4, Y5, Y3
-	VPADDB     Y3, Y2, Y2
-	VMOVDQU    64(CX), Y3
-	VPSRLW     $0x04, Y3, Y3
-	VPAND      Y0, Y3, Y3
-	VMOVDQU    96(CX), Y4
-	VPSRLW     $0x04, Y4, Y4
-	VPAND      Y0, Y4, Y4
-	VMOVDQU    96(R11), Y5
-	VPSHUFB    Y3, Y5, Y3
-	VPADDB     Y3, Y1, Y1
-	VPSHUFB    Y4, Y5, Y3
-	VPADDB     Y3, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      128(CX), Y0, Y3
-	VPAND      160(CX), Y0, Y4
-	VMOVDQU    128(R11), Y5
-	VPSHUFB    Y3, Y5, Y3
-	VPADDB     Y3, Y1, Y1
-	VPSHUFB    Y4, Y5, Y3
-	VPADDB     Y3, Y2, Y2
-	VMOVDQU    128(CX), Y3
-	VPSRLW     $0x04, Y3, Y3
-	VPAND      Y0, Y3, Y3
-	VMOVDQU    160(CX), Y4
-	VPSRLW     $0x04, Y4, Y4
-	VPAND      Y0, Y4, Y4
-	VMOVDQU    160(R11), Y5
-	VPSHUFB    Y3, Y5, Y3
-	VPADDB     Y3, Y1, Y1
-	VPSHUFB    Y4, Y5, Y3
-	VPADDB     Y3, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      192(CX), Y0, Y3
-	VPAND      224(CX), Y0, Y4
-	VMOVDQU    192(R11), Y5
-	VPSHUFB    Y3, Y5, Y3
-	VPADDB     Y3, Y1, Y1
-	VPSHUFB    Y4, Y5, Y3
-	VPADDB     Y3, Y2, Y2
-	VMOVDQU    192(CX), Y3
-	VPSRLW     $0x04, Y3, Y3
-	VPAND      Y0, Y3, Y3
-	VMOVDQU    224(CX), Y4
-	VPSRLW     $0x04, Y4, Y4
-	VPAND      Y0, Y4, Y4
-	VMOVDQU    224(R11), Y5
-	VPSHUFB    Y3, Y5, Y3
-	VPADDB     Y3, Y1, Y1
-	VPSHUFB    Y4, Y5, Y3
-	VPADDB     Y3, Y2, Y2
-	VMOVDQU    Y1, 64(DI)
-	VMOVDQU    Y2, 160(DI)
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      256(CX), Y0, Y1
-	VPAND      288(CX), Y0, Y2
-	VMOVDQU    256(R11), Y3
-	VPSHUFB    Y1, Y3, Y1
-	VPSHUFB    Y2, Y3, Y2
-	VMOVDQU    256(CX), Y3
-	VPSRLW     $0x04, Y3, Y3
-	VPAND      Y0, Y3, Y3
-	VMOVDQU    288(CX), Y4
-	VPSRLW     $0x04, Y4, Y4
-	VPAND      Y0, Y4, Y4
-	VMOVDQU    288(R11), Y5
-	VPSHUFB    Y3, Y5, Y3
-	VPADDB     Y3, Y1, Y1
-	VPSHUFB    Y4, Y5, Y3
-	VPADDB     Y3, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      320(CX), Y0, Y3
-	VPAND      352(CX), Y0, Y4
-	VMOVDQU    320(R11), Y5
-	VPSHUFB    Y3, Y5, Y3
-	VPADDB     Y3, Y1, Y1
-	VPSHUFB    Y4, Y5, Y3
-	VPADDB     Y3, Y2, Y2
-	VMOVDQU    320(CX), Y3
-	VPSRLW     $0x04, Y3, Y3
-	VPAND      Y0, Y3, Y3
-	VMOVDQU    352(CX), Y4
-	VPSRLW     $0x04, Y4, Y4
-	VPAND      Y0, Y4, Y4
-	VMOVDQU    352(R11), Y5
-	VPSHUFB    Y3, Y5, Y3
-	VPADDB     Y3, Y1, Y1
-	VPSHUFB    Y4, Y5, Y3
-	VPADDB     Y3, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      384(CX), Y0, Y3
-	VPAND      416(CX), Y0, Y4
-	VMOVDQU    384(R11), Y5
-	VPSHUFB    Y3, Y5, Y3
-	VPADDB     Y3, Y1, Y1
-	VPSHUFB    Y4, Y5, Y3
-	VPADDB     Y3, Y2, Y2
-	VMOVDQU    384(CX), Y3
-	VPSRLW     $0x04, Y3, Y3
-	VPAND      Y0, Y3, Y3
-	VMOVDQU    416(CX), Y4
-	VPSRLW     $0x04, Y4, Y4
-	VPAND      Y0, Y4, Y4
-	VMOVDQU    416(R11), Y5
-	VPSHUFB    Y3, Y5, Y3
-	VPADDB     Y3, Y1, Y1
-	VPSHUFB    Y4, Y5, Y3
-	VPADDB     Y3, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      448(CX), Y0, Y3
-	VPAND      480(CX), Y0, Y4
-	VMOVDQU    448(R11), Y5
-	VPSHUFB    Y3, Y5, Y3
-	VPADDB     Y3, Y1, Y1
-	VPSHUFB    Y4, Y5, Y3
-	VPADDB     Y3, Y2, Y2
-	VMOVDQU    448(CX), Y3
-	VPSRLW     $0x04, Y3, Y3
-	VPAND      Y0, Y3, Y3
-	VMOVDQU    480(CX), Y4
-	VPSRLW     $0x04, Y4, Y4
-	VPAND      Y0, Y4, Y4
-	VMOVDQU    480(R11), Y5
-	VPSHUFB    Y3, Y5, Y3
-	VPADDB     Y3, Y1, Y1
-	VPSHUFB    Y4, Y5, Y3
-	VPADDB     Y3, Y2, Y2
-	VPAVGB     64(DI), Y1, Y1
-	VPSRLW     $0x08, Y1, Y3
-	VPADDW     (DI), Y1, Y1
-	VMOVDQU    Y1, (DI)
-	VPADDW     32(DI), Y3, Y3
-	VMOVDQU    Y3, 32(DI)
-	VPAVGB     160(DI), Y2, Y2
-	VPSRLW     $0x08, Y2, Y1
-	VPADDW     96(DI), Y2, Y2
-	VMOVDQU    Y2, 96(DI)
-	VPADDW     128(DI), Y1, Y1
-	VMOVDQU    Y1, 128(DI)
-	ADDQ       $0x00000200, CX
-	ADDQ       $0x00000200, R11
-	SUBQ       $0x00000040, R12
-	CMPQ       R12, $0x00000040
-	JGE        dimensions
-
-dimensions_end:
+chunk:
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      (CX), Y1
+	VPAND        Y0, Y1, Y1
+	VMOVDQU      32(CX), Y2
+	VPAND        Y0, Y2, Y2
+	VMOVDQU      (R11), Y3
+	VPSHUFB      Y1, Y3, Y1
+	VPSHUFB      Y2, Y3, Y2
+	VMOVDQU      (CX), Y3
+	VPSRLW       $0x04, Y3, Y3
+	VPAND        Y0, Y3, Y3
+	VMOVDQU      32(CX), Y4
+	VPSRLW       $0x04, Y4, Y4
+	VPAND        Y0, Y4, Y4
+	VMOVDQU      32(R11), Y5
+	VPSHUFB      Y3, Y5, Y3
+	VPADDB       Y3, Y1, Y1
+	VPSHUFB      Y4, Y5, Y3
+	VPADDB       Y3, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      64(CX), Y3
+	VPAND        Y0, Y3, Y3
+	VMOVDQU      96(CX), Y4
+	VPAND        Y0, Y4, Y4
+	VMOVDQU      64(R11), Y5
+	VPSHUFB      Y3, Y5, Y3
+	VPADDB       Y3, Y1, Y1
+	VPSHUFB      Y4, Y5, Y3
+	VPADDB       Y3, Y2, Y2
+	VMOVDQU      64(CX), Y3
+	VPSRLW       $0x04, Y3, Y3
+	VPAND        Y0, Y3, Y3
+	VMOVDQU      96(CX), Y4
+	VPSRLW       $0x04, Y4, Y4
+	VPAND        Y0, Y4, Y4
+	VMOVDQU      96(R11), Y5
+	VPSHUFB      Y3, Y5, Y3
+	VPADDB       Y3, Y1, Y1
+	VPSHUFB      Y4, Y5, Y3
+	VPADDB       Y3, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      128(CX), Y3
+	VPAND        Y0, Y3, Y3
+	VMOVDQU      160(CX), Y4
+	VPAND        Y0, Y4, Y4
+	VMOVDQU      128(R11), Y5
+	VPSHUFB      Y3, Y5, Y3
+	VPADDB       Y3, Y1, Y1
+	VPSHUFB      Y4, Y5, Y3
+	VPADDB       Y3, Y2, Y2
+	VMOVDQU      128(CX), Y3
+	VPSRLW       $0x04, Y3, Y3
+	VPAND        Y0, Y3, Y3
+	VMOVDQU      160(CX), Y4
+	VPSRLW       $0x04, Y4, Y4
+	VPAND        Y0, Y4, Y4
+	VMOVDQU      160(R11), Y5
+	VPSHUFB      Y3, Y5, Y3
+	VPADDB       Y3, Y1, Y1
+	VPSHUFB      Y4, Y5, Y3
+	VPADDB       Y3, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      192(CX), Y3
+	VPAND        Y0, Y3, Y3
+	VMOVDQU      224(CX), Y4
+	VPAND        Y0, Y4, Y4
+	VMOVDQU      192(R11), Y5
+	VPSHUFB      Y3, Y5, Y3
+	VPADDB       Y3, Y1, Y1
+	VPSHUFB      Y4, Y5, Y3
+	VPADDB       Y3, Y2, Y2
+	VMOVDQU      192(CX), Y3
+	VPSRLW       $0x04, Y3, Y3
+	VPAND        Y0, Y3, Y3
+	VMOVDQU      224(CX), Y4
+	VPSRLW       $0x04, Y4, Y4
+	VPAND        Y0, Y4, Y4
+	VMOVDQU      224(R11), Y5
+	VPSHUFB      Y3, Y5, Y3
+	VPADDB       Y3, Y1, Y1
+	VPSHUFB      Y4, Y5, Y3
+	VPADDB       Y3, Y2, Y2
+	VMOVDQU      Y1, 64(DI)
+	VMOVDQU      Y2, 160(DI)
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      256(CX), Y1
+	VPAND        Y0, Y1, Y1
+	VMOVDQU      288(CX), Y2
+	VPAND        Y0, Y2, Y2
+	VMOVDQU      256(R11), Y3
+	VPSHUFB      Y1, Y3, Y1
+	VPSHUFB      Y2, Y3, Y2
+	VMOVDQU      256(CX), Y3
+	VPSRLW       $0x04, Y3, Y3
+	VPAND        Y0, Y3, Y3
+	VMOVDQU      288(CX), Y4
+	VPSRLW       $0x04, Y4, Y4
+	VPAND        Y0, Y4, Y4
+	VMOVDQU      288(R11), Y5
+	VPSHUFB      Y3, Y5, Y3
+	VPADDB       Y3, Y1, Y1
+	VPSHUFB      Y4, Y5, Y3
+	VPADDB       Y3, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      320(CX), Y3
+	VPAND        Y0, Y3, Y3
+	VMOVDQU      352(CX), Y4
+	VPAND        Y0, Y4, Y4
+	VMOVDQU      320(R11), Y5
+	VPSHUFB      Y3, Y5, Y3
+	VPADDB       Y3, Y1, Y1
+	VPSHUFB      Y4, Y5, Y3
+	VPADDB       Y3, Y2, Y2
+	VMOVDQU      320(CX), Y3
+	VPSRLW       $0x04, Y3, Y3
+	VPAND        Y0, Y3, Y3
+	VMOVDQU      352(CX), Y4
+	VPSRLW       $0x04, Y4, Y4
+	VPAND        Y0, Y4, Y4
+	VMOVDQU      352(R11), Y5
+	VPSHUFB      Y3, Y5, Y3
+	VPADDB       Y3, Y1, Y1
+	VPSHUFB      Y4, Y5, Y3
+	VPADDB       Y3, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      384(CX), Y3
+	VPAND        Y0, Y3, Y3
+	VMOVDQU      416(CX), Y4
+	VPAND        Y0, Y4, Y4
+	VMOVDQU      384(R11), Y5
+	VPSHUFB      Y3, Y5, Y3
+	VPADDB       Y3, Y1, Y1
+	VPSHUFB      Y4, Y5, Y3
+	VPADDB       Y3, Y2, Y2
+	VMOVDQU      384(CX), Y3
+	VPSRLW       $0x04, Y3, Y3
+	VPAND        Y0, Y3, Y3
+	VMOVDQU      416(CX), Y4
+	VPSRLW       $0x04, Y4, Y4
+	VPAND        Y0, Y4, Y4
+	VMOVDQU      416(R11), Y5
+	VPSHUFB      Y3, Y5, Y3
+	VPADDB       Y3, Y1, Y1
+	VPSHUFB      Y4, Y5, Y3
+	VPADDB       Y3, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      448(CX), Y3
+	VPAND        Y0, Y3, Y3
+	VMOVDQU      480(CX), Y4
+	VPAND        Y0, Y4, Y4
+	VMOVDQU      448(R11), Y5
+	VPSHUFB      Y3, Y5, Y3
+	VPADDB       Y3, Y1, Y1
+	VPSHUFB      Y4, Y5, Y3
+	VPADDB       Y3, Y2, Y2
+	VMOVDQU      448(CX), Y3
+	VPSRLW       $0x04, Y3, Y3
+	VPAND        Y0, Y3, Y3
+	VMOVDQU      480(CX), Y4
+	VPSRLW       $0x04, Y4, Y4
+	VPAND        Y0, Y4, Y4
+	VMOVDQU      480(R11), Y5
+	VPSHUFB      Y3, Y5, Y3
+	VPADDB       Y3, Y1, Y1
+	VPSHUFB      Y4, Y5, Y3
+	VPADDB       Y3, Y2, Y2
+	VPAVGB       64(DI), Y1, Y1
+	VPSRLW       $0x08, Y1, Y3
+	VPADDW       (DI), Y1, Y1
+	VMOVDQU      Y1, (DI)
+	VPADDW       32(DI), Y3, Y3
+	VMOVDQU      Y3, 32(DI)
+	VPAVGB       160(DI), Y2, Y2
+	VPSRLW       $0x08, Y2, Y1
+	VPADDW       96(DI), Y2, Y2
+	VMOVDQU      Y2, 96(DI)
+	VPADDW       128(DI), Y1, Y1
+	VMOVDQU      Y1, 128(DI)
+	ADDQ         $0x00000200, R11
+	ADDQ         $0x00000200, CX
+	CMPQ         CX, R10
+	JB           chunk
 	VPBROADCASTD lowHalfMask<>+0(SB), Y0
 	VMOVUPS      (R10), Y1
 	VANDNPS      Y1, Y0, Y2
@@ -1659,79 +1669,73 @@ scan_block:
 	MOVQ   (AX), R10
 	VXORPS Z2, Z2, Z2
 	VXORPS Z3, Z3, Z3
-	MOVQ   dimension+24(FP), R11
-	CMPQ   R11, $0x00000040
-	JL     dimensions_end
 
-dimensions:
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    (CX), Z4
-	VPERMB     (R10), Z4, Z5
-	VPSRLW     $0x06, Z4, Z4
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    64(CX), Z6
-	VPERMB     64(R10), Z6, Z7
-	VPADDB     Z7, Z5, Z5
-	VPSRLW     $0x04, Z6, Z6
-	VPTERNLOGD $0xe4, Z0, Z6, Z4
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    128(CX), Z6
-	VPERMB     128(R10), Z6, Z7
-	VPADDB     Z7, Z5, Z5
-	VPSRLW     $0x02, Z6, Z6
-	VPTERNLOGD $0xe4, Z1, Z6, Z4
-	VPERMB     192(R10), Z4, Z4
-	VPADDB     Z4, Z5, Z5
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    192(CX), Z4
-	VPERMB     256(R10), Z4, Z6
-	VPADDB     Z6, Z5, Z5
-	VPSRLW     $0x06, Z4, Z4
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    256(CX), Z6
-	VPERMB     320(R10), Z6, Z7
-	VPSRLW     $0x04, Z6, Z6
-	VPTERNLOGD $0xe4, Z0, Z6, Z4
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    320(CX), Z6
-	VPERMB     384(R10), Z6, Z8
-	VPADDB     Z8, Z7, Z7
-	VPSRLW     $0x02, Z6, Z6
-	VPTERNLOGD $0xe4, Z1, Z6, Z4
-	VPERMB     448(R10), Z4, Z4
-	VPADDB     Z4, Z7, Z7
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    384(CX), Z4
-	VPERMB     512(R10), Z4, Z6
-	VPADDB     Z6, Z7, Z7
-	VPSRLW     $0x06, Z4, Z4
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    448(CX), Z6
-	VPERMB     576(R10), Z6, Z8
-	VPADDB     Z8, Z7, Z7
-	VPSRLW     $0x04, Z6, Z6
-	VPTERNLOGD $0xe4, Z0, Z6, Z4
-	VPERMB     640(R10), Z4, Z4
-	VPADDB     Z4, Z7, Z7
-	VPAVGB     Z7, Z5, Z5
-	VPADDW     Z5, Z2, Z2
-	VPSRLW     $0x08, Z5, Z5
-	VPADDW     Z5, Z3, Z3
-	ADDQ       $0x00000200, CX
-	ADDQ       $0x000002c0, R10
-	SUBQ       $0x00000040, R11
-	CMPQ       R11, $0x00000040
-	JGE        dimensions
-
-dimensions_end:
+chunk:
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      (CX), Z4
+	VPERMB       (R10), Z4, Z5
+	VPSRLW       $0x06, Z4, Z4
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      64(CX), Z6
+	VPERMB       64(R10), Z6, Z7
+	VPADDB       Z7, Z5, Z5
+	VPSRLW       $0x04, Z6, Z6
+	VPTERNLOGD   $0xe4, Z0, Z6, Z4
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      128(CX), Z6
+	VPERMB       128(R10), Z6, Z7
+	VPADDB       Z7, Z5, Z5
+	VPSRLW       $0x02, Z6, Z6
+	VPTERNLOGD   $0xe4, Z1, Z6, Z4
+	VPERMB       192(R10), Z4, Z4
+	VPADDB       Z4, Z5, Z5
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      192(CX), Z4
+	VPERMB       256(R10), Z4, Z6
+	VPADDB       Z6, Z5, Z5
+	VPSRLW       $0x06, Z4, Z4
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      256(CX), Z6
+	VPERMB       320(R10), Z6, Z7
+	VPSRLW       $0x04, Z6, Z6
+	VPTERNLOGD   $0xe4, Z0, Z6, Z4
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      320(CX), Z6
+	VPERMB       384(R10), Z6, Z8
+	VPADDB       Z8, Z7, Z7
+	VPSRLW       $0x02, Z6, Z6
+	VPTERNLOGD   $0xe4, Z1, Z6, Z4
+	VPERMB       448(R10), Z4, Z4
+	VPADDB       Z4, Z7, Z7
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      384(CX), Z4
+	VPERMB       512(R10), Z4, Z6
+	VPADDB       Z6, Z7, Z7
+	VPSRLW       $0x06, Z4, Z4
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      448(CX), Z6
+	VPERMB       576(R10), Z6, Z8
+	VPADDB       Z8, Z7, Z7
+	VPSRLW       $0x04, Z6, Z6
+	VPTERNLOGD   $0xe4, Z0, Z6, Z4
+	VPERMB       640(R10), Z4, Z4
+	VPADDB       Z4, Z7, Z7
+	VPAVGB       Z7, Z5, Z5
+	VPADDW       Z5, Z2, Z2
+	VPSRLW       $0x08, Z5, Z5
+	VPADDW       Z5, Z3, Z3
+	ADDQ         $0x000002c0, R10
+	ADDQ         $0x00000200, CX
+	CMPQ         CX, R9
+	JB           chunk
 	VPBROADCASTD lowHalfMask<>+0(SB), Z4
 	VMOVUPS      (R9), Z5
 	VANDNPS      Z5, Z4, Z6
@@ -1868,291 +1872,301 @@ record_end:
 	JMP   next_block
 
 scan_block:
-	VXORPS       Y0, Y0, Y0
-	MOVQ         (AX), R11
-	VMOVDQU      Y0, (DI)
-	VMOVDQU      Y0, 32(DI)
-	VMOVDQU      Y0, 96(DI)
-	VMOVDQU      Y0, 128(DI)
-	MOVQ         40(AX), R12
-	VMOVDQU      Y0, 192(DI)
-	VMOVDQU      Y0, 224(DI)
-	VMOVDQU      Y0, 288(DI)
-	VMOVDQU      Y0, 320(DI)
-	VPBROADCASTD nibbleMask<>+0(SB), Y0
-	MOVQ         dimension+24(FP), R13
-	CMPQ         R13, $0x00000040
-	JL           dimensions_end
+	VXORPS  Y0, Y0, Y0
+	MOVQ    (AX), R11
+	VMOVDQU Y0, (DI)
+	VMOVDQU Y0, 32(DI)
+	VMOVDQU Y0, 96(DI)
+	VMOVDQU Y0, 128(DI)
+	MOVQ    40(AX), R12
+	VMOVDQU Y0, 192(DI)
+	VMOVDQU Y0, 224(DI)
+	VMOVDQU Y0, 288(DI)
+	VMOVDQU Y0, 320(DI)
+	VMOVDQU nibbleMask<>+0(SB), Y0
 
-dimensions:
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      (CX), Y0, Y1
-	VPAND      32(CX), Y0, Y2
-	VMOVDQU    (R11), Y3
-	VPSHUFB    Y1, Y3, Y4
-	VPSHUFB    Y2, Y3, Y3
-	VMOVDQU    (R12), Y5
-	VPSHUFB    Y1, Y5, Y1
-	VPSHUFB    Y2, Y5, Y2
-	VMOVDQU    (CX), Y5
-	VPSRLW     $0x04, Y5, Y5
-	VPAND      Y0, Y5, Y5
-	VMOVDQU    32(CX), Y6
-	VPSRLW     $0x04, Y6, Y6
-	VPAND      Y0, Y6, Y6
-	VMOVDQU    32(R11), Y7
-	VPSHUFB    Y5, Y7, Y8
-	VPADDB     Y8, Y4, Y4
-	VPSHUFB    Y6, Y7, Y7
-	VPADDB     Y7, Y3, Y3
-	VMOVDQU    32(R12), Y7
-	VPSHUFB    Y5, Y7, Y5
-	VPADDB     Y5, Y1, Y1
-	VPSHUFB    Y6, Y7, Y5
-	VPADDB     Y5, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      64(CX), Y0, Y5
-	VPAND      96(CX), Y0, Y6
-	VMOVDQU    64(R11), Y7
-	VPSHUFB    Y5, Y7, Y8
-	VPADDB     Y8, Y4, Y4
-	VPSHUFB    Y6, Y7, Y7
-	VPADDB     Y7, Y3, Y3
-	VMOVDQU    64(R12), Y7
-	VPSHUFB    Y5, Y7, Y5
-	VPADDB     Y5, Y1, Y1
-	VPSHUFB    Y6, Y7, Y5
-	VPADDB     Y5, Y2, Y2
-	VMOVDQU    64(CX), Y5
-	VPSRLW     $0x04, Y5, Y5
-	VPAND      Y0, Y5, Y5
-	VMOVDQU    96(CX), Y6
-	VPSRLW     $0x04, Y6, Y6
-	VPAND      Y0, Y6, Y6
-	VMOVDQU    96(R11), Y7
-	VPSHUFB    Y5, Y7, Y8
-	VPADDB     Y8, Y4, Y4
-	VPSHUFB    Y6, Y7, Y7
-	VPADDB     Y7, Y3, Y3
-	VMOVDQU    96(R12), Y7
-	VPSHUFB    Y5, Y7, Y5
-	VPADDB     Y5, Y1, Y1
-	VPSHUFB    Y6, Y7, Y5
-	VPADDB     Y5, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      128(CX), Y0, Y5
-	VPAND      160(CX), Y0, Y6
-	VMOVDQU    128(R11), Y7
-	VPSHUFB    Y5, Y7, Y8
-	VPADDB     Y8, Y4, Y4
-	VPSHUFB    Y6, Y7, Y7
-	VPADDB     Y7, Y3, Y3
-	VMOVDQU    128(R12), Y7
-	VPSHUFB    Y5, Y7, Y5
-	VPADDB     Y5, Y1, Y1
-	VPSHUFB    Y6, Y7, Y5
-	VPADDB     Y5, Y2, Y2
-	VMOVDQU    128(CX), Y5
-	VPSRLW     $0x04, Y5, Y5
-	VPAND      Y0, Y5, Y5
-	VMOVDQU    160(CX), Y6
-	VPSRLW     $0x04, Y6, Y6
-	VPAND      Y0, Y6, Y6
-	VMOVDQU    160(R11), Y7
-	VPSHUFB    Y5, Y7, Y8
-	VPADDB     Y8, Y4, Y4
-	VPSHUFB    Y6, Y7, Y7
-	VPADDB     Y7, Y3, Y3
-	VMOVDQU    160(R12), Y7
-	VPSHUFB    Y5, Y7, Y5
-	VPADDB     Y5, Y1, Y1
-	VPSHUFB    Y6, Y7, Y5
-	VPADDB     Y5, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      192(CX), Y0, Y5
-	VPAND      224(CX), Y0, Y6
-	VMOVDQU    192(R11), Y7
-	VPSHUFB    Y5, Y7, Y8
-	VPADDB     Y8, Y4, Y4
-	VPSHUFB    Y6, Y7, Y7
-	VPADDB     Y7, Y3, Y3
-	VMOVDQU    192(R12), Y7
-	VPSHUFB    Y5, Y7, Y5
-	VPADDB     Y5, Y1, Y1
-	VPSHUFB    Y6, Y7, Y5
-	VPADDB     Y5, Y2, Y2
-	VMOVDQU    192(CX), Y5
-	VPSRLW     $0x04, Y5, Y5
-	VPAND      Y0, Y5, Y5
-	VMOVDQU    224(CX), Y6
-	VPSRLW     $0x04, Y6, Y6
-	VPAND      Y0, Y6, Y6
-	VMOVDQU    224(R11), Y7
-	VPSHUFB    Y5, Y7, Y8
-	VPADDB     Y8, Y4, Y4
-	VPSHUFB    Y6, Y7, Y7
-	VPADDB     Y7, Y3, Y3
-	VMOVDQU    224(R12), Y7
-	VPSHUFB    Y5, Y7, Y5
-	VPADDB     Y5, Y1, Y1
-	VPSHUFB    Y6, Y7, Y5
-	VPADDB     Y5, Y2, Y2
-	VMOVDQU    Y4, 64(DI)
-	VMOVDQU    Y3, 160(DI)
-	VMOVDQU    Y1, 256(DI)
-	VMOVDQU    Y2, 352(DI)
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      256(CX), Y0, Y1
-	VPAND      288(CX), Y0, Y2
-	VMOVDQU    256(R11), Y3
-	VPSHUFB    Y1, Y3, Y4
-	VPSHUFB    Y2, Y3, Y3
-	VMOVDQU    256(R12), Y5
-	VPSHUFB    Y1, Y5, Y1
-	VPSHUFB    Y2, Y5, Y2
-	VMOVDQU    256(CX), Y5
-	VPSRLW     $0x04, Y5, Y5
-	VPAND      Y0, Y5, Y5
-	VMOVDQU    288(CX), Y6
-	VPSRLW     $0x04, Y6, Y6
-	VPAND      Y0, Y6, Y6
-	VMOVDQU    288(R11), Y7
-	VPSHUFB    Y5, Y7, Y8
-	VPADDB     Y8, Y4, Y4
-	VPSHUFB    Y6, Y7, Y7
-	VPADDB     Y7, Y3, Y3
-	VMOVDQU    288(R12), Y7
-	VPSHUFB    Y5, Y7, Y5
-	VPADDB     Y5, Y1, Y1
-	VPSHUFB    Y6, Y7, Y5
-	VPADDB     Y5, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      320(CX), Y0, Y5
-	VPAND      352(CX), Y0, Y6
-	VMOVDQU    320(R11), Y7
-	VPSHUFB    Y5, Y7, Y8
-	VPADDB     Y8, Y4, Y4
-	VPSHUFB    Y6, Y7, Y7
-	VPADDB     Y7, Y3, Y3
-	VMOVDQU    320(R12), Y7
-	VPSHUFB    Y5, Y7, Y5
-	VPADDB     Y5, Y1, Y1
-	VPSHUFB    Y6, Y7, Y5
-	VPADDB     Y5, Y2, Y2
-	VMOVDQU    320(CX), Y5
-	VPSRLW     $0x04, Y5, Y5
-	VPAND      Y0, Y5, Y5
-	VMOVDQU    352(CX), Y6
-	VPSRLW     $0x04, Y6, Y6
-	VPAND      Y0, Y6, Y6
-	VMOVDQU    352(R11), Y7
-	VPSHUFB    Y5, Y7, Y8
-	VPADDB     Y8, Y4, Y4
-	VPSHUFB    Y6, Y7, Y7
-	VPADDB     Y7, Y3, Y3
-	VMOVDQU    352(R12), Y7
-	VPSHUFB    Y5, Y7, Y5
-	VPADDB     Y5, Y1, Y1
-	VPSHUFB    Y6, Y7, Y5
-	VPADDB     Y5, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      384(CX), Y0, Y5
-	VPAND      416(CX), Y0, Y6
-	VMOVDQU    384(R11), Y7
-	VPSHUFB    Y5, Y7, Y8
-	VPADDB     Y8, Y4, Y4
-	VPSHUFB    Y6, Y7, Y7
-	VPADDB     Y7, Y3, Y3
-	VMOVDQU    384(R12), Y7
-	VPSHUFB    Y5, Y7, Y5
-	VPADDB     Y5, Y1, Y1
-	VPSHUFB    Y6, Y7, Y5
-	VPADDB     Y5, Y2, Y2
-	VMOVDQU    384(CX), Y5
-	VPSRLW     $0x04, Y5, Y5
-	VPAND      Y0, Y5, Y5
-	VMOVDQU    416(CX), Y6
-	VPSRLW     $0x04, Y6, Y6
-	VPAND      Y0, Y6, Y6
-	VMOVDQU    416(R11), Y7
-	VPSHUFB    Y5, Y7, Y8
-	VPADDB     Y8, Y4, Y4
-	VPSHUFB    Y6, Y7, Y7
-	VPADDB     Y7, Y3, Y3
-	VMOVDQU    416(R12), Y7
-	VPSHUFB    Y5, Y7, Y5
-	VPADDB     Y5, Y1, Y1
-	VPSHUFB    Y6, Y7, Y5
-	VPADDB     Y5, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      448(CX), Y0, Y5
-	VPAND      480(CX), Y0, Y6
-	VMOVDQU    448(R11), Y7
-	VPSHUFB    Y5, Y7, Y8
-	VPADDB     Y8, Y4, Y4
-	VPSHUFB    Y6, Y7, Y7
-	VPADDB     Y7, Y3, Y3
-	VMOVDQU    448(R12), Y7
-	VPSHUFB    Y5, Y7, Y5
-	VPADDB     Y5, Y1, Y1
-	VPSHUFB    Y6, Y7, Y5
-	VPADDB     Y5, Y2, Y2
-	VMOVDQU    448(CX), Y5
-	VPSRLW     $0x04, Y5, Y5
-	VPAND      Y0, Y5, Y5
-	VMOVDQU    480(CX), Y6
-	VPSRLW     $0x04, Y6, Y6
-	VPAND      Y0, Y6, Y6
-	VMOVDQU    480(R11), Y7
-	VPSHUFB    Y5, Y7, Y8
-	VPADDB     Y8, Y4, Y4
-	VPSHUFB    Y6, Y7, Y7
-	VPADDB     Y7, Y3, Y3
-	VMOVDQU    480(R12), Y7
-	VPSHUFB    Y5, Y7, Y5
-	VPADDB     Y5, Y1, Y1
-	VPSHUFB    Y6, Y7, Y5
-	VPADDB     Y5, Y2, Y2
-	VPAVGB     64(DI), Y4, Y4
-	VPSRLW     $0x08, Y4, Y5
-	VPADDW     (DI), Y4, Y4
-	VMOVDQU    Y4, (DI)
-	VPADDW     32(DI), Y5, Y5
-	VMOVDQU    Y5, 32(DI)
-	VPAVGB     160(DI), Y3, Y3
-	VPSRLW     $0x08, Y3, Y4
-	VPADDW     96(DI), Y3, Y3
-	VMOVDQU    Y3, 96(DI)
-	VPADDW     128(DI), Y4, Y4
-	VMOVDQU    Y4, 128(DI)
-	VPAVGB     256(DI), Y1, Y1
-	VPSRLW     $0x08, Y1, Y3
-	VPADDW     192(DI), Y1, Y1
-	VMOVDQU    Y1, 192(DI)
-	VPADDW     224(DI), Y3, Y3
-	VMOVDQU    Y3, 224(DI)
-	VPAVGB     352(DI), Y2, Y2
-	VPSRLW     $0x08, Y2, Y1
-	VPADDW     288(DI), Y2, Y2
-	VMOVDQU    Y2, 288(DI)
-	VPADDW     320(DI), Y1, Y1
-	VMOVDQU    Y1, 320(DI)
-	ADDQ       $0x00000200, CX
-	ADDQ       $0x00000200, R11
-	ADDQ       $0x00000200, R12
-	SUBQ       $0x00000040, R13
-	CMPQ       R13, $0x00000040
-	JGE        dimensions
-
-dimensions_end:
+chunk:
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      (CX), Y1
+	VPAND        Y0, Y1, Y1
+	VMOVDQU      32(CX), Y2
+	VPAND        Y0, Y2, Y2
+	VMOVDQU      (R11), Y3
+	VPSHUFB      Y1, Y3, Y4
+	VPSHUFB      Y2, Y3, Y3
+	VMOVDQU      (R12), Y5
+	VPSHUFB      Y1, Y5, Y1
+	VPSHUFB      Y2, Y5, Y2
+	VMOVDQU      (CX), Y5
+	VPSRLW       $0x04, Y5, Y5
+	VPAND        Y0, Y5, Y5
+	VMOVDQU      32(CX), Y6
+	VPSRLW       $0x04, Y6, Y6
+	VPAND        Y0, Y6, Y6
+	VMOVDQU      32(R11), Y7
+	VPSHUFB      Y5, Y7, Y8
+	VPADDB       Y8, Y4, Y4
+	VPSHUFB      Y6, Y7, Y7
+	VPADDB       Y7, Y3, Y3
+	VMOVDQU      32(R12), Y7
+	VPSHUFB      Y5, Y7, Y5
+	VPADDB       Y5, Y1, Y1
+	VPSHUFB      Y6, Y7, Y5
+	VPADDB       Y5, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      64(CX), Y5
+	VPAND        Y0, Y5, Y5
+	VMOVDQU      96(CX), Y6
+	VPAND        Y0, Y6, Y6
+	VMOVDQU      64(R11), Y7
+	VPSHUFB      Y5, Y7, Y8
+	VPADDB       Y8, Y4, Y4
+	VPSHUFB      Y6, Y7, Y7
+	VPADDB       Y7, Y3, Y3
+	VMOVDQU      64(R12), Y7
+	VPSHUFB      Y5, Y7, Y5
+	VPADDB       Y5, Y1, Y1
+	VPSHUFB      Y6, Y7, Y5
+	VPADDB       Y5, Y2, Y2
+	VMOVDQU      64(CX), Y5
+	VPSRLW       $0x04, Y5, Y5
+	VPAND        Y0, Y5, Y5
+	VMOVDQU      96(CX), Y6
+	VPSRLW       $0x04, Y6, Y6
+	VPAND        Y0, Y6, Y6
+	VMOVDQU      96(R11), Y7
+	VPSHUFB      Y5, Y7, Y8
+	VPADDB       Y8, Y4, Y4
+	VPSHUFB      Y6, Y7, Y7
+	VPADDB       Y7, Y3, Y3
+	VMOVDQU      96(R12), Y7
+	VPSHUFB      Y5, Y7, Y5
+	VPADDB       Y5, Y1, Y1
+	VPSHUFB      Y6, Y7, Y5
+	VPADDB       Y5, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      128(CX), Y5
+	VPAND        Y0, Y5, Y5
+	VMOVDQU      160(CX), Y6
+	VPAND        Y0, Y6, Y6
+	VMOVDQU      128(R11), Y7
+	VPSHUFB      Y5, Y7, Y8
+	VPADDB       Y8, Y4, Y4
+	VPSHUFB      Y6, Y7, Y7
+	VPADDB       Y7, Y3, Y3
+	VMOVDQU      128(R12), Y7
+	VPSHUFB      Y5, Y7, Y5
+	VPADDB       Y5, Y1, Y1
+	VPSHUFB      Y6, Y7, Y5
+	VPADDB       Y5, Y2, Y2
+	VMOVDQU      128(CX), Y5
+	VPSRLW       $0x04, Y5, Y5
+	VPAND        Y0, Y5, Y5
+	VMOVDQU      160(CX), Y6
+	VPSRLW       $0x04, Y6, Y6
+	VPAND        Y0, Y6, Y6
+	VMOVDQU      160(R11), Y7
+	VPSHUFB      Y5, Y7, Y8
+	VPADDB       Y8, Y4, Y4
+	VPSHUFB      Y6, Y7, Y7
+	VPADDB       Y7, Y3, Y3
+	VMOVDQU      160(R12), Y7
+	VPSHUFB      Y5, Y7, Y5
+	VPADDB       Y5, Y1, Y1
+	VPSHUFB      Y6, Y7, Y5
+	VPADDB       Y5, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      192(CX), Y5
+	VPAND        Y0, Y5, Y5
+	VMOVDQU      224(CX), Y6
+	VPAND        Y0, Y6, Y6
+	VMOVDQU      192(R11), Y7
+	VPSHUFB      Y5, Y7, Y8
+	VPADDB       Y8, Y4, Y4
+	VPSHUFB      Y6, Y7, Y7
+	VPADDB       Y7, Y3, Y3
+	VMOVDQU      192(R12), Y7
+	VPSHUFB      Y5, Y7, Y5
+	VPADDB       Y5, Y1, Y1
+	VPSHUFB      Y6, Y7, Y5
+	VPADDB       Y5, Y2, Y2
+	VMOVDQU      192(CX), Y5
+	VPSRLW       $0x04, Y5, Y5
+	VPAND        Y0, Y5, Y5
+	VMOVDQU      224(CX), Y6
+	VPSRLW       $0x04, Y6, Y6
+	VPAND        Y0, Y6, Y6
+	VMOVDQU      224(R11), Y7
+	VPSHUFB      Y5, Y7, Y8
+	VPADDB       Y8, Y4, Y4
+	VPSHUFB      Y6, Y7, Y7
+	VPADDB       Y7, Y3, Y3
+	VMOVDQU      224(R12), Y7
+	VPSHUFB      Y5, Y7, Y5
+	VPADDB       Y5, Y1, Y1
+	VPSHUFB      Y6, Y7, Y5
+	VPADDB       Y5, Y2, Y2
+	VMOVDQU      Y4, 64(DI)
+	VMOVDQU      Y3, 160(DI)
+	VMOVDQU      Y1, 256(DI)
+	VMOVDQU      Y2, 352(DI)
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      256(CX), Y1
+	VPAND        Y0, Y1, Y1
+	VMOVDQU      288(CX), Y2
+	VPAND        Y0, Y2, Y2
+	VMOVDQU      256(R11), Y3
+	VPSHUFB      Y1, Y3, Y4
+	VPSHUFB      Y2, Y3, Y3
+	VMOVDQU      256(R12), Y5
+	VPSHUFB      Y1, Y5, Y1
+	VPSHUFB      Y2, Y5, Y2
+	VMOVDQU      256(CX), Y5
+	VPSRLW       $0x04, Y5, Y5
+	VPAND        Y0, Y5, Y5
+	VMOVDQU      288(CX), Y6
+	VPSRLW       $0x04, Y6, Y6
+	VPAND        Y0, Y6, Y6
+	VMOVDQU      288(R11), Y7
+	VPSHUFB      Y5, Y7, Y8
+	VPADDB       Y8, Y4, Y4
+	VPSHUFB      Y6, Y7, Y7
+	VPADDB       Y7, Y3, Y3
+	VMOVDQU      288(R12), Y7
+	VPSHUFB      Y5, Y7, Y5
+	VPADDB       Y5, Y1, Y1
+	VPSHUFB      Y6, Y7, Y5
+	VPADDB       Y5, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      320(CX), Y5
+	VPAND        Y0, Y5, Y5
+	VMOVDQU      352(CX), Y6
+	VPAND        Y0, Y6, Y6
+	VMOVDQU      320(R11), Y7
+	VPSHUFB      Y5, Y7, Y8
+	VPADDB       Y8, Y4, Y4
+	VPSHUFB      Y6, Y7, Y7
+	VPADDB       Y7, Y3, Y3
+	VMOVDQU      320(R12), Y7
+	VPSHUFB      Y5, Y7, Y5
+	VPADDB       Y5, Y1, Y1
+	VPSHUFB      Y6, Y7, Y5
+	VPADDB       Y5, Y2, Y2
+	VMOVDQU      320(CX), Y5
+	VPSRLW       $0x04, Y5, Y5
+	VPAND        Y0, Y5, Y5
+	VMOVDQU      352(CX), Y6
+	VPSRLW       $0x04, Y6, Y6
+	VPAND        Y0, Y6, Y6
+	VMOVDQU      352(R11), Y7
+	VPSHUFB      Y5, Y7, Y8
+	VPADDB       Y8, Y4, Y4
+	VPSHUFB      Y6, Y7, Y7
+	VPADDB       Y7, Y3, Y3
+	VMOVDQU      352(R12), Y7
+	VPSHUFB      Y5, Y7, Y5
+	VPADDB       Y5, Y1, Y1
+	VPSHUFB      Y6, Y7, Y5
+	VPADDB       Y5, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      384(CX), Y5
+	VPAND        Y0, Y5, Y5
+	VMOVDQU      416(CX), Y6
+	VPAND        Y0, Y6, Y6
+	VMOVDQU      384(R11), Y7
+	VPSHUFB      Y5, Y7, Y8
+	VPADDB       Y8, Y4, Y4
+	VPSHUFB      Y6, Y7, Y7
+	VPADDB       Y7, Y3, Y3
+	VMOVDQU      384(R12), Y7
+	VPSHUFB      Y5, Y7, Y5
+	VPADDB       Y5, Y1, Y1
+	VPSHUFB      Y6, Y7, Y5
+	VPADDB       Y5, Y2, Y2
+	VMOVDQU      384(CX), Y5
+	VPSRLW       $0x04, Y5, Y5
+	VPAND        Y0, Y5, Y5
+	VMOVDQU      416(CX), Y6
+	VPSRLW       $0x04, Y6, Y6
+	VPAND        Y0, Y6, Y6
+	VMOVDQU      416(R11), Y7
+	VPSHUFB      Y5, Y7, Y8
+	VPADDB       Y8, Y4, Y4
+	VPSHUFB      Y6, Y7, Y7
+	VPADDB       Y7, Y3, Y3
+	VMOVDQU      416(R12), Y7
+	VPSHUFB      Y5, Y7, Y5
+	VPADDB       Y5, Y1, Y1
+	VPSHUFB      Y6, Y7, Y5
+	VPADDB       Y5, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      448(CX), Y5
+	VPAND        Y0, Y5, Y5
+	VMOVDQU      480(CX), Y6
+	VPAND        Y0, Y6, Y6
+	VMOVDQU      448(R11), Y7
+	VPSHUFB      Y5, Y7, Y8
+	VPADDB       Y8, Y4, Y4
+	VPSHUFB      Y6, Y7, Y7
+	VPADDB       Y7, Y3, Y3
+	VMOVDQU      448(R12), Y7
+	VPSHUFB      Y5, Y7, Y5
+	VPADDB       Y5, Y1, Y1
+	VPSHUFB      Y6, Y7, Y5
+	VPADDB       Y5, Y2, Y2
+	VMOVDQU      448(CX), Y5
+	VPSRLW       $0x04, Y5, Y5
+	VPAND        Y0, Y5, Y5
+	VMOVDQU      480(CX), Y6
+	VPSRLW       $0x04, Y6, Y6
+	VPAND        Y0, Y6, Y6
+	VMOVDQU      480(R11), Y7
+	VPSHUFB      Y5, Y7, Y8
+	VPADDB       Y8, Y4, Y4
+	VPSHUFB      Y6, Y7, Y7
+	VPADDB       Y7, Y3, Y3
+	VMOVDQU      480(R12), Y7
+	VPSHUFB      Y5, Y7, Y5
+	VPADDB       Y5, Y1, Y1
+	VPSHUFB      Y6, Y7, Y5
+	VPADDB       Y5, Y2, Y2
+	VPAVGB       64(DI), Y4, Y4
+	VPSRLW       $0x08, Y4, Y5
+	VPADDW       (DI), Y4, Y4
+	VMOVDQU      Y4, (DI)
+	VPADDW       32(DI), Y5, Y5
+	VMOVDQU      Y5, 32(DI)
+	VPAVGB       160(DI), Y3, Y3
+	VPSRLW       $0x08, Y3, Y4
+	VPADDW       96(DI), Y3, Y3
+	VMOVDQU      Y3, 96(DI)
+	VPADDW       128(DI), Y4, Y4
+	VMOVDQU      Y4, 128(DI)
+	VPAVGB       256(DI), Y1, Y1
+	VPSRLW       $0x08, Y1, Y3
+	VPADDW       192(DI), Y1, Y1
+	VMOVDQU      Y1, 192(DI)
+	VPADDW       224(DI), Y3, Y3
+	VMOVDQU      Y3, 224(DI)
+	VPAVGB       352(DI), Y2, Y2
+	VPSRLW       $0x08, Y2, Y1
+	VPADDW       288(DI), Y2, Y2
+	VMOVDQU      Y2, 288(DI)
+	VPADDW       320(DI), Y1, Y1
+	VMOVDQU      Y1, 320(DI)
+	ADDQ         $0x00000200, R11
+	ADDQ         $0x00000200, R12
+	ADDQ         $0x00000200, CX
+	CMPQ         CX, R10
+	JB           chunk
 	VPBROADCASTD lowHalfMask<>+0(SB), Y0
 	VMOVUPS      (R10), Y1
 	VANDNPS      Y1, Y0, Y2
@@ -2455,104 +2469,98 @@ scan_block:
 	MOVQ   40(AX), R11
 	VXORPS Z4, Z4, Z4
 	VXORPS Z5, Z5, Z5
-	MOVQ   dimension+24(FP), R12
-	CMPQ   R12, $0x00000040
-	JL     dimensions_end
 
-dimensions:
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    (CX), Z6
-	VPERMB     (R10), Z6, Z7
-	VPERMB     (R11), Z6, Z8
-	VPSRLW     $0x06, Z6, Z6
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    64(CX), Z9
-	VPERMB     64(R10), Z9, Z10
-	VPADDB     Z10, Z7, Z7
-	VPERMB     64(R11), Z9, Z10
-	VPADDB     Z10, Z8, Z8
-	VPSRLW     $0x04, Z9, Z9
-	VPTERNLOGD $0xe4, Z0, Z9, Z6
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    128(CX), Z9
-	VPERMB     128(R10), Z9, Z10
-	VPADDB     Z10, Z7, Z7
-	VPERMB     128(R11), Z9, Z10
-	VPADDB     Z10, Z8, Z8
-	VPSRLW     $0x02, Z9, Z9
-	VPTERNLOGD $0xe4, Z1, Z9, Z6
-	VPERMB     192(R10), Z6, Z9
-	VPADDB     Z9, Z7, Z7
-	VPERMB     192(R11), Z6, Z6
-	VPADDB     Z6, Z8, Z8
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    192(CX), Z6
-	VPERMB     256(R10), Z6, Z9
-	VPADDB     Z9, Z7, Z7
-	VPERMB     256(R11), Z6, Z9
-	VPADDB     Z9, Z8, Z8
-	VPSRLW     $0x06, Z6, Z6
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    256(CX), Z9
-	VPERMB     320(R10), Z9, Z10
-	VPERMB     320(R11), Z9, Z11
-	VPSRLW     $0x04, Z9, Z9
-	VPTERNLOGD $0xe4, Z0, Z9, Z6
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    320(CX), Z9
-	VPERMB     384(R10), Z9, Z12
-	VPADDB     Z12, Z10, Z10
-	VPERMB     384(R11), Z9, Z12
-	VPADDB     Z12, Z11, Z11
-	VPSRLW     $0x02, Z9, Z9
-	VPTERNLOGD $0xe4, Z1, Z9, Z6
-	VPERMB     448(R10), Z6, Z9
-	VPADDB     Z9, Z10, Z10
-	VPERMB     448(R11), Z6, Z6
-	VPADDB     Z6, Z11, Z11
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    384(CX), Z6
-	VPERMB     512(R10), Z6, Z9
-	VPADDB     Z9, Z10, Z10
-	VPERMB     512(R11), Z6, Z9
-	VPADDB     Z9, Z11, Z11
-	VPSRLW     $0x06, Z6, Z6
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    448(CX), Z9
-	VPERMB     576(R10), Z9, Z12
-	VPADDB     Z12, Z10, Z10
-	VPERMB     576(R11), Z9, Z12
-	VPADDB     Z12, Z11, Z11
-	VPSRLW     $0x04, Z9, Z9
-	VPTERNLOGD $0xe4, Z0, Z9, Z6
-	VPERMB     640(R10), Z6, Z9
-	VPADDB     Z9, Z10, Z10
-	VPERMB     640(R11), Z6, Z6
-	VPADDB     Z6, Z11, Z11
-	VPAVGB     Z10, Z7, Z7
-	VPADDW     Z7, Z2, Z2
-	VPSRLW     $0x08, Z7, Z7
-	VPADDW     Z7, Z3, Z3
-	VPAVGB     Z11, Z8, Z8
-	VPADDW     Z8, Z4, Z4
-	VPSRLW     $0x08, Z8, Z8
-	VPADDW     Z8, Z5, Z5
-	ADDQ       $0x00000200, CX
-	ADDQ       $0x000002c0, R10
-	ADDQ       $0x000002c0, R11
-	SUBQ       $0x00000040, R12
-	CMPQ       R12, $0x00000040
-	JGE        dimensions
-
-dimensions_end:
+chunk:
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      (CX), Z6
+	VPERMB       (R10), Z6, Z7
+	VPERMB       (R11), Z6, Z8
+	VPSRLW       $0x06, Z6, Z6
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      64(CX), Z9
+	VPERMB       64(R10), Z9, Z10
+	VPADDB       Z10, Z7, Z7
+	VPERMB       64(R11), Z9, Z10
+	VPADDB       Z10, Z8, Z8
+	VPSRLW       $0x04, Z9, Z9
+	VPTERNLOGD   $0xe4, Z0, Z9, Z6
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      128(CX), Z9
+	VPERMB       128(R10), Z9, Z10
+	VPADDB       Z10, Z7, Z7
+	VPERMB       128(R11), Z9, Z10
+	VPADDB       Z10, Z8, Z8
+	VPSRLW       $0x02, Z9, Z9
+	VPTERNLOGD   $0xe4, Z1, Z9, Z6
+	VPERMB       192(R10), Z6, Z9
+	VPADDB       Z9, Z7, Z7
+	VPERMB       192(R11), Z6, Z6
+	VPADDB       Z6, Z8, Z8
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      192(CX), Z6
+	VPERMB       256(R10), Z6, Z9
+	VPADDB       Z9, Z7, Z7
+	VPERMB       256(R11), Z6, Z9
+	VPADDB       Z9, Z8, Z8
+	VPSRLW       $0x06, Z6, Z6
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      256(CX), Z9
+	VPERMB       320(R10), Z9, Z10
+	VPERMB       320(R11), Z9, Z11
+	VPSRLW       $0x04, Z9, Z9
+	VPTERNLOGD   $0xe4, Z0, Z9, Z6
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      320(CX), Z9
+	VPERMB       384(R10), Z9, Z12
+	VPADDB       Z12, Z10, Z10
+	VPERMB       384(R11), Z9, Z12
+	VPADDB       Z12, Z11, Z11
+	VPSRLW       $0x02, Z9, Z9
+	VPTERNLOGD   $0xe4, Z1, Z9, Z6
+	VPERMB       448(R10), Z6, Z9
+	VPADDB       Z9, Z10, Z10
+	VPERMB       448(R11), Z6, Z6
+	VPADDB       Z6, Z11, Z11
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      384(CX), Z6
+	VPERMB       512(R10), Z6, Z9
+	VPADDB       Z9, Z10, Z10
+	VPERMB       512(R11), Z6, Z9
+	VPADDB       Z9, Z11, Z11
+	VPSRLW       $0x06, Z6, Z6
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      448(CX), Z9
+	VPERMB       576(R10), Z9, Z12
+	VPADDB       Z12, Z10, Z10
+	VPERMB       576(R11), Z9, Z12
+	VPADDB       Z12, Z11, Z11
+	VPSRLW       $0x04, Z9, Z9
+	VPTERNLOGD   $0xe4, Z0, Z9, Z6
+	VPERMB       640(R10), Z6, Z9
+	VPADDB       Z9, Z10, Z10
+	VPERMB       640(R11), Z6, Z6
+	VPADDB       Z6, Z11, Z11
+	VPAVGB       Z10, Z7, Z7
+	VPADDW       Z7, Z2, Z2
+	VPSRLW       $0x08, Z7, Z7
+	VPADDW       Z7, Z3, Z3
+	VPAVGB       Z11, Z8, Z8
+	VPADDW       Z8, Z4, Z4
+	VPSRLW       $0x08, Z8, Z8
+	VPADDW       Z8, Z5, Z5
+	ADDQ         $0x000002c0, R10
+	ADDQ         $0x000002c0, R11
+	ADDQ         $0x00000200, CX
+	CMPQ         CX, R9
+	JB           chunk
 	VPBROADCASTD lowHalfMask<>+0(SB), Z6
 	VMOVUPS      (R9), Z7
 	VANDNPS      Z7, Z6, Z8
@@ -2736,387 +2744,397 @@ record_end:
 	JMP   next_block
 
 scan_block:
-	VXORPS       Y0, Y0, Y0
-	MOVQ         (AX), R11
-	VMOVDQU      Y0, (DI)
-	VMOVDQU      Y0, 32(DI)
-	VMOVDQU      Y0, 96(DI)
-	VMOVDQU      Y0, 128(DI)
-	MOVQ         40(AX), R12
-	VMOVDQU      Y0, 192(DI)
-	VMOVDQU      Y0, 224(DI)
-	VMOVDQU      Y0, 288(DI)
-	VMOVDQU      Y0, 320(DI)
-	MOVQ         80(AX), R13
-	VMOVDQU      Y0, 384(DI)
-	VMOVDQU      Y0, 416(DI)
-	VMOVDQU      Y0, 480(DI)
-	VMOVDQU      Y0, 512(DI)
-	VPBROADCASTD nibbleMask<>+0(SB), Y0
-	MOVQ         dimension+24(FP), R14
-	CMPQ         R14, $0x00000040
-	JL           dimensions_end
+	VXORPS  Y0, Y0, Y0
+	MOVQ    (AX), R11
+	VMOVDQU Y0, (DI)
+	VMOVDQU Y0, 32(DI)
+	VMOVDQU Y0, 96(DI)
+	VMOVDQU Y0, 128(DI)
+	MOVQ    40(AX), R12
+	VMOVDQU Y0, 192(DI)
+	VMOVDQU Y0, 224(DI)
+	VMOVDQU Y0, 288(DI)
+	VMOVDQU Y0, 320(DI)
+	MOVQ    80(AX), R13
+	VMOVDQU Y0, 384(DI)
+	VMOVDQU Y0, 416(DI)
+	VMOVDQU Y0, 480(DI)
+	VMOVDQU Y0, 512(DI)
+	VMOVDQU nibbleMask<>+0(SB), Y0
 
-dimensions:
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      (CX), Y0, Y1
-	VPAND      32(CX), Y0, Y2
-	VMOVDQU    (R11), Y3
-	VPSHUFB    Y1, Y3, Y4
-	VPSHUFB    Y2, Y3, Y3
-	VMOVDQU    (R12), Y5
-	VPSHUFB    Y1, Y5, Y6
-	VPSHUFB    Y2, Y5, Y5
-	VMOVDQU    (R13), Y7
-	VPSHUFB    Y1, Y7, Y1
-	VPSHUFB    Y2, Y7, Y2
-	VMOVDQU    (CX), Y7
-	VPSRLW     $0x04, Y7, Y7
-	VPAND      Y0, Y7, Y7
-	VMOVDQU    32(CX), Y8
-	VPSRLW     $0x04, Y8, Y8
-	VPAND      Y0, Y8, Y8
-	VMOVDQU    32(R11), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y4, Y4
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y3, Y3
-	VMOVDQU    32(R12), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y6, Y6
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y5, Y5
-	VMOVDQU    32(R13), Y9
-	VPSHUFB    Y7, Y9, Y7
-	VPADDB     Y7, Y1, Y1
-	VPSHUFB    Y8, Y9, Y7
-	VPADDB     Y7, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      64(CX), Y0, Y7
-	VPAND      96(CX), Y0, Y8
-	VMOVDQU    64(R11), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y4, Y4
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y3, Y3
-	VMOVDQU    64(R12), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y6, Y6
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y5, Y5
-	VMOVDQU    64(R13), Y9
-	VPSHUFB    Y7, Y9, Y7
-	VPADDB     Y7, Y1, Y1
-	VPSHUFB    Y8, Y9, Y7
-	VPADDB     Y7, Y2, Y2
-	VMOVDQU    64(CX), Y7
-	VPSRLW     $0x04, Y7, Y7
-	VPAND      Y0, Y7, Y7
-	VMOVDQU    96(CX), Y8
-	VPSRLW     $0x04, Y8, Y8
-	VPAND      Y0, Y8, Y8
-	VMOVDQU    96(R11), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y4, Y4
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y3, Y3
-	VMOVDQU    96(R12), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y6, Y6
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y5, Y5
-	VMOVDQU    96(R13), Y9
-	VPSHUFB    Y7, Y9, Y7
-	VPADDB     Y7, Y1, Y1
-	VPSHUFB    Y8, Y9, Y7
-	VPADDB     Y7, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      128(CX), Y0, Y7
-	VPAND      160(CX), Y0, Y8
-	VMOVDQU    128(R11), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y4, Y4
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y3, Y3
-	VMOVDQU    128(R12), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y6, Y6
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y5, Y5
-	VMOVDQU    128(R13), Y9
-	VPSHUFB    Y7, Y9, Y7
-	VPADDB     Y7, Y1, Y1
-	VPSHUFB    Y8, Y9, Y7
-	VPADDB     Y7, Y2, Y2
-	VMOVDQU    128(CX), Y7
-	VPSRLW     $0x04, Y7, Y7
-	VPAND      Y0, Y7, Y7
-	VMOVDQU    160(CX), Y8
-	VPSRLW     $0x04, Y8, Y8
-	VPAND      Y0, Y8, Y8
-	VMOVDQU    160(R11), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y4, Y4
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y3, Y3
-	VMOVDQU    160(R12), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y6, Y6
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y5, Y5
-	VMOVDQU    160(R13), Y9
-	VPSHUFB    Y7, Y9, Y7
-	VPADDB     Y7, Y1, Y1
-	VPSHUFB    Y8, Y9, Y7
-	VPADDB     Y7, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      192(CX), Y0, Y7
-	VPAND      224(CX), Y0, Y8
-	VMOVDQU    192(R11), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y4, Y4
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y3, Y3
-	VMOVDQU    192(R12), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y6, Y6
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y5, Y5
-	VMOVDQU    192(R13), Y9
-	VPSHUFB    Y7, Y9, Y7
-	VPADDB     Y7, Y1, Y1
-	VPSHUFB    Y8, Y9, Y7
-	VPADDB     Y7, Y2, Y2
-	VMOVDQU    192(CX), Y7
-	VPSRLW     $0x04, Y7, Y7
-	VPAND      Y0, Y7, Y7
-	VMOVDQU    224(CX), Y8
-	VPSRLW     $0x04, Y8, Y8
-	VPAND      Y0, Y8, Y8
-	VMOVDQU    224(R11), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y4, Y4
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y3, Y3
-	VMOVDQU    224(R12), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y6, Y6
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y5, Y5
-	VMOVDQU    224(R13), Y9
-	VPSHUFB    Y7, Y9, Y7
-	VPADDB     Y7, Y1, Y1
-	VPSHUFB    Y8, Y9, Y7
-	VPADDB     Y7, Y2, Y2
-	VMOVDQU    Y4, 64(DI)
-	VMOVDQU    Y3, 160(DI)
-	VMOVDQU    Y6, 256(DI)
-	VMOVDQU    Y5, 352(DI)
-	VMOVDQU    Y1, 448(DI)
-	VMOVDQU    Y2, 544(DI)
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      256(CX), Y0, Y1
-	VPAND      288(CX), Y0, Y2
-	VMOVDQU    256(R11), Y3
-	VPSHUFB    Y1, Y3, Y4
-	VPSHUFB    Y2, Y3, Y3
-	VMOVDQU    256(R12), Y5
-	VPSHUFB    Y1, Y5, Y6
-	VPSHUFB    Y2, Y5, Y5
-	VMOVDQU    256(R13), Y7
-	VPSHUFB    Y1, Y7, Y1
-	VPSHUFB    Y2, Y7, Y2
-	VMOVDQU    256(CX), Y7
-	VPSRLW     $0x04, Y7, Y7
-	VPAND      Y0, Y7, Y7
-	VMOVDQU    288(CX), Y8
-	VPSRLW     $0x04, Y8, Y8
-	VPAND      Y0, Y8, Y8
-	VMOVDQU    288(R11), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y4, Y4
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y3, Y3
-	VMOVDQU    288(R12), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y6, Y6
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y5, Y5
-	VMOVDQU    288(R13), Y9
-	VPSHUFB    Y7, Y9, Y7
-	VPADDB     Y7, Y1, Y1
-	VPSHUFB    Y8, Y9, Y7
-	VPADDB     Y7, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      320(CX), Y0, Y7
-	VPAND      352(CX), Y0, Y8
-	VMOVDQU    320(R11), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y4, Y4
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y3, Y3
-	VMOVDQU    320(R12), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y6, Y6
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y5, Y5
-	VMOVDQU    320(R13), Y9
-	VPSHUFB    Y7, Y9, Y7
-	VPADDB     Y7, Y1, Y1
-	VPSHUFB    Y8, Y9, Y7
-	VPADDB     Y7, Y2, Y2
-	VMOVDQU    320(CX), Y7
-	VPSRLW     $0x04, Y7, Y7
-	VPAND      Y0, Y7, Y7
-	VMOVDQU    352(CX), Y8
-	VPSRLW     $0x04, Y8, Y8
-	VPAND      Y0, Y8, Y8
-	VMOVDQU    352(R11), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y4, Y4
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y3, Y3
-	VMOVDQU    352(R12), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y6, Y6
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y5, Y5
-	VMOVDQU    352(R13), Y9
-	VPSHUFB    Y7, Y9, Y7
-	VPADDB     Y7, Y1, Y1
-	VPSHUFB    Y8, Y9, Y7
-	VPADDB     Y7, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      384(CX), Y0, Y7
-	VPAND      416(CX), Y0, Y8
-	VMOVDQU    384(R11), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y4, Y4
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y3, Y3
-	VMOVDQU    384(R12), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y6, Y6
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y5, Y5
-	VMOVDQU    384(R13), Y9
-	VPSHUFB    Y7, Y9, Y7
-	VPADDB     Y7, Y1, Y1
-	VPSHUFB    Y8, Y9, Y7
-	VPADDB     Y7, Y2, Y2
-	VMOVDQU    384(CX), Y7
-	VPSRLW     $0x04, Y7, Y7
-	VPAND      Y0, Y7, Y7
-	VMOVDQU    416(CX), Y8
-	VPSRLW     $0x04, Y8, Y8
-	VPAND      Y0, Y8, Y8
-	VMOVDQU    416(R11), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y4, Y4
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y3, Y3
-	VMOVDQU    416(R12), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y6, Y6
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y5, Y5
-	VMOVDQU    416(R13), Y9
-	VPSHUFB    Y7, Y9, Y7
-	VPADDB     Y7, Y1, Y1
-	VPSHUFB    Y8, Y9, Y7
-	VPADDB     Y7, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      448(CX), Y0, Y7
-	VPAND      480(CX), Y0, Y8
-	VMOVDQU    448(R11), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y4, Y4
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y3, Y3
-	VMOVDQU    448(R12), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y6, Y6
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y5, Y5
-	VMOVDQU    448(R13), Y9
-	VPSHUFB    Y7, Y9, Y7
-	VPADDB     Y7, Y1, Y1
-	VPSHUFB    Y8, Y9, Y7
-	VPADDB     Y7, Y2, Y2
-	VMOVDQU    448(CX), Y7
-	VPSRLW     $0x04, Y7, Y7
-	VPAND      Y0, Y7, Y7
-	VMOVDQU    480(CX), Y8
-	VPSRLW     $0x04, Y8, Y8
-	VPAND      Y0, Y8, Y8
-	VMOVDQU    480(R11), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y4, Y4
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y3, Y3
-	VMOVDQU    480(R12), Y9
-	VPSHUFB    Y7, Y9, Y10
-	VPADDB     Y10, Y6, Y6
-	VPSHUFB    Y8, Y9, Y9
-	VPADDB     Y9, Y5, Y5
-	VMOVDQU    480(R13), Y9
-	VPSHUFB    Y7, Y9, Y7
-	VPADDB     Y7, Y1, Y1
-	VPSHUFB    Y8, Y9, Y7
-	VPADDB     Y7, Y2, Y2
-	VPAVGB     64(DI), Y4, Y4
-	VPSRLW     $0x08, Y4, Y7
-	VPADDW     (DI), Y4, Y4
-	VMOVDQU    Y4, (DI)
-	VPADDW     32(DI), Y7, Y7
-	VMOVDQU    Y7, 32(DI)
-	VPAVGB     160(DI), Y3, Y3
-	VPSRLW     $0x08, Y3, Y4
-	VPADDW     96(DI), Y3, Y3
-	VMOVDQU    Y3, 96(DI)
-	VPADDW     128(DI), Y4, Y4
-	VMOVDQU    Y4, 128(DI)
-	VPAVGB     256(DI), Y6, Y6
-	VPSRLW     $0x08, Y6, Y3
-	VPADDW     192(DI), Y6, Y6
-	VMOVDQU    Y6, 192(DI)
-	VPADDW     224(DI), Y3, Y3
-	VMOVDQU    Y3, 224(DI)
-	VPAVGB     352(DI), Y5, Y5
-	VPSRLW     $0x08, Y5, Y3
-	VPADDW     288(DI), Y5, Y5
-	VMOVDQU    Y5, 288(DI)
-	VPADDW     320(DI), Y3, Y3
-	VMOVDQU    Y3, 320(DI)
-	VPAVGB     448(DI), Y1, Y1
-	VPSRLW     $0x08, Y1, Y3
-	VPADDW     384(DI), Y1, Y1
-	VMOVDQU    Y1, 384(DI)
-	VPADDW     416(DI), Y3, Y3
-	VMOVDQU    Y3, 416(DI)
-	VPAVGB     544(DI), Y2, Y2
-	VPSRLW     $0x08, Y2, Y1
-	VPADDW     480(DI), Y2, Y2
-	VMOVDQU    Y2, 480(DI)
-	VPADDW     512(DI), Y1, Y1
-	VMOVDQU    Y1, 512(DI)
-	ADDQ       $0x00000200, CX
-	ADDQ       $0x00000200, R11
-	ADDQ       $0x00000200, R12
-	ADDQ       $0x00000200, R13
-	SUBQ       $0x00000040, R14
-	CMPQ       R14, $0x00000040
-	JGE        dimensions
-
-dimensions_end:
+chunk:
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      (CX), Y1
+	VPAND        Y0, Y1, Y1
+	VMOVDQU      32(CX), Y2
+	VPAND        Y0, Y2, Y2
+	VMOVDQU      (R11), Y3
+	VPSHUFB      Y1, Y3, Y4
+	VPSHUFB      Y2, Y3, Y3
+	VMOVDQU      (R12), Y5
+	VPSHUFB      Y1, Y5, Y6
+	VPSHUFB      Y2, Y5, Y5
+	VMOVDQU      (R13), Y7
+	VPSHUFB      Y1, Y7, Y1
+	VPSHUFB      Y2, Y7, Y2
+	VMOVDQU      (CX), Y7
+	VPSRLW       $0x04, Y7, Y7
+	VPAND        Y0, Y7, Y7
+	VMOVDQU      32(CX), Y8
+	VPSRLW       $0x04, Y8, Y8
+	VPAND        Y0, Y8, Y8
+	VMOVDQU      32(R11), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y4, Y4
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y3, Y3
+	VMOVDQU      32(R12), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y6, Y6
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y5, Y5
+	VMOVDQU      32(R13), Y9
+	VPSHUFB      Y7, Y9, Y7
+	VPADDB       Y7, Y1, Y1
+	VPSHUFB      Y8, Y9, Y7
+	VPADDB       Y7, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      64(CX), Y7
+	VPAND        Y0, Y7, Y7
+	VMOVDQU      96(CX), Y8
+	VPAND        Y0, Y8, Y8
+	VMOVDQU      64(R11), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y4, Y4
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y3, Y3
+	VMOVDQU      64(R12), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y6, Y6
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y5, Y5
+	VMOVDQU      64(R13), Y9
+	VPSHUFB      Y7, Y9, Y7
+	VPADDB       Y7, Y1, Y1
+	VPSHUFB      Y8, Y9, Y7
+	VPADDB       Y7, Y2, Y2
+	VMOVDQU      64(CX), Y7
+	VPSRLW       $0x04, Y7, Y7
+	VPAND        Y0, Y7, Y7
+	VMOVDQU      96(CX), Y8
+	VPSRLW       $0x04, Y8, Y8
+	VPAND        Y0, Y8, Y8
+	VMOVDQU      96(R11), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y4, Y4
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y3, Y3
+	VMOVDQU      96(R12), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y6, Y6
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y5, Y5
+	VMOVDQU      96(R13), Y9
+	VPSHUFB      Y7, Y9, Y7
+	VPADDB       Y7, Y1, Y1
+	VPSHUFB      Y8, Y9, Y7
+	VPADDB       Y7, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      128(CX), Y7
+	VPAND        Y0, Y7, Y7
+	VMOVDQU      160(CX), Y8
+	VPAND        Y0, Y8, Y8
+	VMOVDQU      128(R11), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y4, Y4
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y3, Y3
+	VMOVDQU      128(R12), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y6, Y6
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y5, Y5
+	VMOVDQU      128(R13), Y9
+	VPSHUFB      Y7, Y9, Y7
+	VPADDB       Y7, Y1, Y1
+	VPSHUFB      Y8, Y9, Y7
+	VPADDB       Y7, Y2, Y2
+	VMOVDQU      128(CX), Y7
+	VPSRLW       $0x04, Y7, Y7
+	VPAND        Y0, Y7, Y7
+	VMOVDQU      160(CX), Y8
+	VPSRLW       $0x04, Y8, Y8
+	VPAND        Y0, Y8, Y8
+	VMOVDQU      160(R11), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y4, Y4
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y3, Y3
+	VMOVDQU      160(R12), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y6, Y6
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y5, Y5
+	VMOVDQU      160(R13), Y9
+	VPSHUFB      Y7, Y9, Y7
+	VPADDB       Y7, Y1, Y1
+	VPSHUFB      Y8, Y9, Y7
+	VPADDB       Y7, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      192(CX), Y7
+	VPAND        Y0, Y7, Y7
+	VMOVDQU      224(CX), Y8
+	VPAND        Y0, Y8, Y8
+	VMOVDQU      192(R11), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y4, Y4
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y3, Y3
+	VMOVDQU      192(R12), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y6, Y6
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y5, Y5
+	VMOVDQU      192(R13), Y9
+	VPSHUFB      Y7, Y9, Y7
+	VPADDB       Y7, Y1, Y1
+	VPSHUFB      Y8, Y9, Y7
+	VPADDB       Y7, Y2, Y2
+	VMOVDQU      192(CX), Y7
+	VPSRLW       $0x04, Y7, Y7
+	VPAND        Y0, Y7, Y7
+	VMOVDQU      224(CX), Y8
+	VPSRLW       $0x04, Y8, Y8
+	VPAND        Y0, Y8, Y8
+	VMOVDQU      224(R11), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y4, Y4
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y3, Y3
+	VMOVDQU      224(R12), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y6, Y6
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y5, Y5
+	VMOVDQU      224(R13), Y9
+	VPSHUFB      Y7, Y9, Y7
+	VPADDB       Y7, Y1, Y1
+	VPSHUFB      Y8, Y9, Y7
+	VPADDB       Y7, Y2, Y2
+	VMOVDQU      Y4, 64(DI)
+	VMOVDQU      Y3, 160(DI)
+	VMOVDQU      Y6, 256(DI)
+	VMOVDQU      Y5, 352(DI)
+	VMOVDQU      Y1, 448(DI)
+	VMOVDQU      Y2, 544(DI)
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      256(CX), Y1
+	VPAND        Y0, Y1, Y1
+	VMOVDQU      288(CX), Y2
+	VPAND        Y0, Y2, Y2
+	VMOVDQU      256(R11), Y3
+	VPSHUFB      Y1, Y3, Y4
+	VPSHUFB      Y2, Y3, Y3
+	VMOVDQU      256(R12), Y5
+	VPSHUFB      Y1, Y5, Y6
+	VPSHUFB      Y2, Y5, Y5
+	VMOVDQU      256(R13), Y7
+	VPSHUFB      Y1, Y7, Y1
+	VPSHUFB      Y2, Y7, Y2
+	VMOVDQU      256(CX), Y7
+	VPSRLW       $0x04, Y7, Y7
+	VPAND        Y0, Y7, Y7
+	VMOVDQU      288(CX), Y8
+	VPSRLW       $0x04, Y8, Y8
+	VPAND        Y0, Y8, Y8
+	VMOVDQU      288(R11), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y4, Y4
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y3, Y3
+	VMOVDQU      288(R12), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y6, Y6
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y5, Y5
+	VMOVDQU      288(R13), Y9
+	VPSHUFB      Y7, Y9, Y7
+	VPADDB       Y7, Y1, Y1
+	VPSHUFB      Y8, Y9, Y7
+	VPADDB       Y7, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      320(CX), Y7
+	VPAND        Y0, Y7, Y7
+	VMOVDQU      352(CX), Y8
+	VPAND        Y0, Y8, Y8
+	VMOVDQU      320(R11), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y4, Y4
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y3, Y3
+	VMOVDQU      320(R12), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y6, Y6
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y5, Y5
+	VMOVDQU      320(R13), Y9
+	VPSHUFB      Y7, Y9, Y7
+	VPADDB       Y7, Y1, Y1
+	VPSHUFB      Y8, Y9, Y7
+	VPADDB       Y7, Y2, Y2
+	VMOVDQU      320(CX), Y7
+	VPSRLW       $0x04, Y7, Y7
+	VPAND        Y0, Y7, Y7
+	VMOVDQU      352(CX), Y8
+	VPSRLW       $0x04, Y8, Y8
+	VPAND        Y0, Y8, Y8
+	VMOVDQU      352(R11), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y4, Y4
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y3, Y3
+	VMOVDQU      352(R12), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y6, Y6
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y5, Y5
+	VMOVDQU      352(R13), Y9
+	VPSHUFB      Y7, Y9, Y7
+	VPADDB       Y7, Y1, Y1
+	VPSHUFB      Y8, Y9, Y7
+	VPADDB       Y7, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      384(CX), Y7
+	VPAND        Y0, Y7, Y7
+	VMOVDQU      416(CX), Y8
+	VPAND        Y0, Y8, Y8
+	VMOVDQU      384(R11), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y4, Y4
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y3, Y3
+	VMOVDQU      384(R12), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y6, Y6
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y5, Y5
+	VMOVDQU      384(R13), Y9
+	VPSHUFB      Y7, Y9, Y7
+	VPADDB       Y7, Y1, Y1
+	VPSHUFB      Y8, Y9, Y7
+	VPADDB       Y7, Y2, Y2
+	VMOVDQU      384(CX), Y7
+	VPSRLW       $0x04, Y7, Y7
+	VPAND        Y0, Y7, Y7
+	VMOVDQU      416(CX), Y8
+	VPSRLW       $0x04, Y8, Y8
+	VPAND        Y0, Y8, Y8
+	VMOVDQU      416(R11), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y4, Y4
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y3, Y3
+	VMOVDQU      416(R12), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y6, Y6
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y5, Y5
+	VMOVDQU      416(R13), Y9
+	VPSHUFB      Y7, Y9, Y7
+	VPADDB       Y7, Y1, Y1
+	VPSHUFB      Y8, Y9, Y7
+	VPADDB       Y7, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      448(CX), Y7
+	VPAND        Y0, Y7, Y7
+	VMOVDQU      480(CX), Y8
+	VPAND        Y0, Y8, Y8
+	VMOVDQU      448(R11), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y4, Y4
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y3, Y3
+	VMOVDQU      448(R12), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y6, Y6
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y5, Y5
+	VMOVDQU      448(R13), Y9
+	VPSHUFB      Y7, Y9, Y7
+	VPADDB       Y7, Y1, Y1
+	VPSHUFB      Y8, Y9, Y7
+	VPADDB       Y7, Y2, Y2
+	VMOVDQU      448(CX), Y7
+	VPSRLW       $0x04, Y7, Y7
+	VPAND        Y0, Y7, Y7
+	VMOVDQU      480(CX), Y8
+	VPSRLW       $0x04, Y8, Y8
+	VPAND        Y0, Y8, Y8
+	VMOVDQU      480(R11), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y4, Y4
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y3, Y3
+	VMOVDQU      480(R12), Y9
+	VPSHUFB      Y7, Y9, Y10
+	VPADDB       Y10, Y6, Y6
+	VPSHUFB      Y8, Y9, Y9
+	VPADDB       Y9, Y5, Y5
+	VMOVDQU      480(R13), Y9
+	VPSHUFB      Y7, Y9, Y7
+	VPADDB       Y7, Y1, Y1
+	VPSHUFB      Y8, Y9, Y7
+	VPADDB       Y7, Y2, Y2
+	VPAVGB       64(DI), Y4, Y4
+	VPSRLW       $0x08, Y4, Y7
+	VPADDW       (DI), Y4, Y4
+	VMOVDQU      Y4, (DI)
+	VPADDW       32(DI), Y7, Y7
+	VMOVDQU      Y7, 32(DI)
+	VPAVGB       160(DI), Y3, Y3
+	VPSRLW       $0x08, Y3, Y4
+	VPADDW       96(DI), Y3, Y3
+	VMOVDQU      Y3, 96(DI)
+	VPADDW       128(DI), Y4, Y4
+	VMOVDQU      Y4, 128(DI)
+	VPAVGB       256(DI), Y6, Y6
+	VPSRLW       $0x08, Y6, Y3
+	VPADDW       192(DI), Y6, Y6
+	VMOVDQU      Y6, 192(DI)
+	VPADDW       224(DI), Y3, Y3
+	VMOVDQU      Y3, 224(DI)
+	VPAVGB       352(DI), Y5, Y5
+	VPSRLW       $0x08, Y5, Y3
+	VPADDW       288(DI), Y5, Y5
+	VMOVDQU      Y5, 288(DI)
+	VPADDW       320(DI), Y3, Y3
+	VMOVDQU      Y3, 320(DI)
+	VPAVGB       448(DI), Y1, Y1
+	VPSRLW       $0x08, Y1, Y3
+	VPADDW       384(DI), Y1, Y1
+	VMOVDQU      Y1, 384(DI)
+	VPADDW       416(DI), Y3, Y3
+	VMOVDQU      Y3, 416(DI)
+	VPAVGB       544(DI), Y2, Y2
+	VPSRLW       $0x08, Y2, Y1
+	VPADDW       480(DI), Y2, Y2
+	VMOVDQU      Y2, 480(DI)
+	VPADDW       512(DI), Y1, Y1
+	VMOVDQU      Y1, 512(DI)
+	ADDQ         $0x00000200, R11
+	ADDQ         $0x00000200, R12
+	ADDQ         $0x00000200, R13
+	ADDQ         $0x00000200, CX
+	CMPQ         CX, R10
+	JB           chunk
 	VPBROADCASTD lowHalfMask<>+0(SB), Y0
 	VMOVUPS      (R10), Y1
 	VANDNPS      Y1, Y0, Y2
@@ -3518,129 +3536,123 @@ scan_block:
 	MOVQ   80(AX), R12
 	VXORPS Z6, Z6, Z6
 	VXORPS Z7, Z7, Z7
-	MOVQ   dimension+24(FP), R13
-	CMPQ   R13, $0x00000040
-	JL     dimensions_end
 
-dimensions:
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    (CX), Z8
-	VPERMB     (R10), Z8, Z9
-	VPERMB     (R11), Z8, Z10
-	VPERMB     (R12), Z8, Z11
-	VPSRLW     $0x06, Z8, Z8
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    64(CX), Z12
-	VPERMB     64(R10), Z12, Z13
-	VPADDB     Z13, Z9, Z9
-	VPERMB     64(R11), Z12, Z13
-	VPADDB     Z13, Z10, Z10
-	VPERMB     64(R12), Z12, Z13
-	VPADDB     Z13, Z11, Z11
-	VPSRLW     $0x04, Z12, Z12
-	VPTERNLOGD $0xe4, Z0, Z12, Z8
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    128(CX), Z12
-	VPERMB     128(R10), Z12, Z13
-	VPADDB     Z13, Z9, Z9
-	VPERMB     128(R11), Z12, Z13
-	VPADDB     Z13, Z10, Z10
-	VPERMB     128(R12), Z12, Z13
-	VPADDB     Z13, Z11, Z11
-	VPSRLW     $0x02, Z12, Z12
-	VPTERNLOGD $0xe4, Z1, Z12, Z8
-	VPERMB     192(R10), Z8, Z12
-	VPADDB     Z12, Z9, Z9
-	VPERMB     192(R11), Z8, Z12
-	VPADDB     Z12, Z10, Z10
-	VPERMB     192(R12), Z8, Z8
-	VPADDB     Z8, Z11, Z11
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    192(CX), Z8
-	VPERMB     256(R10), Z8, Z12
-	VPADDB     Z12, Z9, Z9
-	VPERMB     256(R11), Z8, Z12
-	VPADDB     Z12, Z10, Z10
-	VPERMB     256(R12), Z8, Z12
-	VPADDB     Z12, Z11, Z11
-	VPSRLW     $0x06, Z8, Z8
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    256(CX), Z12
-	VPERMB     320(R10), Z12, Z13
-	VPERMB     320(R11), Z12, Z14
-	VPERMB     320(R12), Z12, Z15
-	VPSRLW     $0x04, Z12, Z12
-	VPTERNLOGD $0xe4, Z0, Z12, Z8
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    320(CX), Z12
-	VPERMB     384(R10), Z12, Z16
-	VPADDB     Z16, Z13, Z13
-	VPERMB     384(R11), Z12, Z16
-	VPADDB     Z16, Z14, Z14
-	VPERMB     384(R12), Z12, Z16
-	VPADDB     Z16, Z15, Z15
-	VPSRLW     $0x02, Z12, Z12
-	VPTERNLOGD $0xe4, Z1, Z12, Z8
-	VPERMB     448(R10), Z8, Z12
-	VPADDB     Z12, Z13, Z13
-	VPERMB     448(R11), Z8, Z12
-	VPADDB     Z12, Z14, Z14
-	VPERMB     448(R12), Z8, Z8
-	VPADDB     Z8, Z15, Z15
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    384(CX), Z8
-	VPERMB     512(R10), Z8, Z12
-	VPADDB     Z12, Z13, Z13
-	VPERMB     512(R11), Z8, Z12
-	VPADDB     Z12, Z14, Z14
-	VPERMB     512(R12), Z8, Z12
-	VPADDB     Z12, Z15, Z15
-	VPSRLW     $0x06, Z8, Z8
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    448(CX), Z12
-	VPERMB     576(R10), Z12, Z16
-	VPADDB     Z16, Z13, Z13
-	VPERMB     576(R11), Z12, Z16
-	VPADDB     Z16, Z14, Z14
-	VPERMB     576(R12), Z12, Z16
-	VPADDB     Z16, Z15, Z15
-	VPSRLW     $0x04, Z12, Z12
-	VPTERNLOGD $0xe4, Z0, Z12, Z8
-	VPERMB     640(R10), Z8, Z12
-	VPADDB     Z12, Z13, Z13
-	VPERMB     640(R11), Z8, Z12
-	VPADDB     Z12, Z14, Z14
-	VPERMB     640(R12), Z8, Z8
-	VPADDB     Z8, Z15, Z15
-	VPAVGB     Z13, Z9, Z9
-	VPADDW     Z9, Z2, Z2
-	VPSRLW     $0x08, Z9, Z9
-	VPADDW     Z9, Z3, Z3
-	VPAVGB     Z14, Z10, Z10
-	VPADDW     Z10, Z4, Z4
-	VPSRLW     $0x08, Z10, Z10
-	VPADDW     Z10, Z5, Z5
-	VPAVGB     Z15, Z11, Z11
-	VPADDW     Z11, Z6, Z6
-	VPSRLW     $0x08, Z11, Z11
-	VPADDW     Z11, Z7, Z7
-	ADDQ       $0x00000200, CX
-	ADDQ       $0x000002c0, R10
-	ADDQ       $0x000002c0, R11
-	ADDQ       $0x000002c0, R12
-	SUBQ       $0x00000040, R13
-	CMPQ       R13, $0x00000040
-	JGE        dimensions
-
-dimensions_end:
+chunk:
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      (CX), Z8
+	VPERMB       (R10), Z8, Z9
+	VPERMB       (R11), Z8, Z10
+	VPERMB       (R12), Z8, Z11
+	VPSRLW       $0x06, Z8, Z8
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      64(CX), Z12
+	VPERMB       64(R10), Z12, Z13
+	VPADDB       Z13, Z9, Z9
+	VPERMB       64(R11), Z12, Z13
+	VPADDB       Z13, Z10, Z10
+	VPERMB       64(R12), Z12, Z13
+	VPADDB       Z13, Z11, Z11
+	VPSRLW       $0x04, Z12, Z12
+	VPTERNLOGD   $0xe4, Z0, Z12, Z8
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      128(CX), Z12
+	VPERMB       128(R10), Z12, Z13
+	VPADDB       Z13, Z9, Z9
+	VPERMB       128(R11), Z12, Z13
+	VPADDB       Z13, Z10, Z10
+	VPERMB       128(R12), Z12, Z13
+	VPADDB       Z13, Z11, Z11
+	VPSRLW       $0x02, Z12, Z12
+	VPTERNLOGD   $0xe4, Z1, Z12, Z8
+	VPERMB       192(R10), Z8, Z12
+	VPADDB       Z12, Z9, Z9
+	VPERMB       192(R11), Z8, Z12
+	VPADDB       Z12, Z10, Z10
+	VPERMB       192(R12), Z8, Z8
+	VPADDB       Z8, Z11, Z11
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      192(CX), Z8
+	VPERMB       256(R10), Z8, Z12
+	VPADDB       Z12, Z9, Z9
+	VPERMB       256(R11), Z8, Z12
+	VPADDB       Z12, Z10, Z10
+	VPERMB       256(R12), Z8, Z12
+	VPADDB       Z12, Z11, Z11
+	VPSRLW       $0x06, Z8, Z8
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      256(CX), Z12
+	VPERMB       320(R10), Z12, Z13
+	VPERMB       320(R11), Z12, Z14
+	VPERMB       320(R12), Z12, Z15
+	VPSRLW       $0x04, Z12, Z12
+	VPTERNLOGD   $0xe4, Z0, Z12, Z8
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      320(CX), Z12
+	VPERMB       384(R10), Z12, Z16
+	VPADDB       Z16, Z13, Z13
+	VPERMB       384(R11), Z12, Z16
+	VPADDB       Z16, Z14, Z14
+	VPERMB       384(R12), Z12, Z16
+	VPADDB       Z16, Z15, Z15
+	VPSRLW       $0x02, Z12, Z12
+	VPTERNLOGD   $0xe4, Z1, Z12, Z8
+	VPERMB       448(R10), Z8, Z12
+	VPADDB       Z12, Z13, Z13
+	VPERMB       448(R11), Z8, Z12
+	VPADDB       Z12, Z14, Z14
+	VPERMB       448(R12), Z8, Z8
+	VPADDB       Z8, Z15, Z15
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      384(CX), Z8
+	VPERMB       512(R10), Z8, Z12
+	VPADDB       Z12, Z13, Z13
+	VPERMB       512(R11), Z8, Z12
+	VPADDB       Z12, Z14, Z14
+	VPERMB       512(R12), Z8, Z12
+	VPADDB       Z12, Z15, Z15
+	VPSRLW       $0x06, Z8, Z8
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      448(CX), Z12
+	VPERMB       576(R10), Z12, Z16
+	VPADDB       Z16, Z13, Z13
+	VPERMB       576(R11), Z12, Z16
+	VPADDB       Z16, Z14, Z14
+	VPERMB       576(R12), Z12, Z16
+	VPADDB       Z16, Z15, Z15
+	VPSRLW       $0x04, Z12, Z12
+	VPTERNLOGD   $0xe4, Z0, Z12, Z8
+	VPERMB       640(R10), Z8, Z12
+	VPADDB       Z12, Z13, Z13
+	VPERMB       640(R11), Z8, Z12
+	VPADDB       Z12, Z14, Z14
+	VPERMB       640(R12), Z8, Z8
+	VPADDB       Z8, Z15, Z15
+	VPAVGB       Z13, Z9, Z9
+	VPADDW       Z9, Z2, Z2
+	VPSRLW       $0x08, Z9, Z9
+	VPADDW       Z9, Z3, Z3
+	VPAVGB       Z14, Z10, Z10
+	VPADDW       Z10, Z4, Z4
+	VPSRLW       $0x08, Z10, Z10
+	VPADDW       Z10, Z5, Z5
+	VPAVGB       Z15, Z11, Z11
+	VPADDW       Z11, Z6, Z6
+	VPSRLW       $0x08, Z11, Z11
+	VPADDW       Z11, Z7, Z7
+	ADDQ         $0x000002c0, R10
+	ADDQ         $0x000002c0, R11
+	ADDQ         $0x000002c0, R12
+	ADDQ         $0x00000200, CX
+	CMPQ         CX, R9
+	JB           chunk
 	VPBROADCASTD lowHalfMask<>+0(SB), Z8
 	VMOVUPS      (R9), Z9
 	VANDNPS      Z9, Z8, Z10
@@ -3871,483 +3883,493 @@ record_end:
 	JMP   next_block
 
 scan_block:
-	VXORPS       Y0, Y0, Y0
-	MOVQ         (AX), R11
-	VMOVDQU      Y0, (DI)
-	VMOVDQU      Y0, 32(DI)
-	VMOVDQU      Y0, 96(DI)
-	VMOVDQU      Y0, 128(DI)
-	MOVQ         40(AX), R12
-	VMOVDQU      Y0, 192(DI)
-	VMOVDQU      Y0, 224(DI)
-	VMOVDQU      Y0, 288(DI)
-	VMOVDQU      Y0, 320(DI)
-	MOVQ         80(AX), R13
-	VMOVDQU      Y0, 384(DI)
-	VMOVDQU      Y0, 416(DI)
-	VMOVDQU      Y0, 480(DI)
-	VMOVDQU      Y0, 512(DI)
-	MOVQ         120(AX), R14
-	VMOVDQU      Y0, 576(DI)
-	VMOVDQU      Y0, 608(DI)
-	VMOVDQU      Y0, 672(DI)
-	VMOVDQU      Y0, 704(DI)
-	VPBROADCASTD nibbleMask<>+0(SB), Y0
-	MOVQ         dimension+24(FP), R15
-	CMPQ         R15, $0x00000040
-	JL           dimensions_end
+	VXORPS  Y0, Y0, Y0
+	MOVQ    (AX), R11
+	VMOVDQU Y0, (DI)
+	VMOVDQU Y0, 32(DI)
+	VMOVDQU Y0, 96(DI)
+	VMOVDQU Y0, 128(DI)
+	MOVQ    40(AX), R12
+	VMOVDQU Y0, 192(DI)
+	VMOVDQU Y0, 224(DI)
+	VMOVDQU Y0, 288(DI)
+	VMOVDQU Y0, 320(DI)
+	MOVQ    80(AX), R13
+	VMOVDQU Y0, 384(DI)
+	VMOVDQU Y0, 416(DI)
+	VMOVDQU Y0, 480(DI)
+	VMOVDQU Y0, 512(DI)
+	MOVQ    120(AX), R14
+	VMOVDQU Y0, 576(DI)
+	VMOVDQU Y0, 608(DI)
+	VMOVDQU Y0, 672(DI)
+	VMOVDQU Y0, 704(DI)
+	VMOVDQU nibbleMask<>+0(SB), Y0
 
-dimensions:
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      (CX), Y0, Y1
-	VPAND      32(CX), Y0, Y2
-	VMOVDQU    (R11), Y3
-	VPSHUFB    Y1, Y3, Y4
-	VPSHUFB    Y2, Y3, Y3
-	VMOVDQU    (R12), Y5
-	VPSHUFB    Y1, Y5, Y6
-	VPSHUFB    Y2, Y5, Y5
-	VMOVDQU    (R13), Y7
-	VPSHUFB    Y1, Y7, Y8
-	VPSHUFB    Y2, Y7, Y7
-	VMOVDQU    (R14), Y9
-	VPSHUFB    Y1, Y9, Y1
-	VPSHUFB    Y2, Y9, Y2
-	VMOVDQU    (CX), Y9
-	VPSRLW     $0x04, Y9, Y9
-	VPAND      Y0, Y9, Y9
-	VMOVDQU    32(CX), Y10
-	VPSRLW     $0x04, Y10, Y10
-	VPAND      Y0, Y10, Y10
-	VMOVDQU    32(R11), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y4, Y4
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y3, Y3
-	VMOVDQU    32(R12), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y6, Y6
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y5, Y5
-	VMOVDQU    32(R13), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y8, Y8
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y7, Y7
-	VMOVDQU    32(R14), Y11
-	VPSHUFB    Y9, Y11, Y9
-	VPADDB     Y9, Y1, Y1
-	VPSHUFB    Y10, Y11, Y9
-	VPADDB     Y9, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      64(CX), Y0, Y9
-	VPAND      96(CX), Y0, Y10
-	VMOVDQU    64(R11), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y4, Y4
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y3, Y3
-	VMOVDQU    64(R12), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y6, Y6
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y5, Y5
-	VMOVDQU    64(R13), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y8, Y8
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y7, Y7
-	VMOVDQU    64(R14), Y11
-	VPSHUFB    Y9, Y11, Y9
-	VPADDB     Y9, Y1, Y1
-	VPSHUFB    Y10, Y11, Y9
-	VPADDB     Y9, Y2, Y2
-	VMOVDQU    64(CX), Y9
-	VPSRLW     $0x04, Y9, Y9
-	VPAND      Y0, Y9, Y9
-	VMOVDQU    96(CX), Y10
-	VPSRLW     $0x04, Y10, Y10
-	VPAND      Y0, Y10, Y10
-	VMOVDQU    96(R11), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y4, Y4
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y3, Y3
-	VMOVDQU    96(R12), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y6, Y6
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y5, Y5
-	VMOVDQU    96(R13), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y8, Y8
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y7, Y7
-	VMOVDQU    96(R14), Y11
-	VPSHUFB    Y9, Y11, Y9
-	VPADDB     Y9, Y1, Y1
-	VPSHUFB    Y10, Y11, Y9
-	VPADDB     Y9, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      128(CX), Y0, Y9
-	VPAND      160(CX), Y0, Y10
-	VMOVDQU    128(R11), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y4, Y4
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y3, Y3
-	VMOVDQU    128(R12), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y6, Y6
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y5, Y5
-	VMOVDQU    128(R13), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y8, Y8
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y7, Y7
-	VMOVDQU    128(R14), Y11
-	VPSHUFB    Y9, Y11, Y9
-	VPADDB     Y9, Y1, Y1
-	VPSHUFB    Y10, Y11, Y9
-	VPADDB     Y9, Y2, Y2
-	VMOVDQU    128(CX), Y9
-	VPSRLW     $0x04, Y9, Y9
-	VPAND      Y0, Y9, Y9
-	VMOVDQU    160(CX), Y10
-	VPSRLW     $0x04, Y10, Y10
-	VPAND      Y0, Y10, Y10
-	VMOVDQU    160(R11), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y4, Y4
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y3, Y3
-	VMOVDQU    160(R12), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y6, Y6
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y5, Y5
-	VMOVDQU    160(R13), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y8, Y8
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y7, Y7
-	VMOVDQU    160(R14), Y11
-	VPSHUFB    Y9, Y11, Y9
-	VPADDB     Y9, Y1, Y1
-	VPSHUFB    Y10, Y11, Y9
-	VPADDB     Y9, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      192(CX), Y0, Y9
-	VPAND      224(CX), Y0, Y10
-	VMOVDQU    192(R11), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y4, Y4
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y3, Y3
-	VMOVDQU    192(R12), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y6, Y6
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y5, Y5
-	VMOVDQU    192(R13), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y8, Y8
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y7, Y7
-	VMOVDQU    192(R14), Y11
-	VPSHUFB    Y9, Y11, Y9
-	VPADDB     Y9, Y1, Y1
-	VPSHUFB    Y10, Y11, Y9
-	VPADDB     Y9, Y2, Y2
-	VMOVDQU    192(CX), Y9
-	VPSRLW     $0x04, Y9, Y9
-	VPAND      Y0, Y9, Y9
-	VMOVDQU    224(CX), Y10
-	VPSRLW     $0x04, Y10, Y10
-	VPAND      Y0, Y10, Y10
-	VMOVDQU    224(R11), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y4, Y4
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y3, Y3
-	VMOVDQU    224(R12), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y6, Y6
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y5, Y5
-	VMOVDQU    224(R13), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y8, Y8
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y7, Y7
-	VMOVDQU    224(R14), Y11
-	VPSHUFB    Y9, Y11, Y9
-	VPADDB     Y9, Y1, Y1
-	VPSHUFB    Y10, Y11, Y9
-	VPADDB     Y9, Y2, Y2
-	VMOVDQU    Y4, 64(DI)
-	VMOVDQU    Y3, 160(DI)
-	VMOVDQU    Y6, 256(DI)
-	VMOVDQU    Y5, 352(DI)
-	VMOVDQU    Y8, 448(DI)
-	VMOVDQU    Y7, 544(DI)
-	VMOVDQU    Y1, 640(DI)
-	VMOVDQU    Y2, 736(DI)
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      256(CX), Y0, Y1
-	VPAND      288(CX), Y0, Y2
-	VMOVDQU    256(R11), Y3
-	VPSHUFB    Y1, Y3, Y4
-	VPSHUFB    Y2, Y3, Y3
-	VMOVDQU    256(R12), Y5
-	VPSHUFB    Y1, Y5, Y6
-	VPSHUFB    Y2, Y5, Y5
-	VMOVDQU    256(R13), Y7
-	VPSHUFB    Y1, Y7, Y8
-	VPSHUFB    Y2, Y7, Y7
-	VMOVDQU    256(R14), Y9
-	VPSHUFB    Y1, Y9, Y1
-	VPSHUFB    Y2, Y9, Y2
-	VMOVDQU    256(CX), Y9
-	VPSRLW     $0x04, Y9, Y9
-	VPAND      Y0, Y9, Y9
-	VMOVDQU    288(CX), Y10
-	VPSRLW     $0x04, Y10, Y10
-	VPAND      Y0, Y10, Y10
-	VMOVDQU    288(R11), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y4, Y4
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y3, Y3
-	VMOVDQU    288(R12), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y6, Y6
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y5, Y5
-	VMOVDQU    288(R13), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y8, Y8
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y7, Y7
-	VMOVDQU    288(R14), Y11
-	VPSHUFB    Y9, Y11, Y9
-	VPADDB     Y9, Y1, Y1
-	VPSHUFB    Y10, Y11, Y9
-	VPADDB     Y9, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      320(CX), Y0, Y9
-	VPAND      352(CX), Y0, Y10
-	VMOVDQU    320(R11), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y4, Y4
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y3, Y3
-	VMOVDQU    320(R12), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y6, Y6
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y5, Y5
-	VMOVDQU    320(R13), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y8, Y8
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y7, Y7
-	VMOVDQU    320(R14), Y11
-	VPSHUFB    Y9, Y11, Y9
-	VPADDB     Y9, Y1, Y1
-	VPSHUFB    Y10, Y11, Y9
-	VPADDB     Y9, Y2, Y2
-	VMOVDQU    320(CX), Y9
-	VPSRLW     $0x04, Y9, Y9
-	VPAND      Y0, Y9, Y9
-	VMOVDQU    352(CX), Y10
-	VPSRLW     $0x04, Y10, Y10
-	VPAND      Y0, Y10, Y10
-	VMOVDQU    352(R11), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y4, Y4
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y3, Y3
-	VMOVDQU    352(R12), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y6, Y6
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y5, Y5
-	VMOVDQU    352(R13), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y8, Y8
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y7, Y7
-	VMOVDQU    352(R14), Y11
-	VPSHUFB    Y9, Y11, Y9
-	VPADDB     Y9, Y1, Y1
-	VPSHUFB    Y10, Y11, Y9
-	VPADDB     Y9, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      384(CX), Y0, Y9
-	VPAND      416(CX), Y0, Y10
-	VMOVDQU    384(R11), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y4, Y4
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y3, Y3
-	VMOVDQU    384(R12), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y6, Y6
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y5, Y5
-	VMOVDQU    384(R13), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y8, Y8
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y7, Y7
-	VMOVDQU    384(R14), Y11
-	VPSHUFB    Y9, Y11, Y9
-	VPADDB     Y9, Y1, Y1
-	VPSHUFB    Y10, Y11, Y9
-	VPADDB     Y9, Y2, Y2
-	VMOVDQU    384(CX), Y9
-	VPSRLW     $0x04, Y9, Y9
-	VPAND      Y0, Y9, Y9
-	VMOVDQU    416(CX), Y10
-	VPSRLW     $0x04, Y10, Y10
-	VPAND      Y0, Y10, Y10
-	VMOVDQU    416(R11), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y4, Y4
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y3, Y3
-	VMOVDQU    416(R12), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y6, Y6
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y5, Y5
-	VMOVDQU    416(R13), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y8, Y8
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y7, Y7
-	VMOVDQU    416(R14), Y11
-	VPSHUFB    Y9, Y11, Y9
-	VPADDB     Y9, Y1, Y1
-	VPSHUFB    Y10, Y11, Y9
-	VPADDB     Y9, Y2, Y2
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VPAND      448(CX), Y0, Y9
-	VPAND      480(CX), Y0, Y10
-	VMOVDQU    448(R11), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y4, Y4
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y3, Y3
-	VMOVDQU    448(R12), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y6, Y6
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y5, Y5
-	VMOVDQU    448(R13), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y8, Y8
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y7, Y7
-	VMOVDQU    448(R14), Y11
-	VPSHUFB    Y9, Y11, Y9
-	VPADDB     Y9, Y1, Y1
-	VPSHUFB    Y10, Y11, Y9
-	VPADDB     Y9, Y2, Y2
-	VMOVDQU    448(CX), Y9
-	VPSRLW     $0x04, Y9, Y9
-	VPAND      Y0, Y9, Y9
-	VMOVDQU    480(CX), Y10
-	VPSRLW     $0x04, Y10, Y10
-	VPAND      Y0, Y10, Y10
-	VMOVDQU    480(R11), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y4, Y4
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y3, Y3
-	VMOVDQU    480(R12), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y6, Y6
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y5, Y5
-	VMOVDQU    480(R13), Y11
-	VPSHUFB    Y9, Y11, Y12
-	VPADDB     Y12, Y8, Y8
-	VPSHUFB    Y10, Y11, Y11
-	VPADDB     Y11, Y7, Y7
-	VMOVDQU    480(R14), Y11
-	VPSHUFB    Y9, Y11, Y9
-	VPADDB     Y9, Y1, Y1
-	VPSHUFB    Y10, Y11, Y9
-	VPADDB     Y9, Y2, Y2
-	VPAVGB     64(DI), Y4, Y4
-	VPSRLW     $0x08, Y4, Y9
-	VPADDW     (DI), Y4, Y4
-	VMOVDQU    Y4, (DI)
-	VPADDW     32(DI), Y9, Y9
-	VMOVDQU    Y9, 32(DI)
-	VPAVGB     160(DI), Y3, Y3
-	VPSRLW     $0x08, Y3, Y4
-	VPADDW     96(DI), Y3, Y3
-	VMOVDQU    Y3, 96(DI)
-	VPADDW     128(DI), Y4, Y4
-	VMOVDQU    Y4, 128(DI)
-	VPAVGB     256(DI), Y6, Y6
-	VPSRLW     $0x08, Y6, Y3
-	VPADDW     192(DI), Y6, Y6
-	VMOVDQU    Y6, 192(DI)
-	VPADDW     224(DI), Y3, Y3
-	VMOVDQU    Y3, 224(DI)
-	VPAVGB     352(DI), Y5, Y5
-	VPSRLW     $0x08, Y5, Y3
-	VPADDW     288(DI), Y5, Y5
-	VMOVDQU    Y5, 288(DI)
-	VPADDW     320(DI), Y3, Y3
-	VMOVDQU    Y3, 320(DI)
-	VPAVGB     448(DI), Y8, Y8
-	VPSRLW     $0x08, Y8, Y3
-	VPADDW     384(DI), Y8, Y8
-	VMOVDQU    Y8, 384(DI)
-	VPADDW     416(DI), Y3, Y3
-	VMOVDQU    Y3, 416(DI)
-	VPAVGB     544(DI), Y7, Y7
-	VPSRLW     $0x08, Y7, Y3
-	VPADDW     480(DI), Y7, Y7
-	VMOVDQU    Y7, 480(DI)
-	VPADDW     512(DI), Y3, Y3
-	VMOVDQU    Y3, 512(DI)
-	VPAVGB     640(DI), Y1, Y1
-	VPSRLW     $0x08, Y1, Y3
-	VPADDW     576(DI), Y1, Y1
-	VMOVDQU    Y1, 576(DI)
-	VPADDW     608(DI), Y3, Y3
-	VMOVDQU    Y3, 608(DI)
-	VPAVGB     736(DI), Y2, Y2
-	VPSRLW     $0x08, Y2, Y1
-	VPADDW     672(DI), Y2, Y2
-	VMOVDQU    Y2, 672(DI)
-	VPADDW     704(DI), Y1, Y1
-	VMOVDQU    Y1, 704(DI)
-	ADDQ       $0x00000200, CX
-	ADDQ       $0x00000200, R11
-	ADDQ       $0x00000200, R12
-	ADDQ       $0x00000200, R13
-	ADDQ       $0x00000200, R14
-	SUBQ       $0x00000040, R15
-	CMPQ       R15, $0x00000040
-	JGE        dimensions
-
-dimensions_end:
+chunk:
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      (CX), Y1
+	VPAND        Y0, Y1, Y1
+	VMOVDQU      32(CX), Y2
+	VPAND        Y0, Y2, Y2
+	VMOVDQU      (R11), Y3
+	VPSHUFB      Y1, Y3, Y4
+	VPSHUFB      Y2, Y3, Y3
+	VMOVDQU      (R12), Y5
+	VPSHUFB      Y1, Y5, Y6
+	VPSHUFB      Y2, Y5, Y5
+	VMOVDQU      (R13), Y7
+	VPSHUFB      Y1, Y7, Y8
+	VPSHUFB      Y2, Y7, Y7
+	VMOVDQU      (R14), Y9
+	VPSHUFB      Y1, Y9, Y1
+	VPSHUFB      Y2, Y9, Y2
+	VMOVDQU      (CX), Y9
+	VPSRLW       $0x04, Y9, Y9
+	VPAND        Y0, Y9, Y9
+	VMOVDQU      32(CX), Y10
+	VPSRLW       $0x04, Y10, Y10
+	VPAND        Y0, Y10, Y10
+	VMOVDQU      32(R11), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y4, Y4
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y3, Y3
+	VMOVDQU      32(R12), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y6, Y6
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y5, Y5
+	VMOVDQU      32(R13), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y8, Y8
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y7, Y7
+	VMOVDQU      32(R14), Y11
+	VPSHUFB      Y9, Y11, Y9
+	VPADDB       Y9, Y1, Y1
+	VPSHUFB      Y10, Y11, Y9
+	VPADDB       Y9, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      64(CX), Y9
+	VPAND        Y0, Y9, Y9
+	VMOVDQU      96(CX), Y10
+	VPAND        Y0, Y10, Y10
+	VMOVDQU      64(R11), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y4, Y4
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y3, Y3
+	VMOVDQU      64(R12), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y6, Y6
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y5, Y5
+	VMOVDQU      64(R13), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y8, Y8
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y7, Y7
+	VMOVDQU      64(R14), Y11
+	VPSHUFB      Y9, Y11, Y9
+	VPADDB       Y9, Y1, Y1
+	VPSHUFB      Y10, Y11, Y9
+	VPADDB       Y9, Y2, Y2
+	VMOVDQU      64(CX), Y9
+	VPSRLW       $0x04, Y9, Y9
+	VPAND        Y0, Y9, Y9
+	VMOVDQU      96(CX), Y10
+	VPSRLW       $0x04, Y10, Y10
+	VPAND        Y0, Y10, Y10
+	VMOVDQU      96(R11), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y4, Y4
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y3, Y3
+	VMOVDQU      96(R12), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y6, Y6
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y5, Y5
+	VMOVDQU      96(R13), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y8, Y8
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y7, Y7
+	VMOVDQU      96(R14), Y11
+	VPSHUFB      Y9, Y11, Y9
+	VPADDB       Y9, Y1, Y1
+	VPSHUFB      Y10, Y11, Y9
+	VPADDB       Y9, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      128(CX), Y9
+	VPAND        Y0, Y9, Y9
+	VMOVDQU      160(CX), Y10
+	VPAND        Y0, Y10, Y10
+	VMOVDQU      128(R11), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y4, Y4
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y3, Y3
+	VMOVDQU      128(R12), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y6, Y6
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y5, Y5
+	VMOVDQU      128(R13), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y8, Y8
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y7, Y7
+	VMOVDQU      128(R14), Y11
+	VPSHUFB      Y9, Y11, Y9
+	VPADDB       Y9, Y1, Y1
+	VPSHUFB      Y10, Y11, Y9
+	VPADDB       Y9, Y2, Y2
+	VMOVDQU      128(CX), Y9
+	VPSRLW       $0x04, Y9, Y9
+	VPAND        Y0, Y9, Y9
+	VMOVDQU      160(CX), Y10
+	VPSRLW       $0x04, Y10, Y10
+	VPAND        Y0, Y10, Y10
+	VMOVDQU      160(R11), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y4, Y4
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y3, Y3
+	VMOVDQU      160(R12), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y6, Y6
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y5, Y5
+	VMOVDQU      160(R13), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y8, Y8
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y7, Y7
+	VMOVDQU      160(R14), Y11
+	VPSHUFB      Y9, Y11, Y9
+	VPADDB       Y9, Y1, Y1
+	VPSHUFB      Y10, Y11, Y9
+	VPADDB       Y9, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      192(CX), Y9
+	VPAND        Y0, Y9, Y9
+	VMOVDQU      224(CX), Y10
+	VPAND        Y0, Y10, Y10
+	VMOVDQU      192(R11), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y4, Y4
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y3, Y3
+	VMOVDQU      192(R12), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y6, Y6
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y5, Y5
+	VMOVDQU      192(R13), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y8, Y8
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y7, Y7
+	VMOVDQU      192(R14), Y11
+	VPSHUFB      Y9, Y11, Y9
+	VPADDB       Y9, Y1, Y1
+	VPSHUFB      Y10, Y11, Y9
+	VPADDB       Y9, Y2, Y2
+	VMOVDQU      192(CX), Y9
+	VPSRLW       $0x04, Y9, Y9
+	VPAND        Y0, Y9, Y9
+	VMOVDQU      224(CX), Y10
+	VPSRLW       $0x04, Y10, Y10
+	VPAND        Y0, Y10, Y10
+	VMOVDQU      224(R11), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y4, Y4
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y3, Y3
+	VMOVDQU      224(R12), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y6, Y6
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y5, Y5
+	VMOVDQU      224(R13), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y8, Y8
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y7, Y7
+	VMOVDQU      224(R14), Y11
+	VPSHUFB      Y9, Y11, Y9
+	VPADDB       Y9, Y1, Y1
+	VPSHUFB      Y10, Y11, Y9
+	VPADDB       Y9, Y2, Y2
+	VMOVDQU      Y4, 64(DI)
+	VMOVDQU      Y3, 160(DI)
+	VMOVDQU      Y6, 256(DI)
+	VMOVDQU      Y5, 352(DI)
+	VMOVDQU      Y8, 448(DI)
+	VMOVDQU      Y7, 544(DI)
+	VMOVDQU      Y1, 640(DI)
+	VMOVDQU      Y2, 736(DI)
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      256(CX), Y1
+	VPAND        Y0, Y1, Y1
+	VMOVDQU      288(CX), Y2
+	VPAND        Y0, Y2, Y2
+	VMOVDQU      256(R11), Y3
+	VPSHUFB      Y1, Y3, Y4
+	VPSHUFB      Y2, Y3, Y3
+	VMOVDQU      256(R12), Y5
+	VPSHUFB      Y1, Y5, Y6
+	VPSHUFB      Y2, Y5, Y5
+	VMOVDQU      256(R13), Y7
+	VPSHUFB      Y1, Y7, Y8
+	VPSHUFB      Y2, Y7, Y7
+	VMOVDQU      256(R14), Y9
+	VPSHUFB      Y1, Y9, Y1
+	VPSHUFB      Y2, Y9, Y2
+	VMOVDQU      256(CX), Y9
+	VPSRLW       $0x04, Y9, Y9
+	VPAND        Y0, Y9, Y9
+	VMOVDQU      288(CX), Y10
+	VPSRLW       $0x04, Y10, Y10
+	VPAND        Y0, Y10, Y10
+	VMOVDQU      288(R11), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y4, Y4
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y3, Y3
+	VMOVDQU      288(R12), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y6, Y6
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y5, Y5
+	VMOVDQU      288(R13), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y8, Y8
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y7, Y7
+	VMOVDQU      288(R14), Y11
+	VPSHUFB      Y9, Y11, Y9
+	VPADDB       Y9, Y1, Y1
+	VPSHUFB      Y10, Y11, Y9
+	VPADDB       Y9, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      320(CX), Y9
+	VPAND        Y0, Y9, Y9
+	VMOVDQU      352(CX), Y10
+	VPAND        Y0, Y10, Y10
+	VMOVDQU      320(R11), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y4, Y4
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y3, Y3
+	VMOVDQU      320(R12), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y6, Y6
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y5, Y5
+	VMOVDQU      320(R13), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y8, Y8
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y7, Y7
+	VMOVDQU      320(R14), Y11
+	VPSHUFB      Y9, Y11, Y9
+	VPADDB       Y9, Y1, Y1
+	VPSHUFB      Y10, Y11, Y9
+	VPADDB       Y9, Y2, Y2
+	VMOVDQU      320(CX), Y9
+	VPSRLW       $0x04, Y9, Y9
+	VPAND        Y0, Y9, Y9
+	VMOVDQU      352(CX), Y10
+	VPSRLW       $0x04, Y10, Y10
+	VPAND        Y0, Y10, Y10
+	VMOVDQU      352(R11), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y4, Y4
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y3, Y3
+	VMOVDQU      352(R12), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y6, Y6
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y5, Y5
+	VMOVDQU      352(R13), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y8, Y8
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y7, Y7
+	VMOVDQU      352(R14), Y11
+	VPSHUFB      Y9, Y11, Y9
+	VPADDB       Y9, Y1, Y1
+	VPSHUFB      Y10, Y11, Y9
+	VPADDB       Y9, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      384(CX), Y9
+	VPAND        Y0, Y9, Y9
+	VMOVDQU      416(CX), Y10
+	VPAND        Y0, Y10, Y10
+	VMOVDQU      384(R11), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y4, Y4
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y3, Y3
+	VMOVDQU      384(R12), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y6, Y6
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y5, Y5
+	VMOVDQU      384(R13), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y8, Y8
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y7, Y7
+	VMOVDQU      384(R14), Y11
+	VPSHUFB      Y9, Y11, Y9
+	VPADDB       Y9, Y1, Y1
+	VPSHUFB      Y10, Y11, Y9
+	VPADDB       Y9, Y2, Y2
+	VMOVDQU      384(CX), Y9
+	VPSRLW       $0x04, Y9, Y9
+	VPAND        Y0, Y9, Y9
+	VMOVDQU      416(CX), Y10
+	VPSRLW       $0x04, Y10, Y10
+	VPAND        Y0, Y10, Y10
+	VMOVDQU      416(R11), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y4, Y4
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y3, Y3
+	VMOVDQU      416(R12), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y6, Y6
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y5, Y5
+	VMOVDQU      416(R13), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y8, Y8
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y7, Y7
+	VMOVDQU      416(R14), Y11
+	VPSHUFB      Y9, Y11, Y9
+	VPADDB       Y9, Y1, Y1
+	VPSHUFB      Y10, Y11, Y9
+	VPADDB       Y9, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      448(CX), Y9
+	VPAND        Y0, Y9, Y9
+	VMOVDQU      480(CX), Y10
+	VPAND        Y0, Y10, Y10
+	VMOVDQU      448(R11), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y4, Y4
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y3, Y3
+	VMOVDQU      448(R12), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y6, Y6
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y5, Y5
+	VMOVDQU      448(R13), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y8, Y8
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y7, Y7
+	VMOVDQU      448(R14), Y11
+	VPSHUFB      Y9, Y11, Y9
+	VPADDB       Y9, Y1, Y1
+	VPSHUFB      Y10, Y11, Y9
+	VPADDB       Y9, Y2, Y2
+	VMOVDQU      448(CX), Y9
+	VPSRLW       $0x04, Y9, Y9
+	VPAND        Y0, Y9, Y9
+	VMOVDQU      480(CX), Y10
+	VPSRLW       $0x04, Y10, Y10
+	VPAND        Y0, Y10, Y10
+	VMOVDQU      480(R11), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y4, Y4
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y3, Y3
+	VMOVDQU      480(R12), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y6, Y6
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y5, Y5
+	VMOVDQU      480(R13), Y11
+	VPSHUFB      Y9, Y11, Y12
+	VPADDB       Y12, Y8, Y8
+	VPSHUFB      Y10, Y11, Y11
+	VPADDB       Y11, Y7, Y7
+	VMOVDQU      480(R14), Y11
+	VPSHUFB      Y9, Y11, Y9
+	VPADDB       Y9, Y1, Y1
+	VPSHUFB      Y10, Y11, Y9
+	VPADDB       Y9, Y2, Y2
+	VPAVGB       64(DI), Y4, Y4
+	VPSRLW       $0x08, Y4, Y9
+	VPADDW       (DI), Y4, Y4
+	VMOVDQU      Y4, (DI)
+	VPADDW       32(DI), Y9, Y9
+	VMOVDQU      Y9, 32(DI)
+	VPAVGB       160(DI), Y3, Y3
+	VPSRLW       $0x08, Y3, Y4
+	VPADDW       96(DI), Y3, Y3
+	VMOVDQU      Y3, 96(DI)
+	VPADDW       128(DI), Y4, Y4
+	VMOVDQU      Y4, 128(DI)
+	VPAVGB       256(DI), Y6, Y6
+	VPSRLW       $0x08, Y6, Y3
+	VPADDW       192(DI), Y6, Y6
+	VMOVDQU      Y6, 192(DI)
+	VPADDW       224(DI), Y3, Y3
+	VMOVDQU      Y3, 224(DI)
+	VPAVGB       352(DI), Y5, Y5
+	VPSRLW       $0x08, Y5, Y3
+	VPADDW       288(DI), Y5, Y5
+	VMOVDQU      Y5, 288(DI)
+	VPADDW       320(DI), Y3, Y3
+	VMOVDQU      Y3, 320(DI)
+	VPAVGB       448(DI), Y8, Y8
+	VPSRLW       $0x08, Y8, Y3
+	VPADDW       384(DI), Y8, Y8
+	VMOVDQU      Y8, 384(DI)
+	VPADDW       416(DI), Y3, Y3
+	VMOVDQU      Y3, 416(DI)
+	VPAVGB       544(DI), Y7, Y7
+	VPSRLW       $0x08, Y7, Y3
+	VPADDW       480(DI), Y7, Y7
+	VMOVDQU      Y7, 480(DI)
+	VPADDW       512(DI), Y3, Y3
+	VMOVDQU      Y3, 512(DI)
+	VPAVGB       640(DI), Y1, Y1
+	VPSRLW       $0x08, Y1, Y3
+	VPADDW       576(DI), Y1, Y1
+	VMOVDQU      Y1, 576(DI)
+	VPADDW       608(DI), Y3, Y3
+	VMOVDQU      Y3, 608(DI)
+	VPAVGB       736(DI), Y2, Y2
+	VPSRLW       $0x08, Y2, Y1
+	VPADDW       672(DI), Y2, Y2
+	VMOVDQU      Y2, 672(DI)
+	VPADDW       704(DI), Y1, Y1
+	VMOVDQU      Y1, 704(DI)
+	ADDQ         $0x00000200, R11
+	ADDQ         $0x00000200, R12
+	ADDQ         $0x00000200, R13
+	ADDQ         $0x00000200, R14
+	ADDQ         $0x00000200, CX
+	CMPQ         CX, R10
+	JB           chunk
 	VPBROADCASTD lowHalfMask<>+0(SB), Y0
 	VMOVUPS      (R10), Y1
 	VANDNPS      Y1, Y0, Y2
@@ -4848,154 +4870,148 @@ scan_block:
 	MOVQ   120(AX), R13
 	VXORPS Z8, Z8, Z8
 	VXORPS Z9, Z9, Z9
-	MOVQ   dimension+24(FP), R14
-	CMPQ   R14, $0x00000040
-	JL     dimensions_end
 
-dimensions:
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    (CX), Z10
-	VPERMB     (R10), Z10, Z11
-	VPERMB     (R11), Z10, Z12
-	VPERMB     (R12), Z10, Z13
-	VPERMB     (R13), Z10, Z14
-	VPSRLW     $0x06, Z10, Z10
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    64(CX), Z15
-	VPERMB     64(R10), Z15, Z16
-	VPADDB     Z16, Z11, Z11
-	VPERMB     64(R11), Z15, Z16
-	VPADDB     Z16, Z12, Z12
-	VPERMB     64(R12), Z15, Z16
-	VPADDB     Z16, Z13, Z13
-	VPERMB     64(R13), Z15, Z16
-	VPADDB     Z16, Z14, Z14
-	VPSRLW     $0x04, Z15, Z15
-	VPTERNLOGD $0xe4, Z0, Z15, Z10
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    128(CX), Z15
-	VPERMB     128(R10), Z15, Z16
-	VPADDB     Z16, Z11, Z11
-	VPERMB     128(R11), Z15, Z16
-	VPADDB     Z16, Z12, Z12
-	VPERMB     128(R12), Z15, Z16
-	VPADDB     Z16, Z13, Z13
-	VPERMB     128(R13), Z15, Z16
-	VPADDB     Z16, Z14, Z14
-	VPSRLW     $0x02, Z15, Z15
-	VPTERNLOGD $0xe4, Z1, Z15, Z10
-	VPERMB     192(R10), Z10, Z15
-	VPADDB     Z15, Z11, Z11
-	VPERMB     192(R11), Z10, Z15
-	VPADDB     Z15, Z12, Z12
-	VPERMB     192(R12), Z10, Z15
-	VPADDB     Z15, Z13, Z13
-	VPERMB     192(R13), Z10, Z10
-	VPADDB     Z10, Z14, Z14
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    192(CX), Z10
-	VPERMB     256(R10), Z10, Z15
-	VPADDB     Z15, Z11, Z11
-	VPERMB     256(R11), Z10, Z15
-	VPADDB     Z15, Z12, Z12
-	VPERMB     256(R12), Z10, Z15
-	VPADDB     Z15, Z13, Z13
-	VPERMB     256(R13), Z10, Z15
-	VPADDB     Z15, Z14, Z14
-	VPSRLW     $0x06, Z10, Z10
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    256(CX), Z15
-	VPERMB     320(R10), Z15, Z16
-	VPERMB     320(R11), Z15, Z17
-	VPERMB     320(R12), Z15, Z18
-	VPERMB     320(R13), Z15, Z19
-	VPSRLW     $0x04, Z15, Z15
-	VPTERNLOGD $0xe4, Z0, Z15, Z10
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    320(CX), Z15
-	VPERMB     384(R10), Z15, Z20
-	VPADDB     Z20, Z16, Z16
-	VPERMB     384(R11), Z15, Z20
-	VPADDB     Z20, Z17, Z17
-	VPERMB     384(R12), Z15, Z20
-	VPADDB     Z20, Z18, Z18
-	VPERMB     384(R13), Z15, Z20
-	VPADDB     Z20, Z19, Z19
-	VPSRLW     $0x02, Z15, Z15
-	VPTERNLOGD $0xe4, Z1, Z15, Z10
-	VPERMB     448(R10), Z10, Z15
-	VPADDB     Z15, Z16, Z16
-	VPERMB     448(R11), Z10, Z15
-	VPADDB     Z15, Z17, Z17
-	VPERMB     448(R12), Z10, Z15
-	VPADDB     Z15, Z18, Z18
-	VPERMB     448(R13), Z10, Z10
-	VPADDB     Z10, Z19, Z19
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    384(CX), Z10
-	VPERMB     512(R10), Z10, Z15
-	VPADDB     Z15, Z16, Z16
-	VPERMB     512(R11), Z10, Z15
-	VPADDB     Z15, Z17, Z17
-	VPERMB     512(R12), Z10, Z15
-	VPADDB     Z15, Z18, Z18
-	VPERMB     512(R13), Z10, Z15
-	VPADDB     Z15, Z19, Z19
-	VPSRLW     $0x06, Z10, Z10
-	PREFETCHT0 (DX)
-	ADDQ       BX, DX
-	VMOVUPS    448(CX), Z15
-	VPERMB     576(R10), Z15, Z20
-	VPADDB     Z20, Z16, Z16
-	VPERMB     576(R11), Z15, Z20
-	VPADDB     Z20, Z17, Z17
-	VPERMB     576(R12), Z15, Z20
-	VPADDB     Z20, Z18, Z18
-	VPERMB     576(R13), Z15, Z20
-	VPADDB     Z20, Z19, Z19
-	VPSRLW     $0x04, Z15, Z15
-	VPTERNLOGD $0xe4, Z0, Z15, Z10
-	VPERMB     640(R10), Z10, Z15
-	VPADDB     Z15, Z16, Z16
-	VPERMB     640(R11), Z10, Z15
-	VPADDB     Z15, Z17, Z17
-	VPERMB     640(R12), Z10, Z15
-	VPADDB     Z15, Z18, Z18
-	VPERMB     640(R13), Z10, Z10
-	VPADDB     Z10, Z19, Z19
-	VPAVGB     Z16, Z11, Z11
-	VPADDW     Z11, Z2, Z2
-	VPSRLW     $0x08, Z11, Z11
-	VPADDW     Z11, Z3, Z3
-	VPAVGB     Z17, Z12, Z12
-	VPADDW     Z12, Z4, Z4
-	VPSRLW     $0x08, Z12, Z12
-	VPADDW     Z12, Z5, Z5
-	VPAVGB     Z18, Z13, Z13
-	VPADDW     Z13, Z6, Z6
-	VPSRLW     $0x08, Z13, Z13
-	VPADDW     Z13, Z7, Z7
-	VPAVGB     Z19, Z14, Z14
-	VPADDW     Z14, Z8, Z8
-	VPSRLW     $0x08, Z14, Z14
-	VPADDW     Z14, Z9, Z9
-	ADDQ       $0x00000200, CX
-	ADDQ       $0x000002c0, R10
-	ADDQ       $0x000002c0, R11
-	ADDQ       $0x000002c0, R12
-	ADDQ       $0x000002c0, R13
-	SUBQ       $0x00000040, R14
-	CMPQ       R14, $0x00000040
-	JGE        dimensions
-
-dimensions_end:
+chunk:
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      (CX), Z10
+	VPERMB       (R10), Z10, Z11
+	VPERMB       (R11), Z10, Z12
+	VPERMB       (R12), Z10, Z13
+	VPERMB       (R13), Z10, Z14
+	VPSRLW       $0x06, Z10, Z10
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      64(CX), Z15
+	VPERMB       64(R10), Z15, Z16
+	VPADDB       Z16, Z11, Z11
+	VPERMB       64(R11), Z15, Z16
+	VPADDB       Z16, Z12, Z12
+	VPERMB       64(R12), Z15, Z16
+	VPADDB       Z16, Z13, Z13
+	VPERMB       64(R13), Z15, Z16
+	VPADDB       Z16, Z14, Z14
+	VPSRLW       $0x04, Z15, Z15
+	VPTERNLOGD   $0xe4, Z0, Z15, Z10
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      128(CX), Z15
+	VPERMB       128(R10), Z15, Z16
+	VPADDB       Z16, Z11, Z11
+	VPERMB       128(R11), Z15, Z16
+	VPADDB       Z16, Z12, Z12
+	VPERMB       128(R12), Z15, Z16
+	VPADDB       Z16, Z13, Z13
+	VPERMB       128(R13), Z15, Z16
+	VPADDB       Z16, Z14, Z14
+	VPSRLW       $0x02, Z15, Z15
+	VPTERNLOGD   $0xe4, Z1, Z15, Z10
+	VPERMB       192(R10), Z10, Z15
+	VPADDB       Z15, Z11, Z11
+	VPERMB       192(R11), Z10, Z15
+	VPADDB       Z15, Z12, Z12
+	VPERMB       192(R12), Z10, Z15
+	VPADDB       Z15, Z13, Z13
+	VPERMB       192(R13), Z10, Z10
+	VPADDB       Z10, Z14, Z14
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      192(CX), Z10
+	VPERMB       256(R10), Z10, Z15
+	VPADDB       Z15, Z11, Z11
+	VPERMB       256(R11), Z10, Z15
+	VPADDB       Z15, Z12, Z12
+	VPERMB       256(R12), Z10, Z15
+	VPADDB       Z15, Z13, Z13
+	VPERMB       256(R13), Z10, Z15
+	VPADDB       Z15, Z14, Z14
+	VPSRLW       $0x06, Z10, Z10
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      256(CX), Z15
+	VPERMB       320(R10), Z15, Z16
+	VPERMB       320(R11), Z15, Z17
+	VPERMB       320(R12), Z15, Z18
+	VPERMB       320(R13), Z15, Z19
+	VPSRLW       $0x04, Z15, Z15
+	VPTERNLOGD   $0xe4, Z0, Z15, Z10
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      320(CX), Z15
+	VPERMB       384(R10), Z15, Z20
+	VPADDB       Z20, Z16, Z16
+	VPERMB       384(R11), Z15, Z20
+	VPADDB       Z20, Z17, Z17
+	VPERMB       384(R12), Z15, Z20
+	VPADDB       Z20, Z18, Z18
+	VPERMB       384(R13), Z15, Z20
+	VPADDB       Z20, Z19, Z19
+	VPSRLW       $0x02, Z15, Z15
+	VPTERNLOGD   $0xe4, Z1, Z15, Z10
+	VPERMB       448(R10), Z10, Z15
+	VPADDB       Z15, Z16, Z16
+	VPERMB       448(R11), Z10, Z15
+	VPADDB       Z15, Z17, Z17
+	VPERMB       448(R12), Z10, Z15
+	VPADDB       Z15, Z18, Z18
+	VPERMB       448(R13), Z10, Z10
+	VPADDB       Z10, Z19, Z19
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      384(CX), Z10
+	VPERMB       512(R10), Z10, Z15
+	VPADDB       Z15, Z16, Z16
+	VPERMB       512(R11), Z10, Z15
+	VPADDB       Z15, Z17, Z17
+	VPERMB       512(R12), Z10, Z15
+	VPADDB       Z15, Z18, Z18
+	VPERMB       512(R13), Z10, Z15
+	VPADDB       Z15, Z19, Z19
+	VPSRLW       $0x06, Z10, Z10
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      448(CX), Z15
+	VPERMB       576(R10), Z15, Z20
+	VPADDB       Z20, Z16, Z16
+	VPERMB       576(R11), Z15, Z20
+	VPADDB       Z20, Z17, Z17
+	VPERMB       576(R12), Z15, Z20
+	VPADDB       Z20, Z18, Z18
+	VPERMB       576(R13), Z15, Z20
+	VPADDB       Z20, Z19, Z19
+	VPSRLW       $0x04, Z15, Z15
+	VPTERNLOGD   $0xe4, Z0, Z15, Z10
+	VPERMB       640(R10), Z10, Z15
+	VPADDB       Z15, Z16, Z16
+	VPERMB       640(R11), Z10, Z15
+	VPADDB       Z15, Z17, Z17
+	VPERMB       640(R12), Z10, Z15
+	VPADDB       Z15, Z18, Z18
+	VPERMB       640(R13), Z10, Z10
+	VPADDB       Z10, Z19, Z19
+	VPAVGB       Z16, Z11, Z11
+	VPADDW       Z11, Z2, Z2
+	VPSRLW       $0x08, Z11, Z11
+	VPADDW       Z11, Z3, Z3
+	VPAVGB       Z17, Z12, Z12
+	VPADDW       Z12, Z4, Z4
+	VPSRLW       $0x08, Z12, Z12
+	VPADDW       Z12, Z5, Z5
+	VPAVGB       Z18, Z13, Z13
+	VPADDW       Z13, Z6, Z6
+	VPSRLW       $0x08, Z13, Z13
+	VPADDW       Z13, Z7, Z7
+	VPAVGB       Z19, Z14, Z14
+	VPADDW       Z14, Z8, Z8
+	VPSRLW       $0x08, Z14, Z14
+	VPADDW       Z14, Z9, Z9
+	ADDQ         $0x000002c0, R10
+	ADDQ         $0x000002c0, R11
+	ADDQ         $0x000002c0, R12
+	ADDQ         $0x000002c0, R13
+	ADDQ         $0x00000200, CX
+	CMPQ         CX, R9
+	JB           chunk
 	VPBROADCASTD lowHalfMask<>+0(SB), Z10
 	VMOVUPS      (R9), Z11
 	VANDNPS      Z11, Z10, Z12
@@ -5188,6 +5204,3614 @@ dimensions_end:
 	ORQ          R10, CX
 	NOTQ         CX
 	MOVQ         128(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+
+next_block:
+	LEAQ 256(R9), CX
+	ADDQ $0x00000008, SI
+	SUBQ $0x00000001, R8
+	CMPQ R8, $0x00000001
+	JGE  block
+
+block_end:
+	VZEROUPPER
+	RET
+
+// func scanSignBlocksAVX2x5(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+// Requires: AVX, AVX2, FMA3, MMX+
+TEXT ·scanSignBlocksAVX2x5(SB), $1000-88
+	MOVQ parameters+0(FP), AX
+	MOVQ blocks+8(FP), CX
+	MOVQ prefetched+32(FP), DX
+	MOVQ prefetchStep+40(FP), BX
+	XORQ SI, SI
+	LEAQ 31(SP), DI
+	ANDQ $-32, DI
+	MOVQ rows+64(FP), R8
+	MOVQ rowCount+72(FP), R9
+	LEAQ (R8)(R9*4), R9
+	MOVQ R9, 992(SP)
+	MOVQ blockCount+16(FP), R9
+	CMPQ R9, $0x00000001
+	JL   block_end
+
+block:
+	MOVQ rowsPerBlock+80(FP), R10
+	CMPQ R10, $0x00000001
+	JL   record_end
+
+record:
+	CMPQ       R8, 992(SP)
+	JAE        record_end
+	MOVL       (R8), R11
+	IMULQ      stride+56(FP), R11
+	ADDQ       records+48(FP), R11
+	PREFETCHT0 (R11)
+	MOVQ       stride+56(FP), R12
+
+record_line:
+	PREFETCHT0 -1(R11)(R12*1)
+	SUBQ       $0x40, R12
+	JG         record_line
+	ADDQ       $0x00000004, R8
+	SUBQ       $0x00000001, R10
+	CMPQ       R10, $0x00000001
+	JGE        record
+
+record_end:
+	MOVQ  dimension+24(FP), R10
+	LEAQ  (CX)(R10*8), R10
+	XORQ  R11, R11
+	MOVQ  8(AX), R12
+	ORQ   (R12)(SI*1), R11
+	MOVQ  48(AX), R12
+	ORQ   (R12)(SI*1), R11
+	MOVQ  88(AX), R12
+	ORQ   (R12)(SI*1), R11
+	MOVQ  128(AX), R12
+	ORQ   (R12)(SI*1), R11
+	MOVQ  168(AX), R12
+	ORQ   (R12)(SI*1), R11
+	JNZ   scan_block
+	MOVQ  dimension+24(FP), CX
+	SHRQ  $0x03, CX
+	ADDQ  $0x04, CX
+	IMULQ BX, CX
+	ADDQ  CX, DX
+	JMP   next_block
+
+scan_block:
+	VXORPS  Y0, Y0, Y0
+	MOVQ    (AX), R11
+	VMOVDQU Y0, (DI)
+	VMOVDQU Y0, 32(DI)
+	VMOVDQU Y0, 96(DI)
+	VMOVDQU Y0, 128(DI)
+	MOVQ    40(AX), R12
+	VMOVDQU Y0, 192(DI)
+	VMOVDQU Y0, 224(DI)
+	VMOVDQU Y0, 288(DI)
+	VMOVDQU Y0, 320(DI)
+	MOVQ    80(AX), R13
+	VMOVDQU Y0, 384(DI)
+	VMOVDQU Y0, 416(DI)
+	VMOVDQU Y0, 480(DI)
+	VMOVDQU Y0, 512(DI)
+	MOVQ    120(AX), R14
+	VMOVDQU Y0, 576(DI)
+	VMOVDQU Y0, 608(DI)
+	VMOVDQU Y0, 672(DI)
+	VMOVDQU Y0, 704(DI)
+	MOVQ    160(AX), R15
+	VMOVDQU Y0, 768(DI)
+	VMOVDQU Y0, 800(DI)
+	VMOVDQU Y0, 864(DI)
+	VMOVDQU Y0, 896(DI)
+	VMOVDQU nibbleMask<>+0(SB), Y0
+
+chunk:
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      (CX), Y1
+	VPAND        Y0, Y1, Y1
+	VMOVDQU      32(CX), Y2
+	VPAND        Y0, Y2, Y2
+	VMOVDQU      (R11), Y3
+	VPSHUFB      Y1, Y3, Y4
+	VPSHUFB      Y2, Y3, Y3
+	VMOVDQU      (R12), Y5
+	VPSHUFB      Y1, Y5, Y6
+	VPSHUFB      Y2, Y5, Y5
+	VMOVDQU      (R13), Y7
+	VPSHUFB      Y1, Y7, Y8
+	VPSHUFB      Y2, Y7, Y7
+	VMOVDQU      (R14), Y9
+	VPSHUFB      Y1, Y9, Y10
+	VPSHUFB      Y2, Y9, Y9
+	VMOVDQU      (R15), Y11
+	VPSHUFB      Y1, Y11, Y1
+	VPSHUFB      Y2, Y11, Y2
+	VMOVDQU      (CX), Y11
+	VPSRLW       $0x04, Y11, Y11
+	VPAND        Y0, Y11, Y11
+	VMOVDQU      32(CX), Y12
+	VPSRLW       $0x04, Y12, Y12
+	VPAND        Y0, Y12, Y12
+	VMOVDQU      32(R11), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y4, Y4
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y3, Y3
+	VMOVDQU      32(R12), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y6, Y6
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y5, Y5
+	VMOVDQU      32(R13), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y8, Y8
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y7, Y7
+	VMOVDQU      32(R14), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y10, Y10
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y9, Y9
+	VMOVDQU      32(R15), Y13
+	VPSHUFB      Y11, Y13, Y11
+	VPADDB       Y11, Y1, Y1
+	VPSHUFB      Y12, Y13, Y11
+	VPADDB       Y11, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      64(CX), Y11
+	VPAND        Y0, Y11, Y11
+	VMOVDQU      96(CX), Y12
+	VPAND        Y0, Y12, Y12
+	VMOVDQU      64(R11), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y4, Y4
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y3, Y3
+	VMOVDQU      64(R12), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y6, Y6
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y5, Y5
+	VMOVDQU      64(R13), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y8, Y8
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y7, Y7
+	VMOVDQU      64(R14), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y10, Y10
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y9, Y9
+	VMOVDQU      64(R15), Y13
+	VPSHUFB      Y11, Y13, Y11
+	VPADDB       Y11, Y1, Y1
+	VPSHUFB      Y12, Y13, Y11
+	VPADDB       Y11, Y2, Y2
+	VMOVDQU      64(CX), Y11
+	VPSRLW       $0x04, Y11, Y11
+	VPAND        Y0, Y11, Y11
+	VMOVDQU      96(CX), Y12
+	VPSRLW       $0x04, Y12, Y12
+	VPAND        Y0, Y12, Y12
+	VMOVDQU      96(R11), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y4, Y4
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y3, Y3
+	VMOVDQU      96(R12), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y6, Y6
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y5, Y5
+	VMOVDQU      96(R13), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y8, Y8
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y7, Y7
+	VMOVDQU      96(R14), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y10, Y10
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y9, Y9
+	VMOVDQU      96(R15), Y13
+	VPSHUFB      Y11, Y13, Y11
+	VPADDB       Y11, Y1, Y1
+	VPSHUFB      Y12, Y13, Y11
+	VPADDB       Y11, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      128(CX), Y11
+	VPAND        Y0, Y11, Y11
+	VMOVDQU      160(CX), Y12
+	VPAND        Y0, Y12, Y12
+	VMOVDQU      128(R11), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y4, Y4
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y3, Y3
+	VMOVDQU      128(R12), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y6, Y6
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y5, Y5
+	VMOVDQU      128(R13), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y8, Y8
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y7, Y7
+	VMOVDQU      128(R14), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y10, Y10
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y9, Y9
+	VMOVDQU      128(R15), Y13
+	VPSHUFB      Y11, Y13, Y11
+	VPADDB       Y11, Y1, Y1
+	VPSHUFB      Y12, Y13, Y11
+	VPADDB       Y11, Y2, Y2
+	VMOVDQU      128(CX), Y11
+	VPSRLW       $0x04, Y11, Y11
+	VPAND        Y0, Y11, Y11
+	VMOVDQU      160(CX), Y12
+	VPSRLW       $0x04, Y12, Y12
+	VPAND        Y0, Y12, Y12
+	VMOVDQU      160(R11), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y4, Y4
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y3, Y3
+	VMOVDQU      160(R12), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y6, Y6
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y5, Y5
+	VMOVDQU      160(R13), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y8, Y8
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y7, Y7
+	VMOVDQU      160(R14), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y10, Y10
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y9, Y9
+	VMOVDQU      160(R15), Y13
+	VPSHUFB      Y11, Y13, Y11
+	VPADDB       Y11, Y1, Y1
+	VPSHUFB      Y12, Y13, Y11
+	VPADDB       Y11, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      192(CX), Y11
+	VPAND        Y0, Y11, Y11
+	VMOVDQU      224(CX), Y12
+	VPAND        Y0, Y12, Y12
+	VMOVDQU      192(R11), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y4, Y4
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y3, Y3
+	VMOVDQU      192(R12), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y6, Y6
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y5, Y5
+	VMOVDQU      192(R13), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y8, Y8
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y7, Y7
+	VMOVDQU      192(R14), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y10, Y10
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y9, Y9
+	VMOVDQU      192(R15), Y13
+	VPSHUFB      Y11, Y13, Y11
+	VPADDB       Y11, Y1, Y1
+	VPSHUFB      Y12, Y13, Y11
+	VPADDB       Y11, Y2, Y2
+	VMOVDQU      192(CX), Y11
+	VPSRLW       $0x04, Y11, Y11
+	VPAND        Y0, Y11, Y11
+	VMOVDQU      224(CX), Y12
+	VPSRLW       $0x04, Y12, Y12
+	VPAND        Y0, Y12, Y12
+	VMOVDQU      224(R11), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y4, Y4
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y3, Y3
+	VMOVDQU      224(R12), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y6, Y6
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y5, Y5
+	VMOVDQU      224(R13), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y8, Y8
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y7, Y7
+	VMOVDQU      224(R14), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y10, Y10
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y9, Y9
+	VMOVDQU      224(R15), Y13
+	VPSHUFB      Y11, Y13, Y11
+	VPADDB       Y11, Y1, Y1
+	VPSHUFB      Y12, Y13, Y11
+	VPADDB       Y11, Y2, Y2
+	VMOVDQU      Y4, 64(DI)
+	VMOVDQU      Y3, 160(DI)
+	VMOVDQU      Y6, 256(DI)
+	VMOVDQU      Y5, 352(DI)
+	VMOVDQU      Y8, 448(DI)
+	VMOVDQU      Y7, 544(DI)
+	VMOVDQU      Y10, 640(DI)
+	VMOVDQU      Y9, 736(DI)
+	VMOVDQU      Y1, 832(DI)
+	VMOVDQU      Y2, 928(DI)
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      256(CX), Y1
+	VPAND        Y0, Y1, Y1
+	VMOVDQU      288(CX), Y2
+	VPAND        Y0, Y2, Y2
+	VMOVDQU      256(R11), Y3
+	VPSHUFB      Y1, Y3, Y4
+	VPSHUFB      Y2, Y3, Y3
+	VMOVDQU      256(R12), Y5
+	VPSHUFB      Y1, Y5, Y6
+	VPSHUFB      Y2, Y5, Y5
+	VMOVDQU      256(R13), Y7
+	VPSHUFB      Y1, Y7, Y8
+	VPSHUFB      Y2, Y7, Y7
+	VMOVDQU      256(R14), Y9
+	VPSHUFB      Y1, Y9, Y10
+	VPSHUFB      Y2, Y9, Y9
+	VMOVDQU      256(R15), Y11
+	VPSHUFB      Y1, Y11, Y1
+	VPSHUFB      Y2, Y11, Y2
+	VMOVDQU      256(CX), Y11
+	VPSRLW       $0x04, Y11, Y11
+	VPAND        Y0, Y11, Y11
+	VMOVDQU      288(CX), Y12
+	VPSRLW       $0x04, Y12, Y12
+	VPAND        Y0, Y12, Y12
+	VMOVDQU      288(R11), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y4, Y4
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y3, Y3
+	VMOVDQU      288(R12), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y6, Y6
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y5, Y5
+	VMOVDQU      288(R13), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y8, Y8
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y7, Y7
+	VMOVDQU      288(R14), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y10, Y10
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y9, Y9
+	VMOVDQU      288(R15), Y13
+	VPSHUFB      Y11, Y13, Y11
+	VPADDB       Y11, Y1, Y1
+	VPSHUFB      Y12, Y13, Y11
+	VPADDB       Y11, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      320(CX), Y11
+	VPAND        Y0, Y11, Y11
+	VMOVDQU      352(CX), Y12
+	VPAND        Y0, Y12, Y12
+	VMOVDQU      320(R11), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y4, Y4
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y3, Y3
+	VMOVDQU      320(R12), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y6, Y6
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y5, Y5
+	VMOVDQU      320(R13), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y8, Y8
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y7, Y7
+	VMOVDQU      320(R14), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y10, Y10
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y9, Y9
+	VMOVDQU      320(R15), Y13
+	VPSHUFB      Y11, Y13, Y11
+	VPADDB       Y11, Y1, Y1
+	VPSHUFB      Y12, Y13, Y11
+	VPADDB       Y11, Y2, Y2
+	VMOVDQU      320(CX), Y11
+	VPSRLW       $0x04, Y11, Y11
+	VPAND        Y0, Y11, Y11
+	VMOVDQU      352(CX), Y12
+	VPSRLW       $0x04, Y12, Y12
+	VPAND        Y0, Y12, Y12
+	VMOVDQU      352(R11), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y4, Y4
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y3, Y3
+	VMOVDQU      352(R12), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y6, Y6
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y5, Y5
+	VMOVDQU      352(R13), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y8, Y8
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y7, Y7
+	VMOVDQU      352(R14), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y10, Y10
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y9, Y9
+	VMOVDQU      352(R15), Y13
+	VPSHUFB      Y11, Y13, Y11
+	VPADDB       Y11, Y1, Y1
+	VPSHUFB      Y12, Y13, Y11
+	VPADDB       Y11, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      384(CX), Y11
+	VPAND        Y0, Y11, Y11
+	VMOVDQU      416(CX), Y12
+	VPAND        Y0, Y12, Y12
+	VMOVDQU      384(R11), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y4, Y4
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y3, Y3
+	VMOVDQU      384(R12), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y6, Y6
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y5, Y5
+	VMOVDQU      384(R13), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y8, Y8
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y7, Y7
+	VMOVDQU      384(R14), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y10, Y10
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y9, Y9
+	VMOVDQU      384(R15), Y13
+	VPSHUFB      Y11, Y13, Y11
+	VPADDB       Y11, Y1, Y1
+	VPSHUFB      Y12, Y13, Y11
+	VPADDB       Y11, Y2, Y2
+	VMOVDQU      384(CX), Y11
+	VPSRLW       $0x04, Y11, Y11
+	VPAND        Y0, Y11, Y11
+	VMOVDQU      416(CX), Y12
+	VPSRLW       $0x04, Y12, Y12
+	VPAND        Y0, Y12, Y12
+	VMOVDQU      416(R11), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y4, Y4
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y3, Y3
+	VMOVDQU      416(R12), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y6, Y6
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y5, Y5
+	VMOVDQU      416(R13), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y8, Y8
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y7, Y7
+	VMOVDQU      416(R14), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y10, Y10
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y9, Y9
+	VMOVDQU      416(R15), Y13
+	VPSHUFB      Y11, Y13, Y11
+	VPADDB       Y11, Y1, Y1
+	VPSHUFB      Y12, Y13, Y11
+	VPADDB       Y11, Y2, Y2
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      448(CX), Y11
+	VPAND        Y0, Y11, Y11
+	VMOVDQU      480(CX), Y12
+	VPAND        Y0, Y12, Y12
+	VMOVDQU      448(R11), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y4, Y4
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y3, Y3
+	VMOVDQU      448(R12), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y6, Y6
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y5, Y5
+	VMOVDQU      448(R13), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y8, Y8
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y7, Y7
+	VMOVDQU      448(R14), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y10, Y10
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y9, Y9
+	VMOVDQU      448(R15), Y13
+	VPSHUFB      Y11, Y13, Y11
+	VPADDB       Y11, Y1, Y1
+	VPSHUFB      Y12, Y13, Y11
+	VPADDB       Y11, Y2, Y2
+	VMOVDQU      448(CX), Y11
+	VPSRLW       $0x04, Y11, Y11
+	VPAND        Y0, Y11, Y11
+	VMOVDQU      480(CX), Y12
+	VPSRLW       $0x04, Y12, Y12
+	VPAND        Y0, Y12, Y12
+	VMOVDQU      480(R11), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y4, Y4
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y3, Y3
+	VMOVDQU      480(R12), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y6, Y6
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y5, Y5
+	VMOVDQU      480(R13), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y8, Y8
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y7, Y7
+	VMOVDQU      480(R14), Y13
+	VPSHUFB      Y11, Y13, Y14
+	VPADDB       Y14, Y10, Y10
+	VPSHUFB      Y12, Y13, Y13
+	VPADDB       Y13, Y9, Y9
+	VMOVDQU      480(R15), Y13
+	VPSHUFB      Y11, Y13, Y11
+	VPADDB       Y11, Y1, Y1
+	VPSHUFB      Y12, Y13, Y11
+	VPADDB       Y11, Y2, Y2
+	VPAVGB       64(DI), Y4, Y4
+	VPSRLW       $0x08, Y4, Y11
+	VPADDW       (DI), Y4, Y4
+	VMOVDQU      Y4, (DI)
+	VPADDW       32(DI), Y11, Y11
+	VMOVDQU      Y11, 32(DI)
+	VPAVGB       160(DI), Y3, Y3
+	VPSRLW       $0x08, Y3, Y4
+	VPADDW       96(DI), Y3, Y3
+	VMOVDQU      Y3, 96(DI)
+	VPADDW       128(DI), Y4, Y4
+	VMOVDQU      Y4, 128(DI)
+	VPAVGB       256(DI), Y6, Y6
+	VPSRLW       $0x08, Y6, Y3
+	VPADDW       192(DI), Y6, Y6
+	VMOVDQU      Y6, 192(DI)
+	VPADDW       224(DI), Y3, Y3
+	VMOVDQU      Y3, 224(DI)
+	VPAVGB       352(DI), Y5, Y5
+	VPSRLW       $0x08, Y5, Y3
+	VPADDW       288(DI), Y5, Y5
+	VMOVDQU      Y5, 288(DI)
+	VPADDW       320(DI), Y3, Y3
+	VMOVDQU      Y3, 320(DI)
+	VPAVGB       448(DI), Y8, Y8
+	VPSRLW       $0x08, Y8, Y3
+	VPADDW       384(DI), Y8, Y8
+	VMOVDQU      Y8, 384(DI)
+	VPADDW       416(DI), Y3, Y3
+	VMOVDQU      Y3, 416(DI)
+	VPAVGB       544(DI), Y7, Y7
+	VPSRLW       $0x08, Y7, Y3
+	VPADDW       480(DI), Y7, Y7
+	VMOVDQU      Y7, 480(DI)
+	VPADDW       512(DI), Y3, Y3
+	VMOVDQU      Y3, 512(DI)
+	VPAVGB       640(DI), Y10, Y10
+	VPSRLW       $0x08, Y10, Y3
+	VPADDW       576(DI), Y10, Y10
+	VMOVDQU      Y10, 576(DI)
+	VPADDW       608(DI), Y3, Y3
+	VMOVDQU      Y3, 608(DI)
+	VPAVGB       736(DI), Y9, Y9
+	VPSRLW       $0x08, Y9, Y3
+	VPADDW       672(DI), Y9, Y9
+	VMOVDQU      Y9, 672(DI)
+	VPADDW       704(DI), Y3, Y3
+	VMOVDQU      Y3, 704(DI)
+	VPAVGB       832(DI), Y1, Y1
+	VPSRLW       $0x08, Y1, Y3
+	VPADDW       768(DI), Y1, Y1
+	VMOVDQU      Y1, 768(DI)
+	VPADDW       800(DI), Y3, Y3
+	VMOVDQU      Y3, 800(DI)
+	VPAVGB       928(DI), Y2, Y2
+	VPSRLW       $0x08, Y2, Y1
+	VPADDW       864(DI), Y2, Y2
+	VMOVDQU      Y2, 864(DI)
+	VPADDW       896(DI), Y1, Y1
+	VMOVDQU      Y1, 896(DI)
+	ADDQ         $0x00000200, R11
+	ADDQ         $0x00000200, R12
+	ADDQ         $0x00000200, R13
+	ADDQ         $0x00000200, R14
+	ADDQ         $0x00000200, R15
+	ADDQ         $0x00000200, CX
+	CMPQ         CX, R10
+	JB           chunk
+	VPBROADCASTD lowHalfMask<>+0(SB), Y0
+	VMOVUPS      (R10), Y1
+	VANDNPS      Y1, Y0, Y2
+	VPSLLD       $0x10, Y1, Y1
+	VMOVUPS      64(R10), Y3
+	VANDNPS      Y3, Y0, Y4
+	VPSLLD       $0x10, Y3, Y3
+	VMOVUPS      128(R10), Y5
+	VANDNPS      Y5, Y0, Y6
+	VPSLLD       $0x10, Y5, Y5
+	VMOVUPS      192(R10), Y7
+	VANDNPS      Y7, Y0, Y8
+	VPSLLD       $0x10, Y7, Y7
+	VMOVDQU      (DI), Y9
+	VMOVDQU      32(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         16(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 24(AX), Y11
+	VBROADCASTSS 28(AX), Y12
+	VBROADCASTSS 32(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         8(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      192(DI), Y9
+	VMOVDQU      224(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         56(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 64(AX), Y11
+	VBROADCASTSS 68(AX), Y12
+	VBROADCASTSS 72(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         48(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      384(DI), Y9
+	VMOVDQU      416(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         96(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 104(AX), Y11
+	VBROADCASTSS 108(AX), Y12
+	VBROADCASTSS 112(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         88(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      576(DI), Y9
+	VMOVDQU      608(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         136(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 144(AX), Y11
+	VBROADCASTSS 148(AX), Y12
+	VBROADCASTSS 152(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         128(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      768(DI), Y9
+	VMOVDQU      800(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         176(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 184(AX), Y11
+	VBROADCASTSS 188(AX), Y12
+	VBROADCASTSS 192(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y4, Y3, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y6, Y5, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y8, Y7, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         168(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VPBROADCASTD lowHalfMask<>+0(SB), Y0
+	VMOVUPS      32(R10), Y1
+	VANDNPS      Y1, Y0, Y2
+	VPSLLD       $0x10, Y1, Y1
+	VMOVUPS      96(R10), Y3
+	VANDNPS      Y3, Y0, Y4
+	VPSLLD       $0x10, Y3, Y3
+	VMOVUPS      160(R10), Y5
+	VANDNPS      Y5, Y0, Y6
+	VPSLLD       $0x10, Y5, Y5
+	VMOVUPS      224(R10), Y7
+	VANDNPS      Y7, Y0, Y8
+	VPSLLD       $0x10, Y7, Y7
+	VMOVDQU      96(DI), Y9
+	VMOVDQU      128(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         16(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 24(AX), Y11
+	VBROADCASTSS 28(AX), Y12
+	VBROADCASTSS 32(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         8(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      288(DI), Y9
+	VMOVDQU      320(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         56(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 64(AX), Y11
+	VBROADCASTSS 68(AX), Y12
+	VBROADCASTSS 72(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         48(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      480(DI), Y9
+	VMOVDQU      512(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         96(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 104(AX), Y11
+	VBROADCASTSS 108(AX), Y12
+	VBROADCASTSS 112(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         88(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      672(DI), Y9
+	VMOVDQU      704(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         136(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 144(AX), Y11
+	VBROADCASTSS 148(AX), Y12
+	VBROADCASTSS 152(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         128(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      864(DI), Y9
+	VMOVDQU      896(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         176(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 184(AX), Y11
+	VBROADCASTSS 188(AX), Y12
+	VBROADCASTSS 192(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y4, Y3, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y6, Y5, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y8, Y7, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         168(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+
+next_block:
+	LEAQ 256(R10), CX
+	ADDQ $0x00000008, SI
+	SUBQ $0x00000001, R9
+	CMPQ R9, $0x00000001
+	JGE  block
+
+block_end:
+	VZEROUPPER
+	RET
+
+// func scanSignBlocksAVX512x5(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, MMX+
+TEXT ·scanSignBlocksAVX512x5(SB), NOSPLIT, $8-88
+	MOVQ         parameters+0(FP), AX
+	MOVQ         blocks+8(FP), CX
+	MOVQ         prefetched+32(FP), DX
+	MOVQ         prefetchStep+40(FP), BX
+	XORQ         SI, SI
+	MOVL         $0x03030303, DI
+	VMOVD        DI, X0
+	VPBROADCASTD X0, Z0
+	MOVL         $0x0f0f0f0f, DI
+	VMOVD        DI, X1
+	VPBROADCASTD X1, Z1
+	MOVQ         rows+64(FP), DI
+	MOVQ         rowCount+72(FP), R8
+	LEAQ         (DI)(R8*4), R8
+	MOVQ         R8, (SP)
+	MOVQ         blockCount+16(FP), R8
+	CMPQ         R8, $0x00000001
+	JL           block_end
+
+block:
+	MOVQ rowsPerBlock+80(FP), R9
+	CMPQ R9, $0x00000001
+	JL   record_end
+
+record:
+	CMPQ       DI, (SP)
+	JAE        record_end
+	MOVL       (DI), R10
+	IMULQ      stride+56(FP), R10
+	ADDQ       records+48(FP), R10
+	PREFETCHT0 (R10)
+	MOVQ       stride+56(FP), R11
+
+record_line:
+	PREFETCHT0 -1(R10)(R11*1)
+	SUBQ       $0x40, R11
+	JG         record_line
+	ADDQ       $0x00000004, DI
+	SUBQ       $0x00000001, R9
+	CMPQ       R9, $0x00000001
+	JGE        record
+
+record_end:
+	MOVQ  dimension+24(FP), R9
+	LEAQ  (CX)(R9*8), R9
+	XORQ  R10, R10
+	MOVQ  8(AX), R11
+	ORQ   (R11)(SI*1), R10
+	MOVQ  48(AX), R11
+	ORQ   (R11)(SI*1), R10
+	MOVQ  88(AX), R11
+	ORQ   (R11)(SI*1), R10
+	MOVQ  128(AX), R11
+	ORQ   (R11)(SI*1), R10
+	MOVQ  168(AX), R11
+	ORQ   (R11)(SI*1), R10
+	JNZ   scan_block
+	MOVQ  dimension+24(FP), CX
+	SHRQ  $0x03, CX
+	ADDQ  $0x04, CX
+	IMULQ BX, CX
+	ADDQ  CX, DX
+	JMP   next_block
+
+scan_block:
+	MOVQ   (AX), R10
+	VXORPS Z2, Z2, Z2
+	VXORPS Z3, Z3, Z3
+	MOVQ   40(AX), R11
+	VXORPS Z4, Z4, Z4
+	VXORPS Z5, Z5, Z5
+	MOVQ   80(AX), R12
+	VXORPS Z6, Z6, Z6
+	VXORPS Z7, Z7, Z7
+	MOVQ   120(AX), R13
+	VXORPS Z8, Z8, Z8
+	VXORPS Z9, Z9, Z9
+	MOVQ   160(AX), R14
+	VXORPS Z10, Z10, Z10
+	VXORPS Z11, Z11, Z11
+
+chunk:
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      (CX), Z12
+	VPERMB       (R10), Z12, Z13
+	VPERMB       (R11), Z12, Z14
+	VPERMB       (R12), Z12, Z15
+	VPERMB       (R13), Z12, Z16
+	VPERMB       (R14), Z12, Z17
+	VPSRLW       $0x06, Z12, Z12
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      64(CX), Z18
+	VPERMB       64(R10), Z18, Z19
+	VPADDB       Z19, Z13, Z13
+	VPERMB       64(R11), Z18, Z19
+	VPADDB       Z19, Z14, Z14
+	VPERMB       64(R12), Z18, Z19
+	VPADDB       Z19, Z15, Z15
+	VPERMB       64(R13), Z18, Z19
+	VPADDB       Z19, Z16, Z16
+	VPERMB       64(R14), Z18, Z19
+	VPADDB       Z19, Z17, Z17
+	VPSRLW       $0x04, Z18, Z18
+	VPTERNLOGD   $0xe4, Z0, Z18, Z12
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      128(CX), Z18
+	VPERMB       128(R10), Z18, Z19
+	VPADDB       Z19, Z13, Z13
+	VPERMB       128(R11), Z18, Z19
+	VPADDB       Z19, Z14, Z14
+	VPERMB       128(R12), Z18, Z19
+	VPADDB       Z19, Z15, Z15
+	VPERMB       128(R13), Z18, Z19
+	VPADDB       Z19, Z16, Z16
+	VPERMB       128(R14), Z18, Z19
+	VPADDB       Z19, Z17, Z17
+	VPSRLW       $0x02, Z18, Z18
+	VPTERNLOGD   $0xe4, Z1, Z18, Z12
+	VPERMB       192(R10), Z12, Z18
+	VPADDB       Z18, Z13, Z13
+	VPERMB       192(R11), Z12, Z18
+	VPADDB       Z18, Z14, Z14
+	VPERMB       192(R12), Z12, Z18
+	VPADDB       Z18, Z15, Z15
+	VPERMB       192(R13), Z12, Z18
+	VPADDB       Z18, Z16, Z16
+	VPERMB       192(R14), Z12, Z12
+	VPADDB       Z12, Z17, Z17
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      192(CX), Z12
+	VPERMB       256(R10), Z12, Z18
+	VPADDB       Z18, Z13, Z13
+	VPERMB       256(R11), Z12, Z18
+	VPADDB       Z18, Z14, Z14
+	VPERMB       256(R12), Z12, Z18
+	VPADDB       Z18, Z15, Z15
+	VPERMB       256(R13), Z12, Z18
+	VPADDB       Z18, Z16, Z16
+	VPERMB       256(R14), Z12, Z18
+	VPADDB       Z18, Z17, Z17
+	VPSRLW       $0x06, Z12, Z12
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      256(CX), Z18
+	VPERMB       320(R10), Z18, Z19
+	VPERMB       320(R11), Z18, Z20
+	VPERMB       320(R12), Z18, Z21
+	VPERMB       320(R13), Z18, Z22
+	VPERMB       320(R14), Z18, Z23
+	VPSRLW       $0x04, Z18, Z18
+	VPTERNLOGD   $0xe4, Z0, Z18, Z12
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      320(CX), Z18
+	VPERMB       384(R10), Z18, Z24
+	VPADDB       Z24, Z19, Z19
+	VPERMB       384(R11), Z18, Z24
+	VPADDB       Z24, Z20, Z20
+	VPERMB       384(R12), Z18, Z24
+	VPADDB       Z24, Z21, Z21
+	VPERMB       384(R13), Z18, Z24
+	VPADDB       Z24, Z22, Z22
+	VPERMB       384(R14), Z18, Z24
+	VPADDB       Z24, Z23, Z23
+	VPSRLW       $0x02, Z18, Z18
+	VPTERNLOGD   $0xe4, Z1, Z18, Z12
+	VPERMB       448(R10), Z12, Z18
+	VPADDB       Z18, Z19, Z19
+	VPERMB       448(R11), Z12, Z18
+	VPADDB       Z18, Z20, Z20
+	VPERMB       448(R12), Z12, Z18
+	VPADDB       Z18, Z21, Z21
+	VPERMB       448(R13), Z12, Z18
+	VPADDB       Z18, Z22, Z22
+	VPERMB       448(R14), Z12, Z12
+	VPADDB       Z12, Z23, Z23
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      384(CX), Z12
+	VPERMB       512(R10), Z12, Z18
+	VPADDB       Z18, Z19, Z19
+	VPERMB       512(R11), Z12, Z18
+	VPADDB       Z18, Z20, Z20
+	VPERMB       512(R12), Z12, Z18
+	VPADDB       Z18, Z21, Z21
+	VPERMB       512(R13), Z12, Z18
+	VPADDB       Z18, Z22, Z22
+	VPERMB       512(R14), Z12, Z18
+	VPADDB       Z18, Z23, Z23
+	VPSRLW       $0x06, Z12, Z12
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      448(CX), Z18
+	VPERMB       576(R10), Z18, Z24
+	VPADDB       Z24, Z19, Z19
+	VPERMB       576(R11), Z18, Z24
+	VPADDB       Z24, Z20, Z20
+	VPERMB       576(R12), Z18, Z24
+	VPADDB       Z24, Z21, Z21
+	VPERMB       576(R13), Z18, Z24
+	VPADDB       Z24, Z22, Z22
+	VPERMB       576(R14), Z18, Z24
+	VPADDB       Z24, Z23, Z23
+	VPSRLW       $0x04, Z18, Z18
+	VPTERNLOGD   $0xe4, Z0, Z18, Z12
+	VPERMB       640(R10), Z12, Z18
+	VPADDB       Z18, Z19, Z19
+	VPERMB       640(R11), Z12, Z18
+	VPADDB       Z18, Z20, Z20
+	VPERMB       640(R12), Z12, Z18
+	VPADDB       Z18, Z21, Z21
+	VPERMB       640(R13), Z12, Z18
+	VPADDB       Z18, Z22, Z22
+	VPERMB       640(R14), Z12, Z12
+	VPADDB       Z12, Z23, Z23
+	VPAVGB       Z19, Z13, Z13
+	VPADDW       Z13, Z2, Z2
+	VPSRLW       $0x08, Z13, Z13
+	VPADDW       Z13, Z3, Z3
+	VPAVGB       Z20, Z14, Z14
+	VPADDW       Z14, Z4, Z4
+	VPSRLW       $0x08, Z14, Z14
+	VPADDW       Z14, Z5, Z5
+	VPAVGB       Z21, Z15, Z15
+	VPADDW       Z15, Z6, Z6
+	VPSRLW       $0x08, Z15, Z15
+	VPADDW       Z15, Z7, Z7
+	VPAVGB       Z22, Z16, Z16
+	VPADDW       Z16, Z8, Z8
+	VPSRLW       $0x08, Z16, Z16
+	VPADDW       Z16, Z9, Z9
+	VPAVGB       Z23, Z17, Z17
+	VPADDW       Z17, Z10, Z10
+	VPSRLW       $0x08, Z17, Z17
+	VPADDW       Z17, Z11, Z11
+	ADDQ         $0x000002c0, R10
+	ADDQ         $0x000002c0, R11
+	ADDQ         $0x000002c0, R12
+	ADDQ         $0x000002c0, R13
+	ADDQ         $0x000002c0, R14
+	ADDQ         $0x00000200, CX
+	CMPQ         CX, R9
+	JB           chunk
+	VPBROADCASTD lowHalfMask<>+0(SB), Z12
+	VMOVUPS      (R9), Z13
+	VANDNPS      Z13, Z12, Z14
+	VPSLLD       $0x10, Z13, Z13
+	VMOVUPS      64(R9), Z15
+	VANDNPS      Z15, Z12, Z16
+	VPSLLD       $0x10, Z15, Z15
+	VMOVUPS      128(R9), Z17
+	VANDNPS      Z17, Z12, Z18
+	VPSLLD       $0x10, Z17, Z17
+	VMOVUPS      192(R9), Z19
+	VANDNPS      Z19, Z12, Z20
+	VPSLLD       $0x10, Z19, Z19
+	VPSLLW       $0x08, Z3, Z21
+	VPSUBW       Z21, Z2, Z2
+	MOVQ         16(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z2, (CX)(SI*8)
+	VMOVUPS      Z3, 64(CX)(SI*8)
+	VBROADCASTSS 24(AX), Z21
+	VBROADCASTSS 28(AX), Z22
+	VBROADCASTSS 32(AX), Z23
+	XORQ         CX, CX
+	VANDPS       Z12, Z2, Z24
+	VCVTDQ2PS    Z24, Z24
+	VFMADD213PS  Z22, Z21, Z24
+	VFNMADD213PS Z14, Z13, Z24
+	VCMPPS       $0x01, Z24, Z23, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z12, Z3, Z24
+	VCVTDQ2PS    Z24, Z24
+	VFMADD213PS  Z22, Z21, Z24
+	VFNMADD213PS Z16, Z15, Z24
+	VCMPPS       $0x01, Z24, Z23, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z2, Z2
+	VCVTDQ2PS    Z2, Z2
+	VFMADD213PS  Z22, Z21, Z2
+	VFNMADD213PS Z18, Z17, Z2
+	VCMPPS       $0x01, Z2, Z23, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z3, Z2
+	VCVTDQ2PS    Z2, Z2
+	VFMADD213PS  Z22, Z21, Z2
+	VFNMADD213PS Z20, Z19, Z2
+	VCMPPS       $0x01, Z2, Z23, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         8(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	VPSLLW       $0x08, Z5, Z2
+	VPSUBW       Z2, Z4, Z4
+	MOVQ         56(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z4, (CX)(SI*8)
+	VMOVUPS      Z5, 64(CX)(SI*8)
+	VBROADCASTSS 64(AX), Z2
+	VBROADCASTSS 68(AX), Z3
+	VBROADCASTSS 72(AX), Z21
+	XORQ         CX, CX
+	VANDPS       Z12, Z4, Z22
+	VCVTDQ2PS    Z22, Z22
+	VFMADD213PS  Z3, Z2, Z22
+	VFNMADD213PS Z14, Z13, Z22
+	VCMPPS       $0x01, Z22, Z21, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z12, Z5, Z22
+	VCVTDQ2PS    Z22, Z22
+	VFMADD213PS  Z3, Z2, Z22
+	VFNMADD213PS Z16, Z15, Z22
+	VCMPPS       $0x01, Z22, Z21, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z4, Z4
+	VCVTDQ2PS    Z4, Z4
+	VFMADD213PS  Z3, Z2, Z4
+	VFNMADD213PS Z18, Z17, Z4
+	VCMPPS       $0x01, Z4, Z21, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z5, Z4
+	VCVTDQ2PS    Z4, Z4
+	VFMADD213PS  Z3, Z2, Z4
+	VFNMADD213PS Z20, Z19, Z4
+	VCMPPS       $0x01, Z4, Z21, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         48(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	VPSLLW       $0x08, Z7, Z2
+	VPSUBW       Z2, Z6, Z6
+	MOVQ         96(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z6, (CX)(SI*8)
+	VMOVUPS      Z7, 64(CX)(SI*8)
+	VBROADCASTSS 104(AX), Z2
+	VBROADCASTSS 108(AX), Z3
+	VBROADCASTSS 112(AX), Z4
+	XORQ         CX, CX
+	VANDPS       Z12, Z6, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z14, Z13, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z12, Z7, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z16, Z15, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z6, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z18, Z17, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z7, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z20, Z19, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         88(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	VPSLLW       $0x08, Z9, Z2
+	VPSUBW       Z2, Z8, Z8
+	MOVQ         136(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z8, (CX)(SI*8)
+	VMOVUPS      Z9, 64(CX)(SI*8)
+	VBROADCASTSS 144(AX), Z2
+	VBROADCASTSS 148(AX), Z3
+	VBROADCASTSS 152(AX), Z4
+	XORQ         CX, CX
+	VANDPS       Z12, Z8, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z14, Z13, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z12, Z9, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z16, Z15, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z8, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z18, Z17, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z9, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z20, Z19, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         128(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	VPSLLW       $0x08, Z11, Z2
+	VPSUBW       Z2, Z10, Z10
+	MOVQ         176(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z10, (CX)(SI*8)
+	VMOVUPS      Z11, 64(CX)(SI*8)
+	VBROADCASTSS 184(AX), Z2
+	VBROADCASTSS 188(AX), Z3
+	VBROADCASTSS 192(AX), Z4
+	XORQ         CX, CX
+	VANDPS       Z12, Z10, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z14, Z13, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z12, Z11, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z16, Z15, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z10, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z18, Z17, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z11, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z20, Z19, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         168(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+
+next_block:
+	LEAQ 256(R9), CX
+	ADDQ $0x00000008, SI
+	SUBQ $0x00000001, R8
+	CMPQ R8, $0x00000001
+	JGE  block
+
+block_end:
+	VZEROUPPER
+	RET
+
+// func scanSignBlocksAVX2x6(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+// Requires: AVX, AVX2, FMA3, MMX+
+TEXT ·scanSignBlocksAVX2x6(SB), $1192-88
+	MOVQ parameters+0(FP), AX
+	MOVQ blocks+8(FP), CX
+	MOVQ prefetched+32(FP), DX
+	MOVQ prefetchStep+40(FP), BX
+	XORQ SI, SI
+	LEAQ 31(SP), DI
+	ANDQ $-32, DI
+	MOVQ rows+64(FP), R8
+	MOVQ rowCount+72(FP), R9
+	LEAQ (R8)(R9*4), R9
+	MOVQ R9, 1184(SP)
+	MOVQ blockCount+16(FP), R9
+	CMPQ R9, $0x00000001
+	JL   block_end
+
+block:
+	MOVQ rowsPerBlock+80(FP), R10
+	CMPQ R10, $0x00000001
+	JL   record_end
+
+record:
+	CMPQ       R8, 1184(SP)
+	JAE        record_end
+	MOVL       (R8), R11
+	IMULQ      stride+56(FP), R11
+	ADDQ       records+48(FP), R11
+	PREFETCHT0 (R11)
+	MOVQ       stride+56(FP), R12
+
+record_line:
+	PREFETCHT0 -1(R11)(R12*1)
+	SUBQ       $0x40, R12
+	JG         record_line
+	ADDQ       $0x00000004, R8
+	SUBQ       $0x00000001, R10
+	CMPQ       R10, $0x00000001
+	JGE        record
+
+record_end:
+	MOVQ  dimension+24(FP), R10
+	LEAQ  (CX)(R10*8), R10
+	XORQ  R11, R11
+	MOVQ  8(AX), R12
+	ORQ   (R12)(SI*1), R11
+	MOVQ  48(AX), R12
+	ORQ   (R12)(SI*1), R11
+	MOVQ  88(AX), R12
+	ORQ   (R12)(SI*1), R11
+	MOVQ  128(AX), R12
+	ORQ   (R12)(SI*1), R11
+	MOVQ  168(AX), R12
+	ORQ   (R12)(SI*1), R11
+	MOVQ  208(AX), R12
+	ORQ   (R12)(SI*1), R11
+	JNZ   scan_block
+	MOVQ  dimension+24(FP), CX
+	SHRQ  $0x03, CX
+	ADDQ  $0x04, CX
+	IMULQ BX, CX
+	ADDQ  CX, DX
+	JMP   next_block
+
+scan_block:
+	VXORPS  Y0, Y0, Y0
+	MOVQ    (AX), R11
+	VMOVDQU Y0, (DI)
+	VMOVDQU Y0, 32(DI)
+	VMOVDQU Y0, 96(DI)
+	VMOVDQU Y0, 128(DI)
+	MOVQ    40(AX), R12
+	VMOVDQU Y0, 192(DI)
+	VMOVDQU Y0, 224(DI)
+	VMOVDQU Y0, 288(DI)
+	VMOVDQU Y0, 320(DI)
+	MOVQ    80(AX), R13
+	VMOVDQU Y0, 384(DI)
+	VMOVDQU Y0, 416(DI)
+	VMOVDQU Y0, 480(DI)
+	VMOVDQU Y0, 512(DI)
+	MOVQ    120(AX), R14
+	VMOVDQU Y0, 576(DI)
+	VMOVDQU Y0, 608(DI)
+	VMOVDQU Y0, 672(DI)
+	VMOVDQU Y0, 704(DI)
+	MOVQ    160(AX), R15
+	VMOVDQU Y0, 768(DI)
+	VMOVDQU Y0, 800(DI)
+	VMOVDQU Y0, 864(DI)
+	VMOVDQU Y0, 896(DI)
+	MOVQ    200(AX), BP
+	VMOVDQU Y0, 960(DI)
+	VMOVDQU Y0, 992(DI)
+	VMOVDQU Y0, 1056(DI)
+	VMOVDQU Y0, 1088(DI)
+
+chunk:
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      (CX), Y0
+	VPAND        nibbleMask<>+0(SB), Y0, Y0
+	VMOVDQU      32(CX), Y1
+	VPAND        nibbleMask<>+0(SB), Y1, Y1
+	VMOVDQU      (R11), Y2
+	VPSHUFB      Y0, Y2, Y3
+	VPSHUFB      Y1, Y2, Y2
+	VMOVDQU      (R12), Y4
+	VPSHUFB      Y0, Y4, Y5
+	VPSHUFB      Y1, Y4, Y4
+	VMOVDQU      (R13), Y6
+	VPSHUFB      Y0, Y6, Y7
+	VPSHUFB      Y1, Y6, Y6
+	VMOVDQU      (R14), Y8
+	VPSHUFB      Y0, Y8, Y9
+	VPSHUFB      Y1, Y8, Y8
+	VMOVDQU      (R15), Y10
+	VPSHUFB      Y0, Y10, Y11
+	VPSHUFB      Y1, Y10, Y10
+	VMOVDQU      (BP), Y12
+	VPSHUFB      Y0, Y12, Y0
+	VPSHUFB      Y1, Y12, Y1
+	VMOVDQU      (CX), Y12
+	VPSRLW       $0x04, Y12, Y12
+	VPAND        nibbleMask<>+0(SB), Y12, Y12
+	VMOVDQU      32(CX), Y13
+	VPSRLW       $0x04, Y13, Y13
+	VPAND        nibbleMask<>+0(SB), Y13, Y13
+	VMOVDQU      32(R11), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y3, Y3
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y2, Y2
+	VMOVDQU      32(R12), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y5, Y5
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y4, Y4
+	VMOVDQU      32(R13), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y7, Y7
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y6, Y6
+	VMOVDQU      32(R14), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y9, Y9
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y8, Y8
+	VMOVDQU      32(R15), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y11, Y11
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y10, Y10
+	VMOVDQU      32(BP), Y14
+	VPSHUFB      Y12, Y14, Y12
+	VPADDB       Y12, Y0, Y0
+	VPSHUFB      Y13, Y14, Y12
+	VPADDB       Y12, Y1, Y1
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      64(CX), Y12
+	VPAND        nibbleMask<>+0(SB), Y12, Y12
+	VMOVDQU      96(CX), Y13
+	VPAND        nibbleMask<>+0(SB), Y13, Y13
+	VMOVDQU      64(R11), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y3, Y3
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y2, Y2
+	VMOVDQU      64(R12), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y5, Y5
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y4, Y4
+	VMOVDQU      64(R13), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y7, Y7
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y6, Y6
+	VMOVDQU      64(R14), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y9, Y9
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y8, Y8
+	VMOVDQU      64(R15), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y11, Y11
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y10, Y10
+	VMOVDQU      64(BP), Y14
+	VPSHUFB      Y12, Y14, Y12
+	VPADDB       Y12, Y0, Y0
+	VPSHUFB      Y13, Y14, Y12
+	VPADDB       Y12, Y1, Y1
+	VMOVDQU      64(CX), Y12
+	VPSRLW       $0x04, Y12, Y12
+	VPAND        nibbleMask<>+0(SB), Y12, Y12
+	VMOVDQU      96(CX), Y13
+	VPSRLW       $0x04, Y13, Y13
+	VPAND        nibbleMask<>+0(SB), Y13, Y13
+	VMOVDQU      96(R11), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y3, Y3
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y2, Y2
+	VMOVDQU      96(R12), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y5, Y5
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y4, Y4
+	VMOVDQU      96(R13), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y7, Y7
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y6, Y6
+	VMOVDQU      96(R14), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y9, Y9
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y8, Y8
+	VMOVDQU      96(R15), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y11, Y11
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y10, Y10
+	VMOVDQU      96(BP), Y14
+	VPSHUFB      Y12, Y14, Y12
+	VPADDB       Y12, Y0, Y0
+	VPSHUFB      Y13, Y14, Y12
+	VPADDB       Y12, Y1, Y1
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      128(CX), Y12
+	VPAND        nibbleMask<>+0(SB), Y12, Y12
+	VMOVDQU      160(CX), Y13
+	VPAND        nibbleMask<>+0(SB), Y13, Y13
+	VMOVDQU      128(R11), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y3, Y3
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y2, Y2
+	VMOVDQU      128(R12), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y5, Y5
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y4, Y4
+	VMOVDQU      128(R13), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y7, Y7
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y6, Y6
+	VMOVDQU      128(R14), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y9, Y9
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y8, Y8
+	VMOVDQU      128(R15), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y11, Y11
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y10, Y10
+	VMOVDQU      128(BP), Y14
+	VPSHUFB      Y12, Y14, Y12
+	VPADDB       Y12, Y0, Y0
+	VPSHUFB      Y13, Y14, Y12
+	VPADDB       Y12, Y1, Y1
+	VMOVDQU      128(CX), Y12
+	VPSRLW       $0x04, Y12, Y12
+	VPAND        nibbleMask<>+0(SB), Y12, Y12
+	VMOVDQU      160(CX), Y13
+	VPSRLW       $0x04, Y13, Y13
+	VPAND        nibbleMask<>+0(SB), Y13, Y13
+	VMOVDQU      160(R11), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y3, Y3
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y2, Y2
+	VMOVDQU      160(R12), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y5, Y5
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y4, Y4
+	VMOVDQU      160(R13), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y7, Y7
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y6, Y6
+	VMOVDQU      160(R14), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y9, Y9
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y8, Y8
+	VMOVDQU      160(R15), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y11, Y11
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y10, Y10
+	VMOVDQU      160(BP), Y14
+	VPSHUFB      Y12, Y14, Y12
+	VPADDB       Y12, Y0, Y0
+	VPSHUFB      Y13, Y14, Y12
+	VPADDB       Y12, Y1, Y1
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      192(CX), Y12
+	VPAND        nibbleMask<>+0(SB), Y12, Y12
+	VMOVDQU      224(CX), Y13
+	VPAND        nibbleMask<>+0(SB), Y13, Y13
+	VMOVDQU      192(R11), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y3, Y3
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y2, Y2
+	VMOVDQU      192(R12), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y5, Y5
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y4, Y4
+	VMOVDQU      192(R13), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y7, Y7
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y6, Y6
+	VMOVDQU      192(R14), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y9, Y9
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y8, Y8
+	VMOVDQU      192(R15), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y11, Y11
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y10, Y10
+	VMOVDQU      192(BP), Y14
+	VPSHUFB      Y12, Y14, Y12
+	VPADDB       Y12, Y0, Y0
+	VPSHUFB      Y13, Y14, Y12
+	VPADDB       Y12, Y1, Y1
+	VMOVDQU      192(CX), Y12
+	VPSRLW       $0x04, Y12, Y12
+	VPAND        nibbleMask<>+0(SB), Y12, Y12
+	VMOVDQU      224(CX), Y13
+	VPSRLW       $0x04, Y13, Y13
+	VPAND        nibbleMask<>+0(SB), Y13, Y13
+	VMOVDQU      224(R11), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y3, Y3
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y2, Y2
+	VMOVDQU      224(R12), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y5, Y5
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y4, Y4
+	VMOVDQU      224(R13), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y7, Y7
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y6, Y6
+	VMOVDQU      224(R14), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y9, Y9
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y8, Y8
+	VMOVDQU      224(R15), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y11, Y11
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y10, Y10
+	VMOVDQU      224(BP), Y14
+	VPSHUFB      Y12, Y14, Y12
+	VPADDB       Y12, Y0, Y0
+	VPSHUFB      Y13, Y14, Y12
+	VPADDB       Y12, Y1, Y1
+	VMOVDQU      Y3, 64(DI)
+	VMOVDQU      Y2, 160(DI)
+	VMOVDQU      Y5, 256(DI)
+	VMOVDQU      Y4, 352(DI)
+	VMOVDQU      Y7, 448(DI)
+	VMOVDQU      Y6, 544(DI)
+	VMOVDQU      Y9, 640(DI)
+	VMOVDQU      Y8, 736(DI)
+	VMOVDQU      Y11, 832(DI)
+	VMOVDQU      Y10, 928(DI)
+	VMOVDQU      Y0, 1024(DI)
+	VMOVDQU      Y1, 1120(DI)
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      256(CX), Y0
+	VPAND        nibbleMask<>+0(SB), Y0, Y0
+	VMOVDQU      288(CX), Y1
+	VPAND        nibbleMask<>+0(SB), Y1, Y1
+	VMOVDQU      256(R11), Y2
+	VPSHUFB      Y0, Y2, Y3
+	VPSHUFB      Y1, Y2, Y2
+	VMOVDQU      256(R12), Y4
+	VPSHUFB      Y0, Y4, Y5
+	VPSHUFB      Y1, Y4, Y4
+	VMOVDQU      256(R13), Y6
+	VPSHUFB      Y0, Y6, Y7
+	VPSHUFB      Y1, Y6, Y6
+	VMOVDQU      256(R14), Y8
+	VPSHUFB      Y0, Y8, Y9
+	VPSHUFB      Y1, Y8, Y8
+	VMOVDQU      256(R15), Y10
+	VPSHUFB      Y0, Y10, Y11
+	VPSHUFB      Y1, Y10, Y10
+	VMOVDQU      256(BP), Y12
+	VPSHUFB      Y0, Y12, Y0
+	VPSHUFB      Y1, Y12, Y1
+	VMOVDQU      256(CX), Y12
+	VPSRLW       $0x04, Y12, Y12
+	VPAND        nibbleMask<>+0(SB), Y12, Y12
+	VMOVDQU      288(CX), Y13
+	VPSRLW       $0x04, Y13, Y13
+	VPAND        nibbleMask<>+0(SB), Y13, Y13
+	VMOVDQU      288(R11), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y3, Y3
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y2, Y2
+	VMOVDQU      288(R12), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y5, Y5
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y4, Y4
+	VMOVDQU      288(R13), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y7, Y7
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y6, Y6
+	VMOVDQU      288(R14), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y9, Y9
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y8, Y8
+	VMOVDQU      288(R15), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y11, Y11
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y10, Y10
+	VMOVDQU      288(BP), Y14
+	VPSHUFB      Y12, Y14, Y12
+	VPADDB       Y12, Y0, Y0
+	VPSHUFB      Y13, Y14, Y12
+	VPADDB       Y12, Y1, Y1
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      320(CX), Y12
+	VPAND        nibbleMask<>+0(SB), Y12, Y12
+	VMOVDQU      352(CX), Y13
+	VPAND        nibbleMask<>+0(SB), Y13, Y13
+	VMOVDQU      320(R11), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y3, Y3
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y2, Y2
+	VMOVDQU      320(R12), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y5, Y5
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y4, Y4
+	VMOVDQU      320(R13), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y7, Y7
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y6, Y6
+	VMOVDQU      320(R14), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y9, Y9
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y8, Y8
+	VMOVDQU      320(R15), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y11, Y11
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y10, Y10
+	VMOVDQU      320(BP), Y14
+	VPSHUFB      Y12, Y14, Y12
+	VPADDB       Y12, Y0, Y0
+	VPSHUFB      Y13, Y14, Y12
+	VPADDB       Y12, Y1, Y1
+	VMOVDQU      320(CX), Y12
+	VPSRLW       $0x04, Y12, Y12
+	VPAND        nibbleMask<>+0(SB), Y12, Y12
+	VMOVDQU      352(CX), Y13
+	VPSRLW       $0x04, Y13, Y13
+	VPAND        nibbleMask<>+0(SB), Y13, Y13
+	VMOVDQU      352(R11), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y3, Y3
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y2, Y2
+	VMOVDQU      352(R12), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y5, Y5
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y4, Y4
+	VMOVDQU      352(R13), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y7, Y7
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y6, Y6
+	VMOVDQU      352(R14), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y9, Y9
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y8, Y8
+	VMOVDQU      352(R15), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y11, Y11
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y10, Y10
+	VMOVDQU      352(BP), Y14
+	VPSHUFB      Y12, Y14, Y12
+	VPADDB       Y12, Y0, Y0
+	VPSHUFB      Y13, Y14, Y12
+	VPADDB       Y12, Y1, Y1
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      384(CX), Y12
+	VPAND        nibbleMask<>+0(SB), Y12, Y12
+	VMOVDQU      416(CX), Y13
+	VPAND        nibbleMask<>+0(SB), Y13, Y13
+	VMOVDQU      384(R11), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y3, Y3
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y2, Y2
+	VMOVDQU      384(R12), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y5, Y5
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y4, Y4
+	VMOVDQU      384(R13), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y7, Y7
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y6, Y6
+	VMOVDQU      384(R14), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y9, Y9
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y8, Y8
+	VMOVDQU      384(R15), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y11, Y11
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y10, Y10
+	VMOVDQU      384(BP), Y14
+	VPSHUFB      Y12, Y14, Y12
+	VPADDB       Y12, Y0, Y0
+	VPSHUFB      Y13, Y14, Y12
+	VPADDB       Y12, Y1, Y1
+	VMOVDQU      384(CX), Y12
+	VPSRLW       $0x04, Y12, Y12
+	VPAND        nibbleMask<>+0(SB), Y12, Y12
+	VMOVDQU      416(CX), Y13
+	VPSRLW       $0x04, Y13, Y13
+	VPAND        nibbleMask<>+0(SB), Y13, Y13
+	VMOVDQU      416(R11), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y3, Y3
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y2, Y2
+	VMOVDQU      416(R12), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y5, Y5
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y4, Y4
+	VMOVDQU      416(R13), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y7, Y7
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y6, Y6
+	VMOVDQU      416(R14), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y9, Y9
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y8, Y8
+	VMOVDQU      416(R15), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y11, Y11
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y10, Y10
+	VMOVDQU      416(BP), Y14
+	VPSHUFB      Y12, Y14, Y12
+	VPADDB       Y12, Y0, Y0
+	VPSHUFB      Y13, Y14, Y12
+	VPADDB       Y12, Y1, Y1
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVDQU      448(CX), Y12
+	VPAND        nibbleMask<>+0(SB), Y12, Y12
+	VMOVDQU      480(CX), Y13
+	VPAND        nibbleMask<>+0(SB), Y13, Y13
+	VMOVDQU      448(R11), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y3, Y3
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y2, Y2
+	VMOVDQU      448(R12), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y5, Y5
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y4, Y4
+	VMOVDQU      448(R13), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y7, Y7
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y6, Y6
+	VMOVDQU      448(R14), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y9, Y9
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y8, Y8
+	VMOVDQU      448(R15), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y11, Y11
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y10, Y10
+	VMOVDQU      448(BP), Y14
+	VPSHUFB      Y12, Y14, Y12
+	VPADDB       Y12, Y0, Y0
+	VPSHUFB      Y13, Y14, Y12
+	VPADDB       Y12, Y1, Y1
+	VMOVDQU      448(CX), Y12
+	VPSRLW       $0x04, Y12, Y12
+	VPAND        nibbleMask<>+0(SB), Y12, Y12
+	VMOVDQU      480(CX), Y13
+	VPSRLW       $0x04, Y13, Y13
+	VPAND        nibbleMask<>+0(SB), Y13, Y13
+	VMOVDQU      480(R11), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y3, Y3
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y2, Y2
+	VMOVDQU      480(R12), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y5, Y5
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y4, Y4
+	VMOVDQU      480(R13), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y7, Y7
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y6, Y6
+	VMOVDQU      480(R14), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y9, Y9
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y8, Y8
+	VMOVDQU      480(R15), Y14
+	VPSHUFB      Y12, Y14, Y15
+	VPADDB       Y15, Y11, Y11
+	VPSHUFB      Y13, Y14, Y14
+	VPADDB       Y14, Y10, Y10
+	VMOVDQU      480(BP), Y14
+	VPSHUFB      Y12, Y14, Y12
+	VPADDB       Y12, Y0, Y0
+	VPSHUFB      Y13, Y14, Y12
+	VPADDB       Y12, Y1, Y1
+	VPAVGB       64(DI), Y3, Y3
+	VPSRLW       $0x08, Y3, Y12
+	VPADDW       (DI), Y3, Y3
+	VMOVDQU      Y3, (DI)
+	VPADDW       32(DI), Y12, Y12
+	VMOVDQU      Y12, 32(DI)
+	VPAVGB       160(DI), Y2, Y2
+	VPSRLW       $0x08, Y2, Y3
+	VPADDW       96(DI), Y2, Y2
+	VMOVDQU      Y2, 96(DI)
+	VPADDW       128(DI), Y3, Y3
+	VMOVDQU      Y3, 128(DI)
+	VPAVGB       256(DI), Y5, Y5
+	VPSRLW       $0x08, Y5, Y2
+	VPADDW       192(DI), Y5, Y5
+	VMOVDQU      Y5, 192(DI)
+	VPADDW       224(DI), Y2, Y2
+	VMOVDQU      Y2, 224(DI)
+	VPAVGB       352(DI), Y4, Y4
+	VPSRLW       $0x08, Y4, Y2
+	VPADDW       288(DI), Y4, Y4
+	VMOVDQU      Y4, 288(DI)
+	VPADDW       320(DI), Y2, Y2
+	VMOVDQU      Y2, 320(DI)
+	VPAVGB       448(DI), Y7, Y7
+	VPSRLW       $0x08, Y7, Y2
+	VPADDW       384(DI), Y7, Y7
+	VMOVDQU      Y7, 384(DI)
+	VPADDW       416(DI), Y2, Y2
+	VMOVDQU      Y2, 416(DI)
+	VPAVGB       544(DI), Y6, Y6
+	VPSRLW       $0x08, Y6, Y2
+	VPADDW       480(DI), Y6, Y6
+	VMOVDQU      Y6, 480(DI)
+	VPADDW       512(DI), Y2, Y2
+	VMOVDQU      Y2, 512(DI)
+	VPAVGB       640(DI), Y9, Y9
+	VPSRLW       $0x08, Y9, Y2
+	VPADDW       576(DI), Y9, Y9
+	VMOVDQU      Y9, 576(DI)
+	VPADDW       608(DI), Y2, Y2
+	VMOVDQU      Y2, 608(DI)
+	VPAVGB       736(DI), Y8, Y8
+	VPSRLW       $0x08, Y8, Y2
+	VPADDW       672(DI), Y8, Y8
+	VMOVDQU      Y8, 672(DI)
+	VPADDW       704(DI), Y2, Y2
+	VMOVDQU      Y2, 704(DI)
+	VPAVGB       832(DI), Y11, Y11
+	VPSRLW       $0x08, Y11, Y2
+	VPADDW       768(DI), Y11, Y11
+	VMOVDQU      Y11, 768(DI)
+	VPADDW       800(DI), Y2, Y2
+	VMOVDQU      Y2, 800(DI)
+	VPAVGB       928(DI), Y10, Y10
+	VPSRLW       $0x08, Y10, Y2
+	VPADDW       864(DI), Y10, Y10
+	VMOVDQU      Y10, 864(DI)
+	VPADDW       896(DI), Y2, Y2
+	VMOVDQU      Y2, 896(DI)
+	VPAVGB       1024(DI), Y0, Y0
+	VPSRLW       $0x08, Y0, Y2
+	VPADDW       960(DI), Y0, Y0
+	VMOVDQU      Y0, 960(DI)
+	VPADDW       992(DI), Y2, Y2
+	VMOVDQU      Y2, 992(DI)
+	VPAVGB       1120(DI), Y1, Y1
+	VPSRLW       $0x08, Y1, Y0
+	VPADDW       1056(DI), Y1, Y1
+	VMOVDQU      Y1, 1056(DI)
+	VPADDW       1088(DI), Y0, Y0
+	VMOVDQU      Y0, 1088(DI)
+	ADDQ         $0x00000200, R11
+	ADDQ         $0x00000200, R12
+	ADDQ         $0x00000200, R13
+	ADDQ         $0x00000200, R14
+	ADDQ         $0x00000200, R15
+	ADDQ         $0x00000200, BP
+	ADDQ         $0x00000200, CX
+	CMPQ         CX, R10
+	JB           chunk
+	VPBROADCASTD lowHalfMask<>+0(SB), Y0
+	VMOVUPS      (R10), Y1
+	VANDNPS      Y1, Y0, Y2
+	VPSLLD       $0x10, Y1, Y1
+	VMOVUPS      64(R10), Y3
+	VANDNPS      Y3, Y0, Y4
+	VPSLLD       $0x10, Y3, Y3
+	VMOVUPS      128(R10), Y5
+	VANDNPS      Y5, Y0, Y6
+	VPSLLD       $0x10, Y5, Y5
+	VMOVUPS      192(R10), Y7
+	VANDNPS      Y7, Y0, Y8
+	VPSLLD       $0x10, Y7, Y7
+	VMOVDQU      (DI), Y9
+	VMOVDQU      32(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         16(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 24(AX), Y11
+	VBROADCASTSS 28(AX), Y12
+	VBROADCASTSS 32(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         8(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      192(DI), Y9
+	VMOVDQU      224(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         56(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 64(AX), Y11
+	VBROADCASTSS 68(AX), Y12
+	VBROADCASTSS 72(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         48(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      384(DI), Y9
+	VMOVDQU      416(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         96(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 104(AX), Y11
+	VBROADCASTSS 108(AX), Y12
+	VBROADCASTSS 112(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         88(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      576(DI), Y9
+	VMOVDQU      608(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         136(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 144(AX), Y11
+	VBROADCASTSS 148(AX), Y12
+	VBROADCASTSS 152(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         128(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      768(DI), Y9
+	VMOVDQU      800(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         176(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 184(AX), Y11
+	VBROADCASTSS 188(AX), Y12
+	VBROADCASTSS 192(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         168(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      960(DI), Y9
+	VMOVDQU      992(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         216(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, (CX)(SI*8)
+	VMOVUPS      Y10, 64(CX)(SI*8)
+	VBROADCASTSS 224(AX), Y11
+	VBROADCASTSS 228(AX), Y12
+	VBROADCASTSS 232(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x00, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y4, Y3, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x10, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y6, Y5, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x20, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y8, Y7, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x30, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         208(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VPBROADCASTD lowHalfMask<>+0(SB), Y0
+	VMOVUPS      32(R10), Y1
+	VANDNPS      Y1, Y0, Y2
+	VPSLLD       $0x10, Y1, Y1
+	VMOVUPS      96(R10), Y3
+	VANDNPS      Y3, Y0, Y4
+	VPSLLD       $0x10, Y3, Y3
+	VMOVUPS      160(R10), Y5
+	VANDNPS      Y5, Y0, Y6
+	VPSLLD       $0x10, Y5, Y5
+	VMOVUPS      224(R10), Y7
+	VANDNPS      Y7, Y0, Y8
+	VPSLLD       $0x10, Y7, Y7
+	VMOVDQU      96(DI), Y9
+	VMOVDQU      128(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         16(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 24(AX), Y11
+	VBROADCASTSS 28(AX), Y12
+	VBROADCASTSS 32(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         8(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      288(DI), Y9
+	VMOVDQU      320(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         56(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 64(AX), Y11
+	VBROADCASTSS 68(AX), Y12
+	VBROADCASTSS 72(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         48(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      480(DI), Y9
+	VMOVDQU      512(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         96(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 104(AX), Y11
+	VBROADCASTSS 108(AX), Y12
+	VBROADCASTSS 112(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         88(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      672(DI), Y9
+	VMOVDQU      704(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         136(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 144(AX), Y11
+	VBROADCASTSS 148(AX), Y12
+	VBROADCASTSS 152(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         128(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      864(DI), Y9
+	VMOVDQU      896(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         176(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 184(AX), Y11
+	VBROADCASTSS 188(AX), Y12
+	VBROADCASTSS 192(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y4, Y3, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y6, Y5, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y9
+	VCVTDQ2PS    Y9, Y9
+	VFMADD213PS  Y12, Y11, Y9
+	VFNMADD213PS Y8, Y7, Y9
+	VCMPPS       $0x01, Y9, Y13, Y9
+	VMOVMSKPS    Y9, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         168(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	VMOVDQU      1056(DI), Y9
+	VMOVDQU      1088(DI), Y10
+	VPSLLW       $0x08, Y10, Y11
+	VPSUBW       Y11, Y9, Y9
+	MOVQ         216(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Y9, 32(CX)(SI*8)
+	VMOVUPS      Y10, 96(CX)(SI*8)
+	VBROADCASTSS 224(AX), Y11
+	VBROADCASTSS 228(AX), Y12
+	VBROADCASTSS 232(AX), Y13
+	XORQ         CX, CX
+	VANDPS       Y0, Y9, Y14
+	VCVTDQ2PS    Y14, Y14
+	VFMADD213PS  Y12, Y11, Y14
+	VFNMADD213PS Y2, Y1, Y14
+	VCMPPS       $0x01, Y14, Y13, Y14
+	VMOVMSKPS    Y14, R11
+	SHLQ         $0x08, R11
+	ORQ          R11, CX
+	VANDPS       Y0, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y4, Y3, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x18, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y9, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y6, Y5, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x28, R11
+	ORQ          R11, CX
+	VPSRLD       $0x10, Y10, Y0
+	VCVTDQ2PS    Y0, Y0
+	VFMADD213PS  Y12, Y11, Y0
+	VFNMADD213PS Y8, Y7, Y0
+	VCMPPS       $0x01, Y0, Y13, Y0
+	VMOVMSKPS    Y0, R11
+	SHLQ         $0x38, R11
+	ORQ          R11, CX
+	NOTQ         CX
+	MOVQ         208(AX), R11
+	ANDQ         CX, (R11)(SI*1)
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+
+next_block:
+	LEAQ 256(R10), CX
+	ADDQ $0x00000008, SI
+	SUBQ $0x00000001, R9
+	CMPQ R9, $0x00000001
+	JGE  block
+
+block_end:
+	VZEROUPPER
+	RET
+
+// func scanSignBlocksAVX512x6(parameters *byte, blocks *byte, blockCount int, dimension int, prefetched uintptr, prefetchStep int, records *byte, stride int, rows *uint32, rowCount int, rowsPerBlock int)
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, MMX+
+TEXT ·scanSignBlocksAVX512x6(SB), NOSPLIT, $8-88
+	MOVQ         parameters+0(FP), AX
+	MOVQ         blocks+8(FP), CX
+	MOVQ         prefetched+32(FP), DX
+	MOVQ         prefetchStep+40(FP), BX
+	XORQ         SI, SI
+	MOVL         $0x03030303, DI
+	VMOVD        DI, X0
+	VPBROADCASTD X0, Z0
+	MOVL         $0x0f0f0f0f, DI
+	VMOVD        DI, X1
+	VPBROADCASTD X1, Z1
+	MOVQ         rows+64(FP), DI
+	MOVQ         rowCount+72(FP), R8
+	LEAQ         (DI)(R8*4), R8
+	MOVQ         R8, (SP)
+	MOVQ         blockCount+16(FP), R8
+	CMPQ         R8, $0x00000001
+	JL           block_end
+
+block:
+	MOVQ rowsPerBlock+80(FP), R9
+	CMPQ R9, $0x00000001
+	JL   record_end
+
+record:
+	CMPQ       DI, (SP)
+	JAE        record_end
+	MOVL       (DI), R10
+	IMULQ      stride+56(FP), R10
+	ADDQ       records+48(FP), R10
+	PREFETCHT0 (R10)
+	MOVQ       stride+56(FP), R11
+
+record_line:
+	PREFETCHT0 -1(R10)(R11*1)
+	SUBQ       $0x40, R11
+	JG         record_line
+	ADDQ       $0x00000004, DI
+	SUBQ       $0x00000001, R9
+	CMPQ       R9, $0x00000001
+	JGE        record
+
+record_end:
+	MOVQ  dimension+24(FP), R9
+	LEAQ  (CX)(R9*8), R9
+	XORQ  R10, R10
+	MOVQ  8(AX), R11
+	ORQ   (R11)(SI*1), R10
+	MOVQ  48(AX), R11
+	ORQ   (R11)(SI*1), R10
+	MOVQ  88(AX), R11
+	ORQ   (R11)(SI*1), R10
+	MOVQ  128(AX), R11
+	ORQ   (R11)(SI*1), R10
+	MOVQ  168(AX), R11
+	ORQ   (R11)(SI*1), R10
+	MOVQ  208(AX), R11
+	ORQ   (R11)(SI*1), R10
+	JNZ   scan_block
+	MOVQ  dimension+24(FP), CX
+	SHRQ  $0x03, CX
+	ADDQ  $0x04, CX
+	IMULQ BX, CX
+	ADDQ  CX, DX
+	JMP   next_block
+
+scan_block:
+	MOVQ   (AX), R10
+	VXORPS Z2, Z2, Z2
+	VXORPS Z3, Z3, Z3
+	MOVQ   40(AX), R11
+	VXORPS Z4, Z4, Z4
+	VXORPS Z5, Z5, Z5
+	MOVQ   80(AX), R12
+	VXORPS Z6, Z6, Z6
+	VXORPS Z7, Z7, Z7
+	MOVQ   120(AX), R13
+	VXORPS Z8, Z8, Z8
+	VXORPS Z9, Z9, Z9
+	MOVQ   160(AX), R14
+	VXORPS Z10, Z10, Z10
+	VXORPS Z11, Z11, Z11
+	MOVQ   200(AX), R15
+	VXORPS Z12, Z12, Z12
+	VXORPS Z13, Z13, Z13
+
+chunk:
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      (CX), Z14
+	VPERMB       (R10), Z14, Z15
+	VPERMB       (R11), Z14, Z16
+	VPERMB       (R12), Z14, Z17
+	VPERMB       (R13), Z14, Z18
+	VPERMB       (R14), Z14, Z19
+	VPERMB       (R15), Z14, Z20
+	VPSRLW       $0x06, Z14, Z14
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      64(CX), Z21
+	VPERMB       64(R10), Z21, Z22
+	VPADDB       Z22, Z15, Z15
+	VPERMB       64(R11), Z21, Z22
+	VPADDB       Z22, Z16, Z16
+	VPERMB       64(R12), Z21, Z22
+	VPADDB       Z22, Z17, Z17
+	VPERMB       64(R13), Z21, Z22
+	VPADDB       Z22, Z18, Z18
+	VPERMB       64(R14), Z21, Z22
+	VPADDB       Z22, Z19, Z19
+	VPERMB       64(R15), Z21, Z22
+	VPADDB       Z22, Z20, Z20
+	VPSRLW       $0x04, Z21, Z21
+	VPTERNLOGD   $0xe4, Z0, Z21, Z14
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      128(CX), Z21
+	VPERMB       128(R10), Z21, Z22
+	VPADDB       Z22, Z15, Z15
+	VPERMB       128(R11), Z21, Z22
+	VPADDB       Z22, Z16, Z16
+	VPERMB       128(R12), Z21, Z22
+	VPADDB       Z22, Z17, Z17
+	VPERMB       128(R13), Z21, Z22
+	VPADDB       Z22, Z18, Z18
+	VPERMB       128(R14), Z21, Z22
+	VPADDB       Z22, Z19, Z19
+	VPERMB       128(R15), Z21, Z22
+	VPADDB       Z22, Z20, Z20
+	VPSRLW       $0x02, Z21, Z21
+	VPTERNLOGD   $0xe4, Z1, Z21, Z14
+	VPERMB       192(R10), Z14, Z21
+	VPADDB       Z21, Z15, Z15
+	VPERMB       192(R11), Z14, Z21
+	VPADDB       Z21, Z16, Z16
+	VPERMB       192(R12), Z14, Z21
+	VPADDB       Z21, Z17, Z17
+	VPERMB       192(R13), Z14, Z21
+	VPADDB       Z21, Z18, Z18
+	VPERMB       192(R14), Z14, Z21
+	VPADDB       Z21, Z19, Z19
+	VPERMB       192(R15), Z14, Z14
+	VPADDB       Z14, Z20, Z20
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      192(CX), Z14
+	VPERMB       256(R10), Z14, Z21
+	VPADDB       Z21, Z15, Z15
+	VPERMB       256(R11), Z14, Z21
+	VPADDB       Z21, Z16, Z16
+	VPERMB       256(R12), Z14, Z21
+	VPADDB       Z21, Z17, Z17
+	VPERMB       256(R13), Z14, Z21
+	VPADDB       Z21, Z18, Z18
+	VPERMB       256(R14), Z14, Z21
+	VPADDB       Z21, Z19, Z19
+	VPERMB       256(R15), Z14, Z21
+	VPADDB       Z21, Z20, Z20
+	VPSRLW       $0x06, Z14, Z14
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      256(CX), Z21
+	VPERMB       320(R10), Z21, Z22
+	VPERMB       320(R11), Z21, Z23
+	VPERMB       320(R12), Z21, Z24
+	VPERMB       320(R13), Z21, Z25
+	VPERMB       320(R14), Z21, Z26
+	VPERMB       320(R15), Z21, Z27
+	VPSRLW       $0x04, Z21, Z21
+	VPTERNLOGD   $0xe4, Z0, Z21, Z14
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      320(CX), Z21
+	VPERMB       384(R10), Z21, Z28
+	VPADDB       Z28, Z22, Z22
+	VPERMB       384(R11), Z21, Z28
+	VPADDB       Z28, Z23, Z23
+	VPERMB       384(R12), Z21, Z28
+	VPADDB       Z28, Z24, Z24
+	VPERMB       384(R13), Z21, Z28
+	VPADDB       Z28, Z25, Z25
+	VPERMB       384(R14), Z21, Z28
+	VPADDB       Z28, Z26, Z26
+	VPERMB       384(R15), Z21, Z28
+	VPADDB       Z28, Z27, Z27
+	VPSRLW       $0x02, Z21, Z21
+	VPTERNLOGD   $0xe4, Z1, Z21, Z14
+	VPERMB       448(R10), Z14, Z21
+	VPADDB       Z21, Z22, Z22
+	VPERMB       448(R11), Z14, Z21
+	VPADDB       Z21, Z23, Z23
+	VPERMB       448(R12), Z14, Z21
+	VPADDB       Z21, Z24, Z24
+	VPERMB       448(R13), Z14, Z21
+	VPADDB       Z21, Z25, Z25
+	VPERMB       448(R14), Z14, Z21
+	VPADDB       Z21, Z26, Z26
+	VPERMB       448(R15), Z14, Z14
+	VPADDB       Z14, Z27, Z27
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      384(CX), Z14
+	VPERMB       512(R10), Z14, Z21
+	VPADDB       Z21, Z22, Z22
+	VPERMB       512(R11), Z14, Z21
+	VPADDB       Z21, Z23, Z23
+	VPERMB       512(R12), Z14, Z21
+	VPADDB       Z21, Z24, Z24
+	VPERMB       512(R13), Z14, Z21
+	VPADDB       Z21, Z25, Z25
+	VPERMB       512(R14), Z14, Z21
+	VPADDB       Z21, Z26, Z26
+	VPERMB       512(R15), Z14, Z21
+	VPADDB       Z21, Z27, Z27
+	VPSRLW       $0x06, Z14, Z14
+	PREFETCHT0   (DX)
+	ADDQ         BX, DX
+	VMOVUPS      448(CX), Z21
+	VPERMB       576(R10), Z21, Z28
+	VPADDB       Z28, Z22, Z22
+	VPERMB       576(R11), Z21, Z28
+	VPADDB       Z28, Z23, Z23
+	VPERMB       576(R12), Z21, Z28
+	VPADDB       Z28, Z24, Z24
+	VPERMB       576(R13), Z21, Z28
+	VPADDB       Z28, Z25, Z25
+	VPERMB       576(R14), Z21, Z28
+	VPADDB       Z28, Z26, Z26
+	VPERMB       576(R15), Z21, Z28
+	VPADDB       Z28, Z27, Z27
+	VPSRLW       $0x04, Z21, Z21
+	VPTERNLOGD   $0xe4, Z0, Z21, Z14
+	VPERMB       640(R10), Z14, Z21
+	VPADDB       Z21, Z22, Z22
+	VPERMB       640(R11), Z14, Z21
+	VPADDB       Z21, Z23, Z23
+	VPERMB       640(R12), Z14, Z21
+	VPADDB       Z21, Z24, Z24
+	VPERMB       640(R13), Z14, Z21
+	VPADDB       Z21, Z25, Z25
+	VPERMB       640(R14), Z14, Z21
+	VPADDB       Z21, Z26, Z26
+	VPERMB       640(R15), Z14, Z14
+	VPADDB       Z14, Z27, Z27
+	VPAVGB       Z22, Z15, Z15
+	VPADDW       Z15, Z2, Z2
+	VPSRLW       $0x08, Z15, Z15
+	VPADDW       Z15, Z3, Z3
+	VPAVGB       Z23, Z16, Z16
+	VPADDW       Z16, Z4, Z4
+	VPSRLW       $0x08, Z16, Z16
+	VPADDW       Z16, Z5, Z5
+	VPAVGB       Z24, Z17, Z17
+	VPADDW       Z17, Z6, Z6
+	VPSRLW       $0x08, Z17, Z17
+	VPADDW       Z17, Z7, Z7
+	VPAVGB       Z25, Z18, Z18
+	VPADDW       Z18, Z8, Z8
+	VPSRLW       $0x08, Z18, Z18
+	VPADDW       Z18, Z9, Z9
+	VPAVGB       Z26, Z19, Z19
+	VPADDW       Z19, Z10, Z10
+	VPSRLW       $0x08, Z19, Z19
+	VPADDW       Z19, Z11, Z11
+	VPAVGB       Z27, Z20, Z20
+	VPADDW       Z20, Z12, Z12
+	VPSRLW       $0x08, Z20, Z20
+	VPADDW       Z20, Z13, Z13
+	ADDQ         $0x000002c0, R10
+	ADDQ         $0x000002c0, R11
+	ADDQ         $0x000002c0, R12
+	ADDQ         $0x000002c0, R13
+	ADDQ         $0x000002c0, R14
+	ADDQ         $0x000002c0, R15
+	ADDQ         $0x00000200, CX
+	CMPQ         CX, R9
+	JB           chunk
+	VPBROADCASTD lowHalfMask<>+0(SB), Z14
+	VMOVUPS      (R9), Z15
+	VANDNPS      Z15, Z14, Z16
+	VPSLLD       $0x10, Z15, Z15
+	VMOVUPS      64(R9), Z17
+	VANDNPS      Z17, Z14, Z18
+	VPSLLD       $0x10, Z17, Z17
+	VMOVUPS      128(R9), Z19
+	VANDNPS      Z19, Z14, Z20
+	VPSLLD       $0x10, Z19, Z19
+	VMOVUPS      192(R9), Z21
+	VANDNPS      Z21, Z14, Z22
+	VPSLLD       $0x10, Z21, Z21
+	VPSLLW       $0x08, Z3, Z23
+	VPSUBW       Z23, Z2, Z2
+	MOVQ         16(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z2, (CX)(SI*8)
+	VMOVUPS      Z3, 64(CX)(SI*8)
+	VBROADCASTSS 24(AX), Z23
+	VBROADCASTSS 28(AX), Z24
+	VBROADCASTSS 32(AX), Z25
+	XORQ         CX, CX
+	VANDPS       Z14, Z2, Z26
+	VCVTDQ2PS    Z26, Z26
+	VFMADD213PS  Z24, Z23, Z26
+	VFNMADD213PS Z16, Z15, Z26
+	VCMPPS       $0x01, Z26, Z25, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z14, Z3, Z26
+	VCVTDQ2PS    Z26, Z26
+	VFMADD213PS  Z24, Z23, Z26
+	VFNMADD213PS Z18, Z17, Z26
+	VCMPPS       $0x01, Z26, Z25, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z2, Z2
+	VCVTDQ2PS    Z2, Z2
+	VFMADD213PS  Z24, Z23, Z2
+	VFNMADD213PS Z20, Z19, Z2
+	VCMPPS       $0x01, Z2, Z25, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z3, Z2
+	VCVTDQ2PS    Z2, Z2
+	VFMADD213PS  Z24, Z23, Z2
+	VFNMADD213PS Z22, Z21, Z2
+	VCMPPS       $0x01, Z2, Z25, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         8(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	VPSLLW       $0x08, Z5, Z2
+	VPSUBW       Z2, Z4, Z4
+	MOVQ         56(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z4, (CX)(SI*8)
+	VMOVUPS      Z5, 64(CX)(SI*8)
+	VBROADCASTSS 64(AX), Z2
+	VBROADCASTSS 68(AX), Z3
+	VBROADCASTSS 72(AX), Z23
+	XORQ         CX, CX
+	VANDPS       Z14, Z4, Z24
+	VCVTDQ2PS    Z24, Z24
+	VFMADD213PS  Z3, Z2, Z24
+	VFNMADD213PS Z16, Z15, Z24
+	VCMPPS       $0x01, Z24, Z23, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z14, Z5, Z24
+	VCVTDQ2PS    Z24, Z24
+	VFMADD213PS  Z3, Z2, Z24
+	VFNMADD213PS Z18, Z17, Z24
+	VCMPPS       $0x01, Z24, Z23, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z4, Z4
+	VCVTDQ2PS    Z4, Z4
+	VFMADD213PS  Z3, Z2, Z4
+	VFNMADD213PS Z20, Z19, Z4
+	VCMPPS       $0x01, Z4, Z23, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z5, Z4
+	VCVTDQ2PS    Z4, Z4
+	VFMADD213PS  Z3, Z2, Z4
+	VFNMADD213PS Z22, Z21, Z4
+	VCMPPS       $0x01, Z4, Z23, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         48(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	VPSLLW       $0x08, Z7, Z2
+	VPSUBW       Z2, Z6, Z6
+	MOVQ         96(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z6, (CX)(SI*8)
+	VMOVUPS      Z7, 64(CX)(SI*8)
+	VBROADCASTSS 104(AX), Z2
+	VBROADCASTSS 108(AX), Z3
+	VBROADCASTSS 112(AX), Z4
+	XORQ         CX, CX
+	VANDPS       Z14, Z6, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z16, Z15, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z14, Z7, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z18, Z17, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z6, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z20, Z19, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z7, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z22, Z21, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         88(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	VPSLLW       $0x08, Z9, Z2
+	VPSUBW       Z2, Z8, Z8
+	MOVQ         136(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z8, (CX)(SI*8)
+	VMOVUPS      Z9, 64(CX)(SI*8)
+	VBROADCASTSS 144(AX), Z2
+	VBROADCASTSS 148(AX), Z3
+	VBROADCASTSS 152(AX), Z4
+	XORQ         CX, CX
+	VANDPS       Z14, Z8, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z16, Z15, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z14, Z9, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z18, Z17, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z8, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z20, Z19, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z9, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z22, Z21, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         128(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	VPSLLW       $0x08, Z11, Z2
+	VPSUBW       Z2, Z10, Z10
+	MOVQ         176(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z10, (CX)(SI*8)
+	VMOVUPS      Z11, 64(CX)(SI*8)
+	VBROADCASTSS 184(AX), Z2
+	VBROADCASTSS 188(AX), Z3
+	VBROADCASTSS 192(AX), Z4
+	XORQ         CX, CX
+	VANDPS       Z14, Z10, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z16, Z15, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z14, Z11, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z18, Z17, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z10, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z20, Z19, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z11, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z22, Z21, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         168(AX), R10
+	ANDQ         CX, (R10)(SI*1)
+	VPSLLW       $0x08, Z13, Z2
+	VPSUBW       Z2, Z12, Z12
+	MOVQ         216(AX), CX
+	LEAQ         (CX)(SI*8), CX
+	VMOVUPS      Z12, (CX)(SI*8)
+	VMOVUPS      Z13, 64(CX)(SI*8)
+	VBROADCASTSS 224(AX), Z2
+	VBROADCASTSS 228(AX), Z3
+	VBROADCASTSS 232(AX), Z4
+	XORQ         CX, CX
+	VANDPS       Z14, Z12, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z16, Z15, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x00, R10
+	ORQ          R10, CX
+	VANDPS       Z14, Z13, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z18, Z17, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x10, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z12, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z20, Z19, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x20, R10
+	ORQ          R10, CX
+	VPSRLD       $0x10, Z13, Z5
+	VCVTDQ2PS    Z5, Z5
+	VFMADD213PS  Z3, Z2, Z5
+	VFNMADD213PS Z22, Z21, Z5
+	VCMPPS       $0x01, Z5, Z4, K1
+	KMOVW        K1, R10
+	SHLQ         $0x30, R10
+	ORQ          R10, CX
+	NOTQ         CX
+	MOVQ         208(AX), R10
 	ANDQ         CX, (R10)(SI*1)
 	PREFETCHT0   (DX)
 	ADDQ         BX, DX

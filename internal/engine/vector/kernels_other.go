@@ -50,6 +50,18 @@ func scanSignBlocksAVX2x4(*byte, *byte, int, int, uintptr, int, *byte, int, *uin
 func scanSignBlocksAVX512x4(*byte, *byte, int, int, uintptr, int, *byte, int, *uint32, int, int) {
 	panic(errNoAVX)
 }
+func scanSignBlocksAVX2x5(*byte, *byte, int, int, uintptr, int, *byte, int, *uint32, int, int) {
+	panic(errNoAVX)
+}
+func scanSignBlocksAVX512x5(*byte, *byte, int, int, uintptr, int, *byte, int, *uint32, int, int) {
+	panic(errNoAVX)
+}
+func scanSignBlocksAVX2x6(*byte, *byte, int, int, uintptr, int, *byte, int, *uint32, int, int) {
+	panic(errNoAVX)
+}
+func scanSignBlocksAVX512x6(*byte, *byte, int, int, uintptr, int, *byte, int, *uint32, int, int) {
+	panic(errNoAVX)
+}
 func fillSignTablesAVX512(*byte, *float32, int, float32)              { panic(errNoAVX) }
 func listPositionsAVX512(*uint32, *uint64, int) int                   { panic(errNoAVX) }
 func listPositionsAVX2(*uint32, *uint64, int) int                     { panic(errNoAVX) }

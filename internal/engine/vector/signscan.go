@@ -7,7 +7,7 @@ import (
 
 const (
 	// MaxScanCount is the number of queries that one call of ScanBlocks serves.
-	MaxScanCount = 4
+	MaxScanCount = 6
 	// scanPrefetchBytes covers the DRAM latency at the bandwidth of one core.
 	scanPrefetchBytes = 8192
 	cacheLineBytes    = 64
@@ -82,16 +82,24 @@ func ScanBlocks(scans []SignScan, blocks []byte, prefetch *ScanPrefetch) {
 		scanSignBlocksAVX2x2(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
 	case activeInstructionSet == avx2 && len(scans) == 3:
 		scanSignBlocksAVX2x3(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
-	case activeInstructionSet == avx2:
+	case activeInstructionSet == avx2 && len(scans) == 4:
 		scanSignBlocksAVX2x4(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
+	case activeInstructionSet == avx2 && len(scans) == 5:
+		scanSignBlocksAVX2x5(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
+	case activeInstructionSet == avx2:
+		scanSignBlocksAVX2x6(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
 	case len(scans) == 1:
 		scanSignBlocksAVX512x1(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
 	case len(scans) == 2:
 		scanSignBlocksAVX512x2(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
 	case len(scans) == 3:
 		scanSignBlocksAVX512x3(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
-	default:
+	case len(scans) == 4:
 		scanSignBlocksAVX512x4(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
+	case len(scans) == 5:
+		scanSignBlocksAVX512x5(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
+	default:
+		scanSignBlocksAVX512x6(first, &blocks[0], blockCount, dimension, address, step, records, stride, rows, rowCount, rowsPerBlock)
 	}
 }
 

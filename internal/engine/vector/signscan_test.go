@@ -36,7 +36,7 @@ func TestScanBlocksKeepsRowsBelowTheLimit(t *testing.T) {
 				for index := range scans {
 					scans[index].Masks = slices.Clone(allowed[index])
 				}
-				ScanBlocks(scans[:scanCount], blocks, &ScanPrefetch{blocks[:scanCount%2*blockSize], blocks, 10, []uint32{5, 1, 9}[:scanCount-1]})
+				ScanBlocks(scans[:scanCount], blocks, &ScanPrefetch{blocks[:scanCount%2*blockSize], blocks, 10, []uint32{5, 1, 9, 0, 7}[:scanCount-1]})
 				for index, scan := range scans[:scanCount] {
 					positions := ListPositions(make([]uint32, blockCount*BlockRowCount), scan.Masks)
 					for row, score := range scores[index] {

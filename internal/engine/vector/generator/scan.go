@@ -12,7 +12,7 @@ const (
 	blockRowCount    = 64
 	narrowTableBytes = 32
 	wideTableBytes   = 64
-	maxScanCount     = 4
+	maxScanCount     = 6
 
 	// The size and the field offsets of vector.scanParameters.
 	parametersBytes                    = 40
@@ -107,6 +107,15 @@ func (s *signScan) emitBlockLoop(scanBlock func(factors Register)) {
 	emitReturn()
 }
 
+// emitChunkLoop runs scanChunk for each 64 components of a block. It has no counter, because six scans leave no register.
+func (s *signScan) emitChunkLoop(factors Register, scanChunk func()) {
+	Label("chunk")
+	scanChunk()
+	advancePointers(8*blockRowCount, s.blocks)
+	CMPQ(s.blocks, factors)
+	JB(LabelRef("chunk"))
+}
+
 // storeSums writes the 16-bit sums of the even and of the odd columns to vector.SignScan.Sums.
 func (s *signScan) storeSums(scan, firstRow int, sums []VecVirtual) {
 	// A block has 16 bytes of sums per byte of its mask.
@@ -165,7 +174,7 @@ func (s *signScan) testRows(getSums func(scan int) []VecVirtual, firstRow int, f
 }
 
 // generateNarrowScan generates the AVX2 scan for scanCount queries, which share the loads of the codes and the
-// extraction of their nibbles. Each table serves both halves of a block. The byte sums of four queries fill the
+// extraction of their nibbles. Each table serves both halves of a block. The byte sums of six queries fill the
 // registers, so all other sums are on the stack.
 func generateNarrowScan(scanCount int) {
 	s := declareSignScan(fmt.Sprintf("scanSignBlocksAVX2x%d", scanCount), avx2, scanCount)
@@ -176,14 +185,18 @@ func generateNarrowScan(scanCount int) {
 	ANDQ(I8(-32), stack)
 	locateSlot := func(scan, half, slot int) Mem { return formAddress(stack, 32*((2*scan+half)*slotCount+slot)) }
 	s.emitBlockLoop(func(factors Register) {
-		tables, zero, nibbleMask := make([]Register, scanCount), avx2.newZeroRegisters(1)[0], YMM()
+		tables, zero := make([]Register, scanCount), avx2.newZeroRegisters(1)[0]
 		for scan := range scanCount {
 			tables[scan] = s.loadPointer(scan, tablesField)
 			for slot := range 4 {
 				VMOVDQU(zero, locateSlot(scan, slot/2, slot%2))
 			}
 		}
-		VPBROADCASTD(nibbleMaskWord, nibbleMask)
+		nibbleMask := Op(nibbleMaskWord)
+		if scanCount < maxScanCount {
+			nibbleMask = YMM()
+			VMOVDQU(nibbleMaskWord, nibbleMask)
+		}
 		// sumGroup returns the byte sums of four lines, by scan and half.
 		sumGroup := func(firstLine int) (byteSums [maxScanCount][2]VecVirtual) {
 			for line := firstLine; line < firstLine+4; line++ {
@@ -191,13 +204,10 @@ func generateNarrowScan(scanCount int) {
 				for nibble := range 2 {
 					indexes := []VecVirtual{YMM(), YMM()}
 					for half, register := range indexes {
-						if signs := formAddress(s.blocks, blockRowCount*line+32*half); nibble == 0 {
-							VPAND(signs, nibbleMask, register)
-						} else {
-							VMOVDQU(signs, register)
+						if VMOVDQU(formAddress(s.blocks, blockRowCount*line+32*half), register); nibble == 1 {
 							VPSRLW(U8(4), register, register)
-							VPAND(nibbleMask, register, register)
 						}
+						VPAND(nibbleMask, register, register)
 					}
 					for scan, pointer := range tables {
 						table := YMM()
@@ -215,7 +225,7 @@ func generateNarrowScan(scanCount int) {
 			}
 			return byteSums
 		}
-		emitLoop("dimensions", loadParameter("dimension"), 64, func() {
+		s.emitChunkLoop(factors, func() {
 			first := sumGroup(0)
 			for index := range 2 * scanCount {
 				VMOVDQU(first[index/2][index%2], locateSlot(index/2, index%2, firstGroupSlot))
@@ -231,7 +241,6 @@ func generateNarrowScan(scanCount int) {
 					VMOVDQU(register, locateSlot(scan, half, slot))
 				}
 			}
-			advancePointers(8*blockRowCount, s.blocks)
 			advancePointers(16*narrowTableBytes, tables...)
 		})
 		for half := range 2 {
@@ -257,7 +266,7 @@ func generateWideScan(scanCount int) {
 		for scan := range scanCount {
 			tables[scan], sums[scan] = s.loadPointer(scan, tablesField), avx512.newZeroRegisters(2)
 		}
-		emitLoop("dimensions", loadParameter("dimension"), 64, func() {
+		s.emitChunkLoop(factors, func() {
 			var byteSums [2][maxScanCount]VecVirtual
 			tableIndex := 0
 			lookUp := func(indexes VecVirtual) {
@@ -295,7 +304,6 @@ func generateWideScan(scanCount int) {
 				VPSRLW(U8(8), byteSums[0][scan], byteSums[0][scan])
 				VPADDW(byteSums[0][scan], sums[scan][1], sums[scan][1])
 			}
-			advancePointers(8*blockRowCount, s.blocks)
 			advancePointers(tableIndex*wideTableBytes, tables...)
 		})
 		s.testRows(func(scan int) []VecVirtual { return sums[scan] }, 0, factors)
