@@ -12,6 +12,8 @@
 //	more             1-bit scan and 4-bit refinement, with statistical bounds; an Index adds IVF lists
 //	                 if calibration finds structure, and otherwise a second bit
 //
+// After Set.AllowApproximation, the last line applies from 512 rows, in a search of at least 4,096.
+//
 // Invariants:
 //   - A search returns exactly min(k, allowed rows) distinct allowed rows, with exact distances, except for those
 //     beyond MergeHints.DistanceLimit.
@@ -99,6 +101,8 @@ type search struct {
 	candidates   candidateSet
 	nearest      nearestRows
 	allowedCount int
+	// storedCount includes the rows that are not allowed.
+	storedCount int
 	// pending holds the rows of each Index that wait for their refinement. Its row numbers are positions.
 	pending candidateSet
 	refinement
@@ -241,10 +245,11 @@ func (s *search) collectCandidates(ctx context.Context, searcher *Searcher, quer
 	s.pending.lowerThresholdLocked(s.nearest.limit)
 	s.estimates.reset(query.Count)
 	s.scannedRowCount.Store(0)
-	s.allowedCount = 0
+	s.allowedCount, s.storedCount = 0, 0
 	for partIndex := range parts {
 		s.filters, s.partScans = append(s.filters, newRowFilter(&parts[partIndex])), append(s.partScans, nil)
 		s.allowedCount += s.filters[partIndex].allowedCount
+		s.storedCount += s.filters[partIndex].rowCount
 	}
 	for partIndex := range parts {
 		if err := s.planPart(ctx, partIndex, queryNorm); err != nil {
@@ -356,7 +361,9 @@ func (s *search) planPart(ctx context.Context, partIndex int, queryNorm float64)
 			s.scanByteRecords(partIndex, &target.filter, storage, queryNorm)
 			return nil
 		}
-		target.quantizer, target.tiles = storage.quantizer, storage.tiles
+		if s.storedCount >= MinIndexedRowCount { // A collection can shrink after Set.AllowApproximation.
+			target.quantizer, target.tiles = storage.quantizer, storage.tiles
+		}
 	}
 	if target.quantizer != nil {
 		scan := s.addScan(target)

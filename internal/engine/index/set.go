@@ -47,9 +47,11 @@ type setLayout struct {
 
 // setWriter is the part of a Set that only its writer uses.
 type setWriter struct {
-	// encoder is nil below MinIndexedRowCount rows.
+	// encoder is nil while the Set has no tiles.
 	encoder                      *rowEncoder
 	expectedRowCount, chunkCount int
+	// isApproximate is set by AllowApproximation.
+	isApproximate bool
 	// zeroVector is nil until AppendPlaceholder.
 	zeroVector *float32
 	slotAllocator
@@ -106,12 +108,20 @@ func (s *Set) Append(values []float32) uint32 {
 // publishRows encodes the stored vectors of rows [startRow, endRow), and makes those rows readable.
 func (s *Set) publishRows(startRow, endRow uint32) {
 	switch {
-	case endRow >= MinIndexedRowCount:
+	case endRow >= MinIndexedRowCount || s.isApproximate && endRow >= minApproximateRowCount:
 		s.encodeTiles(int(startRow), int(endRow))
 	case s.slotCount >= minByteCodedRowCount && s.dimension >= minByteCodedDimension:
 		s.encodeByteRecords(startRow, endRow)
 	}
 	s.rowCount.Store(endRow)
+}
+
+// AllowApproximation gives the Set 1-bit codes from minApproximateRowCount rows on. It is for a part of a large
+// collection, whose int8 codes would cost every query twenty times as much per row as an Index.
+func (s *Set) AllowApproximation() {
+	s.isApproximate = true
+	rowCount := s.rowCount.Load()
+	s.publishRows(rowCount, rowCount)
 }
 
 // ExpectRows announces that the Set will soon have rowCount rows, so that it allocates them together.

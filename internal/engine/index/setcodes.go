@@ -14,6 +14,8 @@ const (
 	minByteCodedDimension = 40
 	// Byte codes bound the distances of vectors with a norm in this range, or 0.
 	minByteCodedNorm, maxByteCodedNorm = 1e-15, 1e15
+	// Below minApproximateRowCount rows, a tile would be larger than the vectors, and its setup as slow as an int8 scan.
+	minApproximateRowCount = 512
 	// centroidSampleRowCount rows give a tile's centroid a squared error below 1% of the rows' variance.
 	centroidSampleRowCount = 128
 )
@@ -70,7 +72,7 @@ func (s *Set) encodeTiles(startRow, endRow int) {
 		if row/tileRowCount == len(tiles) {
 			// The centroid is that of the tile's own rows as far as they exist, and of the preceding rows otherwise.
 			sampleEndRow := min(endRow, row+tileRowCount)
-			mean := computeScaledMean(s.space, q.inputScale, s.sampleRows(sampleEndRow-tileRowCount, sampleEndRow, centroidSampleRowCount))
+			mean := computeScaledMean(s.space, q.inputScale, s.sampleRows(max(0, sampleEndRow-tileRowCount), sampleEndRow, centroidSampleRowCount))
 			tile := codeTile{centroid: make([]float32, q.paddedDimension), codeArray: codeArray{
 				blocks:  make([]byte, tileRowCount/vector.BlockRowCount*q.getBlockSize()),
 				records: make([]byte, tileRowCount*q.getRecordSize()),

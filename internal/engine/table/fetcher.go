@@ -97,6 +97,17 @@ type openSegment struct {
 	needsTextIndex atomic.Bool
 }
 
+// prepareSearch sets s.vectors. The segment must have rows.
+func (s *openSegment) prepareSearch(ctx context.Context, isLargeTable bool) (err error) {
+	s.vectors, s.vectorMemoryBytes, err = s.OpenVectors(ctx)
+	if set := s.vectors.Set; set != nil && isLargeTable {
+		s.vectorMemoryBytes -= set.GetMemorySize()
+		set.AllowApproximation()
+		s.vectorMemoryBytes += set.GetMemorySize()
+	}
+	return err
+}
+
 func (s *openSegment) holdsEntry(entry *collection.Segment) bool {
 	return s.entry.Object == entry.Object && s.entry.Position == entry.Position && s.entry.Checksum == entry.Checksum
 }

@@ -20,11 +20,13 @@ type segmentChain struct {
 	fitsMemtable bool
 	// isReadWhole is set if no indexed segment is large. Their rows fit a memtable if few of them are live.
 	isReadWhole bool
+	// rowCount is that of the indexed segments.
+	rowCount int
 }
 
 // selectChain returns the segments that overlap config.Hashes, after checking the invariant of a manifest.
 func selectChain(segments []collection.Segment, config *Config) (segmentChain, error) {
-	chain, hashes, rowCount := segmentChain{isReadWhole: true}, config.Hashes, 0
+	chain, hashes := segmentChain{isReadWhole: true}, config.Hashes
 	for _, entry := range segments {
 		switch {
 		case !entry.Hashes.OverlapsRange(hashes):
@@ -35,7 +37,7 @@ func selectChain(segments []collection.Segment, config *Config) (segmentChain, e
 			chain.deltas = append(chain.deltas, entry)
 		case entry.Offsets.Start == chain.endOffset && entry.Kind == collection.SegmentIndexed && len(chain.deltas) == 0:
 			chain.indexed, chain.indexedOffset = append(chain.indexed, entry), entry.Offsets.End
-			rowCount += int(entry.RowCount)
+			chain.rowCount += int(entry.RowCount)
 			chain.isReadWhole = chain.isReadWhole && config.isReadWhole(&entry)
 		default:
 			return segmentChain{}, errcode.Errorf(errcode.Corruption, "segment kind=%d offsets=%v cannot follow end_offset=%d with delta_count=%d",
@@ -43,7 +45,7 @@ func selectChain(segments []collection.Segment, config *Config) (segmentChain, e
 		}
 		chain.endOffset = entry.Offsets.End
 	}
-	chain.fitsMemtable = chain.isReadWhole && rowCount < index.MinIndexedRowCount && !config.KeepsDeletions
+	chain.fitsMemtable = chain.isReadWhole && chain.rowCount < index.MinIndexedRowCount && !config.KeepsDeletions
 	return chain, nil
 }
 

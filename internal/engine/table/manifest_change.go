@@ -44,7 +44,7 @@ func (c *manifestChange) prepareChange(ctx context.Context, shouldPrefetch bool)
 			err = s.Prefetch(ctx)
 		}
 		if err == nil && !isCopied && !c.config.IsLookupOnly && s.GetRowCount() > 0 {
-			s.vectors, s.vectorMemoryBytes, err = s.OpenVectors(ctx)
+			err = s.prepareSearch(ctx, c.chain.rowCount >= minLargeTableRowCount)
 		}
 		for _, earlier := range c.base.getSegmentParts() {
 			if err == nil && s.file != nil {

@@ -69,9 +69,10 @@ func (t *Table) publishReopenedVersion(ctx context.Context, next *version) error
 	for _, p := range next.getSegmentParts() {
 		load.indexed = append(load.indexed, p.segment.entry)
 	}
+	isLargeTable := next.hasLargeSegments()
 	if err := load.loadSegments(ctx, &t.config, func(ctx context.Context, s *openSegment) (err error) {
 		if s.GetRowCount() > 0 {
-			s.vectors, s.vectorMemoryBytes, err = s.OpenVectors(ctx)
+			err = s.prepareSearch(ctx, isLargeTable)
 		}
 		return err
 	}); err != nil {

@@ -106,7 +106,23 @@ func (v *version) createVectorSet(space collection.Space) *index.Set {
 	if v.isCompaction {
 		return nil
 	}
-	return index.NewSet(space, v.dimension)
+	vectors := index.NewSet(space, v.dimension)
+	if v.hasLargeSegments() {
+		vectors.AllowApproximation()
+	}
+	return vectors
+}
+
+// minLargeTableRowCount is the size of a table's segments from which its small parts get 1-bit codes too. A partition has
+// up to six small segments and a memtable, and a node has many partitions.
+const minLargeTableRowCount = 1 << 16
+
+func (v *version) hasLargeSegments() bool {
+	rowCount := 0
+	for _, p := range v.getSegmentParts() {
+		rowCount += p.rowCount
+	}
+	return rowCount >= minLargeTableRowCount
 }
 
 func (v *version) appendRow(
