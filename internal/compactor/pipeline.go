@@ -177,7 +177,7 @@ func (r *jobRun) reserveFlushMemory(ctx context.Context) error {
 	input, logBytes := &r.job.Inputs[0], r.job.GetLogBytes()
 	vectorBytes := min(logBytes, 4*int64(input.Dimension)*int64(input.Offsets.End-input.Offsets.Start))
 	indexBytes := r.estimateOutputVectorBytes() / vectorBytesPerIndexByte
-	sizeBytes := min(vectorBytes+valueExpansionFactor*(logBytes-vectorBytes)+indexBytes, r.config.FlushMemoryBytes)
+	sizeBytes := min(vectorBytes+valueExpansionFactor*(logBytes-vectorBytes)+indexBytes+r.estimateUncachedBytes(), r.config.FlushMemoryBytes)
 	if err := r.flushMemory.Acquire(ctx, sizeBytes); err != nil {
 		return err
 	}

@@ -138,3 +138,25 @@ func TestFlushReservesTheIndexOfInheritedVectors(t *testing.T) {
 		t.Errorf("reserved_bytes=%d error=%v, expected about %d", run.reservedBytes, err, indexBytes)
 	}
 }
+
+func TestFlushBeyondTheDiskCacheReservesItsBuffers(t *testing.T) {
+	const dimension, recordCount, cacheBytes, budgetBytes = 384, 6000, 1 << 30, 1 << 30
+	const indexBytes = 4 * dimension * recordCount / vectorBytesPerIndexByte
+	for _, test := range []struct {
+		segmentBytes  uint64
+		partitionBits uint8
+		expectedBytes int64
+	}{{cacheBytes, 0, indexBytes}, {cacheBytes + 1, 0, indexBytes + uncachedBuildBytes}, {cacheBytes + 1, 3, indexBytes + 2*uncachedBuildBytes}} {
+		var input shardclient.Input
+		input.Dimension, input.Offsets = dimension, collection.OffsetRange{Start: 100, End: 100 + recordCount}
+		input.Manifest.CompactedOffset, input.Manifest.PartitionBits = 100, test.partitionBits
+		input.Manifest.Segments = []collection.Segment{{Kind: collection.SegmentIndexed, Offsets: collection.OffsetRange{End: 100}, Length: test.segmentBytes}}
+		run := jobRun{
+			Compactor: &Compactor{config: Config{FlushMemoryBytes: budgetBytes}, flushMemory: semaphore.NewWeighted(budgetBytes), mergeSpaceBytes: cacheBytes},
+			job:       &shardclient.Job{Inputs: []shardclient.Input{input}},
+		}
+		if err := run.reserveFlushMemory(t.Context()); err != nil || run.reservedBytes != test.expectedBytes {
+			t.Errorf("%+v: reserved_bytes=%d error=%v", test, run.reservedBytes, err)
+		}
+	}
+}

@@ -22,9 +22,25 @@ const (
 	maxUncachedBuildCount = 2
 	// streamingUploadCount parts are uploaded at once by a job that streams its inputs, whose downloads take longer anyway.
 	streamingUploadCount = 2
+	// uncachedBuildBytes is the memory of one such build beside its index: the uploads, the windows and downloads of its
+	// reader, the sample of the index, and its share of the cache's overflow (journal/bugs/e16-uncached-inherited-values.md).
+	uncachedBuildBytes = 200 << 20
 	// uncachedBlockBytes is the unit of a segment's checksums, so that one row costs no more memory than needed.
 	uncachedBlockBytes = 16 << 10
 )
+
+// estimateUncachedBytes returns the memory that a drain needs if it inherits values of segments that exceed the disk cache.
+func (r *jobRun) estimateUncachedBytes() int64 {
+	manifest := &r.job.Inputs[0].Manifest
+	var segmentBytes int64
+	for _, entry := range manifest.Segments {
+		segmentBytes += int64(entry.Length)
+	}
+	if segmentBytes <= r.mergeSpaceBytes || r.estimateOutputVectorBytes() <= r.job.GetLogBytes() {
+		return 0
+	}
+	return uncachedBuildBytes * min(1<<manifest.PartitionBits, int64(maxUncachedBuildCount))
+}
 
 // beginStreaming reduces the buffers and the garbage of a job whose inputs exceed the disk cache, until end is called.
 func (r *jobRun) beginStreaming() (end func()) {
