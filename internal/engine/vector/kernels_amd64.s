@@ -9084,17 +9084,7 @@ store:
 	MOVL   R9, 4(R8)
 	LEAQ   -1(DI), R9
 	ANDQ   R9, DI
-	TZCNTQ DI, R9
-	ADDQ   BX, R9
-	MOVL   R9, 8(R8)
-	LEAQ   -1(DI), R9
-	ANDQ   R9, DI
-	TZCNTQ DI, R9
-	ADDQ   BX, R9
-	MOVL   R9, 12(R8)
-	LEAQ   -1(DI), R9
-	ANDQ   R9, DI
-	LEAQ   16(R8), R8
+	LEAQ   8(R8), R8
 	JNZ    store
 	ADDQ   $0x00000040, BX
 	ADDQ   $0x00000008, CX

@@ -418,7 +418,7 @@ func generatePositionList() {
 }
 
 // generateScalarPositionList is generatePositionList for AVX2. The compiler's BSF is slow on AMD CPUs. Most words have
-// under 4 bits, so it writes 4 positions in any case, which saves a mispredicted branch.
+// at most 2 bits, so it writes 2 positions in any case, which saves a mispredicted branch.
 func generateScalarPositionList() {
 	declareFunction("listPositionsAVX2", "func(positions *uint32, masks *uint64, wordCount int) (positionCount int)")
 	positions, masks, count, base := loadParameter("positions"), loadParameter("masks"), GP64(), GP64()
@@ -431,7 +431,7 @@ func generateScalarPositionList() {
 		POPCNTQ(mask, bitCount)
 		ADDQ(bitCount, count)
 		Label("store")
-		for index := range 4 {
+		for index := range 2 {
 			position, decremented := GP64(), GP64()
 			TZCNTQ(mask, position)
 			ADDQ(base, position)
@@ -439,7 +439,7 @@ func generateScalarPositionList() {
 			LEAQ(formAddress(mask, -1), decremented)
 			ANDQ(decremented, mask)
 		}
-		LEAQ(formAddress(output, 16), output)
+		LEAQ(formAddress(output, 8), output)
 		JNZ(LabelRef("store"))
 		advancePointers(blockRowCount, base)
 		advancePointers(8, masks)
