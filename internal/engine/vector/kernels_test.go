@@ -141,7 +141,7 @@ func BenchmarkKernels(b *testing.B) {
 	runWithInstructionSets(func(name string) {
 		var scans []SignScan
 		for range MaxScanCount {
-			scans = append(scans, SignScan{Tables: new(SignTables), Masks: slices.Clone(masks), Limit: 1})
+			scans = append(scans, SignScan{Tables: new(SignTables), Masks: slices.Clone(masks), Sums: make([]uint16, rowCount), Limit: 1})
 			scans[len(scans)-1].Tables.Build(values)
 		}
 		measure := func(kernel string, rowCount int, function func()) {
