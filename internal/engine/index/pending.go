@@ -1,8 +1,10 @@
 package index
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/nerola/logvec/internal/engine/vector"
 )
@@ -51,18 +53,15 @@ type bufferedRow struct {
 }
 
 func (s *scanScratch) flushBufferedRows() {
+	slices.SortFunc(s.bufferedRows, func(left, right bufferedRow) int {
+		return cmp.Compare(uintptr(unsafe.Pointer(left.scan)), uintptr(unsafe.Pointer(right.scan)))
+	})
 	for rows := s.bufferedRows; len(rows) > 0; {
-		c, otherRows := rows[0].scan, rows[:0]
-		s.bounded = s.bounded[:0]
-		for _, row := range rows {
-			if row.scan == c {
-				s.bounded = append(s.bounded, row.boundedRow)
-			} else {
-				otherRows = append(otherRows, row)
-			}
+		c := rows[0].scan
+		for s.bounded = s.bounded[:0]; len(rows) > 0 && rows[0].scan == c; rows = rows[1:] {
+			s.bounded = append(s.bounded, rows[0].boundedRow)
 		}
 		c.search.pending.addRows(c.partIndex, s.bounded)
-		rows = otherRows
 	}
 	clear(s.bufferedRows)
 	s.bufferedRows, s.buffersRows = s.bufferedRows[:0], false
