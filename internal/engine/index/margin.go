@@ -19,7 +19,7 @@ var (
 	// save three quarters of the disk reads, for 0.0005 of recall (journal/decisions/disk-tier.md).
 	distinctMargins = scanMargins{3, 2.5, 1.5 / 2.5}
 	// largeDistinctMargins replace those in a large search. They halve both the second bits and the records that it reads,
-	// for 0.005 of recall (journal/decisions/scan-kernels.md).
+	// for 0.01 of recall (journal/decisions/scan-kernels.md).
 	largeDistinctMargins = scanMargins{2, 2, 1.5 / 2}
 )
 
