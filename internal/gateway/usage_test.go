@@ -127,3 +127,16 @@ func TestUsageStartsWithItsClusterVersion(t *testing.T) {
 		t.Errorf("records=%+v, expected only the read", records)
 	}
 }
+
+func TestQueryOfSeveralCollectionsIsOneRead(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		owner := s.createTenant("acme")
+		id := s.requireResponse(owner.key, "POST", owner.databasePath+"/collections", `{"name":"team"}`, 200).getField(t, "id")
+		s.requireResponse(owner.key, "POST", owner.databasePath+"/collections/"+id+"/add", `{"ids":["a","b"],"embeddings":[[1],[2]]}`, 201)
+		_, firstID, _ := strings.Cut(owner.collectionPath, "/collections/")
+		s.requireResponse(owner.key, "POST", owner.databasePath+"/query", fmt.Sprintf(`{"collections":[%q,%q],"query_embeddings":[[1]]}`, firstID, id), 200)
+		if counts := s.listUsage("")[0].Counts; counts.ReadCount != 1 || counts.ScannedRowCount != 3 {
+			t.Errorf("counts=%+v, expected one read of 3 rows", counts)
+		}
+	})
+}
