@@ -15,17 +15,18 @@ const (
 	minPacedMemberCount = 2
 )
 
-// selectCycle returns the time within which shared full scans of cost rows are due. Each cycle reads all codes from memory, at
-// about 4 ms of CPU per million rows, so these keep a busy pass below two cores up to 12 million rows.
-func selectCycle(cost int) time.Duration {
+// selectCycle returns the time within which shared full scans of cost rows are due, beside other passes over otherCost rows.
+// Each cycle reads all codes from memory, at about 4 ms of CPU per million rows, so these keep a node's busy passes below two
+// cores up to 12 million rows.
+func selectCycle(cost, otherCost int) time.Duration {
 	switch {
 	case cost < 3<<17:
 		return minCycle
 	case cost < 3<<18:
 		return 2 * minCycle
-	case cost < 4<<20:
+	case cost+otherCost < 3<<20:
 		return 12 * time.Millisecond
-	case cost < 8<<20:
+	case cost+otherCost < 8<<20:
 		return 16 * time.Millisecond
 	}
 	return 24 * time.Millisecond
@@ -42,6 +43,8 @@ type passQueue struct {
 	tenantQueue
 	sharedPasses                        map[*quantizer]*pass
 	unsharedPassCount, eagerSearchCount int
+	// sharedCost sums the costs of sharedPasses.
+	sharedCost int
 }
 
 // searchSchedule is the part of a search that belongs to the passQueue.
@@ -70,6 +73,8 @@ type pass struct {
 	owner    *tenantPasses
 	members  []*codeScan
 	nextUnit int
+	// cost is that of the first member of a shared pass.
+	cost int
 	// dueTime is the earliest of the members.
 	dueTime   time.Duration
 	heapIndex int
@@ -119,12 +124,13 @@ func (u *workUnit) runScans(scratch *scanScratch) (err error) {
 
 // addSearch schedules at least one scan of state. The shared ones are full scans.
 func (q *passQueue) addSearch(state *search, shared, unshared []*codeScan, now time.Duration) {
-	memberCount, cycle := 0, selectCycle(sumCosts(shared))
+	memberCount, otherCost := 0, q.sharedCost
 	for _, scan := range shared {
 		if current := q.sharedPasses[scan.quantizer]; current != nil {
-			memberCount = max(memberCount, len(current.members))
+			memberCount, otherCost = max(memberCount, len(current.members)), otherCost-current.cost
 		}
 	}
+	cycle := selectCycle(sumCosts(shared), max(0, otherCost))
 	if memberCount == 0 {
 		cycle /= 2
 	}
@@ -136,6 +142,7 @@ func (q *passQueue) addSearch(state *search, shared, unshared []*codeScan, now t
 		current := q.sharedPasses[scan.quantizer]
 		if current == nil {
 			current = q.addPass(state, scan.quantizer)
+			current.cost, q.sharedCost = scan.cost, q.sharedCost+scan.cost
 		}
 		// The due times of a part are the same for every search, and those of different parts interleave evenly.
 		interval := cycle / time.Duration(scan.getUnitCount())
@@ -188,6 +195,7 @@ func (q *passQueue) updatePass(current *pass) {
 	}
 	if heap.Remove(&current.owner.passes, current.heapIndex); current.key != nil {
 		delete(q.sharedPasses, current.key)
+		q.sharedCost -= current.cost
 	} else {
 		q.unsharedPassCount--
 	}

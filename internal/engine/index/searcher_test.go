@@ -207,3 +207,26 @@ func TestWaitForTheWorkersEndsAsOverloadedBeforeTheDeadline(t *testing.T) {
 		}
 	})
 }
+
+func TestCycleOfALargeSearchFollowsAllRunningPasses(t *testing.T) {
+	queue, keys := passQueue{sharedPasses: map[*quantizer]*pass{}}, make([]quantizer, 3)
+	var states []*search
+	expectCycle := func(partIndex, rowCount int, expected time.Duration) {
+		t.Helper()
+		state := new(search)
+		scan := &codeScan{scanTarget: scanTarget{search: state, quantizer: &keys[partIndex], cost: rowCount, filter: rowFilter{rowCount: rowCount}}}
+		state.scans, states = []*codeScan{scan}, append(states, state)
+		queue.addSearch(state, state.scans, nil, 0)
+		if cycle := (scan.unitInterval * time.Duration(scan.getUnitCount())).Round(time.Microsecond); cycle != expected {
+			t.Errorf("search %d of row_count=%d: cycle=%v, expected %v", len(states), rowCount, cycle, expected)
+		}
+	}
+	// The first search of each part has half of the cycle.
+	expectCycle(0, 2<<20, 6*time.Millisecond)
+	expectCycle(0, 2<<20, 12*time.Millisecond)
+	expectCycle(1, 7<<20, 12*time.Millisecond)
+	expectCycle(0, 2<<20, 24*time.Millisecond)
+	expectCycle(2, 1<<18, minCycle/2)
+	queue.withdrawSearch(states[2])
+	expectCycle(0, 2<<20, 12*time.Millisecond)
+}
