@@ -34,6 +34,27 @@ Passes over 1.5 to 8 million rows are now due after 12 or 16 ms instead of 24. T
 
 At 300/s the sign kernel then had 62% of the CPU time, the second bits 14%, and int8 scans of small segments and memtables 6%.
 
+## Second round
+
+20 million uniform rows through HTTP, on 16 vCPUs of a Zen 3 VM (AVX2). A profile at 300 queries/s had 62% in the sign kernel, 13% in the second bits and their positions, and 1% to 8% in int8 scans.
+
+**Roofline.** The kernel took 1.25 ms of a vCPU per million rows. At four vector operations per cycle and two threads per core, its 564 operations per block need about as long. 384 of them are the lookups and their additions.
+400 queries/s therefore need 10 of the 16 vCPUs for this kernel, and 7 for one with no other instruction.
+
+| Change | Its own effect |
+|---|---|
+| Margins of 2 deviations for both bits, instead of 2.5, for a million distinct rows or more | `BenchmarkOpenLoop`, 5 million rows at 600/s, two runs each on a busy Zen 5 VM: with AVX-512 from 5.2 and 5.3 ms to 4.2 and 4.1; with AVX2 from 9.2 and 7.7 to 8.1 and 7.4. Recall fell from 0.999 to 0.990 |
+| Six queries per kernel call instead of four | In the same series 4.4 and 4.3 ms with AVX-512, **slightly worse**, and 7.5 and 7.7 with AVX2: no gain where memory is the limit |
+| 1-bit codes for the small segments and the memtables of a large table | The int8 scan grew with each flush, to 8% of the profile before a merge. It is now below 0.6% |
+| Two unconditional positions per mask word instead of four | From 2.3% of the profile to 1.7%, together with the first row |
+| A work unit groups its pending rows by sorting | The grouping was quadratic in the queries of a pass: 2% to 5% of an overloaded node. The sort was not timed alone |
+| The cycle follows all passes of a node | Not timed. On separate machines, a node with 2.5 and 1.6 million rows of two collections had spent 4.2 ms per million rows, and one with 4.7 million of one collection 2.3 |
+
+**A wrong step.** The narrower margin first narrowed the upper bounds too, to 1.2 deviations. Over 1% of the searches then repeated their scan, and the p99 rose from 19 to 34 ms.
+
+**Not built**, by operation count. Fewer sign bits, or bit planes for a query's largest components, save less in the kernel than they add in second bits, at 19 ns per row that passes.
+A 16-bit test of the rows would save 4% of the kernel.
+
 ## Page faults
 
 Goroutine dumps of the pool had up to four queries of one node in the page fault with which a reader detects a paged-out file. A fault keeps its processor. For 10 s after a disk read, readers of that file
