@@ -43,6 +43,9 @@ Its random part also copies disks within operations, and returns each shard to a
 
 The two rarest data losses appeared in 2 of 15,000 rollbacks. After all fixes, 100,000 passed (`-lifecycle-seeds 10000`). Collection IDs are random, so a seed repeats only the operations.
 
+An independent model test on real processes then found the opposite error. The permanent deletion of a live tenant also set `AssumesCopy`, so one that was acknowledged between
+`accept-loss` and the scan returned the tenant's bin as a deleted tenant (2 of 7 runs). Only the purge of a recycled tenant sets it now.
+
 ## Cost
 
 Each undeleted collection has a map entry and a checkpoint key in its data shard. The first reconciliation of a history reads every collection once. While a shard is down after an accepted loss,

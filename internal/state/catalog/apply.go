@@ -213,7 +213,7 @@ func (m *machine) deleteTenant(arguments *request, result *reply, command *state
 		if purged == nil {
 			break
 		}
-		m.purgeBinEntry(purged).AssumesCopy = true
+		m.purgeBinEntry(purged).AssumesCopy = arguments.AssumesCopy
 	}
 	if state.blockingIntents.Len() == 0 {
 		delete(m.tenants, incarnation)

@@ -113,13 +113,15 @@ func NewTenantService(recycleAge time.Duration) statemachine.Service {
 	return tenant.NewService(operations, recycleAge)
 }
 
-// deleteTenantDatabases deletes or recycles maxDeletedDatabases per call.
-func deleteTenantDatabases(ctx context.Context, log statemachine.Client, owner *tenant.Tenant) error {
-	kind := commandDeleteTenant
+// deleteTenantDatabases deletes or recycles maxDeletedDatabases per call. assumesCopy is intent.AssumesCopy, which
+// only the purge of a recycled tenant needs: a live one has not been restored.
+func deleteTenantDatabases(ctx context.Context, log statemachine.Client, owner *tenant.Tenant, assumesCopy bool) error {
+	kind, arguments := commandDeleteTenant, newRequest(owner, "")
 	if owner.IsRecycled {
 		kind = commandRecycleTenant
 	}
-	result, err := newIntentClient(log).proposeCommand(ctx, kind, newRequest(owner, ""))
+	arguments.AssumesCopy = assumesCopy
+	result, err := newIntentClient(log).proposeCommand(ctx, kind, arguments)
 	if err == nil && len(result.Intents) > 0 {
 		return tenant.ErrDataRemains
 	}
@@ -131,12 +133,12 @@ func purgeTenantData(ctx context.Context, log statemachine.Client, job *tenant.B
 	if err := newIntentClient(log).admitBinJob(ctx, job); err != nil {
 		return err
 	}
-	return deleteTenantDatabases(ctx, log, job.Tenant)
+	return deleteTenantDatabases(ctx, log, job.Tenant, true)
 }
 
 // deleteTenantData is deleteTenantDatabases that finally releases the locks.
 func deleteTenantData(ctx context.Context, log statemachine.Client, owner *tenant.Tenant) error {
-	if err := deleteTenantDatabases(ctx, log, owner); err != nil {
+	if err := deleteTenantDatabases(ctx, log, owner, false); err != nil {
 		return err
 	}
 	lock := owner.CreateLock(0)

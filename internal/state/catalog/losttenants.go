@@ -121,7 +121,7 @@ func (r *reconciliation) reconcileTenantBin(ctx context.Context, recycled []*ten
 func (c *Client) recycleTenantDatabases(ctx context.Context, owner *tenant.Tenant) error {
 	err := tenant.ErrDataRemains
 	for errors.Is(err, tenant.ErrDataRemains) {
-		err = deleteTenantDatabases(ctx, c.log, &tenant.Tenant{Name: owner.Name, Incarnation: owner.Incarnation, IsRecycled: true})
+		err = deleteTenantDatabases(ctx, c.log, &tenant.Tenant{Name: owner.Name, Incarnation: owner.Incarnation, IsRecycled: true}, false)
 	}
 	return err
 }

@@ -110,6 +110,8 @@ type request struct {
 	Incarnations []uint64 `cbor:"41,keyasint,omitempty"`
 	// Salvage belongs to the commands of the reconciliation.
 	Salvage salvageRequest `cbor:"42,keyasint,omitzero"`
+	// AssumesCopy belongs to commandDeleteTenant, and is that of the intents that purge the tenant's bin.
+	AssumesCopy bool `cbor:"43,keyasint,omitempty"`
 	// LockedID is the collection or database that a deletion has locked with Epoch, or zero if it found none.
 	LockedID [16]byte         `cbor:"14,keyasint,omitzero"`
 	Epoch    deletelock.Epoch `cbor:"15,keyasint,omitempty"`

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
@@ -502,6 +503,33 @@ func TestLostUndeleteOrPurgeLeavesNoEmptyBinEntry(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The data shards delay this deletion until the reconciliation has read them, so its bin is unlisted meanwhile.
+func TestTenantThatIsDeletedPermanentlyBeforeTheReconciliationStaysDeleted(t *testing.T) {
+	for _, level := range lifecycleLevels[1:] {
+		synctest.Test(t, func(t *testing.T) {
+			c := startLifecycleCluster(t, nil)
+			c.requireNoError(c.addTenant("acme"))
+			c.executeOperation(c.selectOperations(level, "delete")[0])
+			disks := c.cluster.CopyDisks()
+			c.stopCluster()
+
+			c = startLifecycleCluster(t, disks)
+			defer c.stopCluster()
+			owner, err := c.tenants.ReadTenant(t.Context(), "acme")
+			c.requireNoError(err)
+			var deletion errgroup.Group
+			deletion.Go(func() error { return c.DeleteTenant(t.Context(), c.tenants, owner) })
+			time.Sleep(settleDelay)
+			c.requireNoError(Reconcile(t.Context(), c.cluster, lifecycleShardCount))
+			c.requireNoError(deletion.Wait())
+			time.Sleep(settleDelay)
+			if remaining := c.scanDataShards(); len(remaining) > 0 {
+				t.Errorf("collection_count=%d of a deleted %s remains after the permanent deletion of its tenant", len(remaining), level)
+			}
+		})
 	}
 }
 
