@@ -10,7 +10,10 @@ import (
 
 // scratch holds the temporary memory of one call. Its slices are empty when it is acquired.
 type scratch struct {
-	foldMeter    overload.Meter
+	foldMeter       overload.Meter
+	selectionSearch selectionSearch
+	// findNearest is nil, or the method of selectionSearch.
+	findNearest  findNearestFunc
 	words        bumpAllocator[uint64]
 	rows         bumpAllocator[uint32]
 	selections   []rowSet
@@ -69,7 +72,7 @@ func (s *scratch) releaseScratch() {
 		s.metadata = nil
 	}
 	s.allowsSuperset, s.defersDeadRows, s.deferredSearchParts = false, false, nil
-	s.foldMeter.Context = nil
+	s.foldMeter.Context, s.selectionSearch = nil, selectionSearch{}
 	scratchPool.Put(s)
 }
 

@@ -64,21 +64,36 @@ func (v *version) searchSelection(ctx context.Context, config *Config, request *
 	if len(partIndexes) == 0 {
 		return make([]Rows, len(request.Vectors)), nil
 	}
-	return v.searchLists(ctx, config, s, request, partIndexes, func(ctx context.Context, s *scratch, vector []float32) (_ []index.Result, err error) {
-		query := index.Query{
-			Space: config.Space, Vector: vector, Count: request.ResultCount, Exact: request.IsExact,
-			Prefetch: v.makeVectorPrefetch(s, partIndexes), MergeHints: request.MergeHints,
-		}
-		if s.results, err = config.Searcher.Search(ctx, query, s.searchParts, s.results[:0]); err != nil || !allowsSuperset {
-			return s.results, err
-		}
-		s.setLocations(partIndexes, s.results)
-		matchCount := 0
-		if err := v.matchLocations(ctx, s, request.Filter, s.locations, func(int) { matchCount++ }); err != nil || matchCount < len(s.locations) {
-			return nil, cmp.Or(err, errNeedsExactSelection)
-		}
-		return s.results, nil
-	})
+	if s.selectionSearch = (selectionSearch{v, config, request, partIndexes, allowsSuperset}); s.findNearest == nil {
+		s.findNearest = s.selectionSearch.findNearest
+	}
+	return v.searchLists(ctx, config, s, request, partIndexes, s.findNearest)
+}
+
+// selectionSearch is the state of searchSelection. It is part of a scratch, so that a search allocates no closure.
+type selectionSearch struct {
+	version        *version
+	config         *Config
+	request        *SearchRequest
+	partIndexes    []uint32
+	allowsSuperset bool
+}
+
+// findNearest is a findNearestFunc.
+func (q *selectionSearch) findNearest(ctx context.Context, s *scratch, vector []float32) (_ []index.Result, err error) {
+	query := index.Query{
+		Space: q.config.Space, Vector: vector, Count: q.request.ResultCount, Exact: q.request.IsExact,
+		Prefetch: q.version.makeVectorPrefetch(s, q.partIndexes), MergeHints: q.request.MergeHints,
+	}
+	if s.results, err = q.config.Searcher.Search(ctx, query, s.searchParts, s.results[:0]); err != nil || !q.allowsSuperset {
+		return s.results, err
+	}
+	s.setLocations(q.partIndexes, s.results)
+	matchCount := 0
+	if err := q.version.matchLocations(ctx, s, q.request.Filter, s.locations, func(int) { matchCount++ }); err != nil || matchCount < len(s.locations) {
+		return nil, cmp.Or(err, errNeedsExactSelection)
+	}
+	return s.results, nil
 }
 
 // makeVectorPrefetch returns the index.Query.Prefetch that reads the vectors of all segments in one round.

@@ -281,8 +281,7 @@ func (a *Admitter) admitAppend(
 		a.reservations.recordAdmission(&decoded, condition, command.Time)
 	}
 	a.storeWriterLocked(id, writer)
-	release := func() { a.releaseAppend(id, tenant, size) }
-	return statemachine.Admission{Delay: delay, Release: release}, nil
+	return statemachine.Admission{Delay: delay, Release: a.createRelease(id, tenant, size)}, nil
 }
 
 // getPacingDelay is a proportional controller: a writer settles at the share where it matches the drain rate.
@@ -360,6 +359,34 @@ func (a *Admitter) storeWriterLocked(id collection.ID, writer writerState) {
 	} else {
 		delete(a.writers, id)
 	}
+}
+
+// admittedAppend holds the arguments of releaseAppend. It is pooled together with its closure.
+type admittedAppend struct {
+	admitter *Admitter
+	id       collection.ID
+	tenant   *registry.Tenant
+	size     collection.LogSize
+	release  func()
+}
+
+var admittedAppends sync.Pool
+
+func (a *admittedAppend) releaseAndRecycle() {
+	a.admitter.releaseAppend(a.id, a.tenant, a.size)
+	a.admitter, a.tenant = nil, nil
+	admittedAppends.Put(a)
+}
+
+// createRelease returns a function that calls releaseAppend. It must be called at most once.
+func (a *Admitter) createRelease(id collection.ID, tenant *registry.Tenant, size collection.LogSize) func() {
+	admitted, isPooled := admittedAppends.Get().(*admittedAppend)
+	if !isPooled {
+		admitted = &admittedAppend{}
+		admitted.release = admitted.releaseAndRecycle
+	}
+	admitted.admitter, admitted.id, admitted.tenant, admitted.size = a, id, tenant, size
+	return admitted.release
 }
 
 func (a *Admitter) releaseAppend(id collection.ID, tenant *registry.Tenant, size collection.LogSize) {
