@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -32,39 +33,70 @@ var errTruncatedDump = errors.New(`the dump ends before the line \. of its COPY`
 // columnTypes maps a table's column names to their SQL types.
 type columnTypes map[string]string
 
+// dumpTable is a table of a dump.
+type dumpTable struct {
+	types columnTypes
+	// isPartitioned is set if the table has one COPY per partition, or none.
+	isPartitioned bool
+}
+
 // OpenPostgresDump reads one table from the plain format of pg_dump. size is -1 if unknown.
 func OpenPostgresDump(input io.Reader, size int64, options *ImportOptions) (*Source, error) {
-	lines, tables := newLineReader(input, size), map[string]columnTypes{}
+	lines := newLineReader(input, size)
 	if prefix, _ := lines.text.Peek(len("PGDMP")); string(prefix) == "PGDMP" {
 		return nil, errors.New("the dump has the custom format; use pg_restore -f - FILE | logvec import - --format pgdump")
 	}
-	var openTable columnTypes
-	for isSkipping := false; ; {
-		line, err := lines.appendLine(nil)
-		if errors.Is(err, io.EOF) {
-			return nil, errors.New("the dump has no COPY for the table; create it without --inserts and --schema-only")
-		} else if err != nil {
-			return nil, err
-		}
-		if isSkipping {
-			isSkipping = string(line) != endOfCopy
-		} else if match := createTableLine.FindSubmatch(line); match != nil {
-			openTable = columnTypes{}
-			tables[string(match[1])] = openTable
-		} else if match := columnLine.FindSubmatch(line); match != nil && openTable != nil {
-			openTable[unquoteIdentifier(string(match[1]))] = string(match[2])
-		} else if bytes.HasPrefix(line, []byte(")")) {
-			openTable = nil
-		} else if match := copyLine.FindSubmatch(line); match != nil {
-			// Every CREATE TABLE precedes the first COPY.
-			name, err := selectTable(tables, options)
-			if err != nil {
-				return nil, err
-			} else if isSkipping = string(match[1]) != name; !isSkipping {
-				return openTextColumns(lines, tables[name].createColumns(string(match[2])), options, lines.readCopyCells)
-			}
+	tables, header, err := lines.readDumpSchema()
+	if err != nil {
+		return nil, explainMissingCopy(err, false)
+	}
+	name, err := selectTable(tables, options)
+	if err != nil {
+		return nil, err
+	}
+	reader := copyReader{lineReader: lines, tableName: name, isPartitioned: tables[name].isPartitioned, columnList: string(header[2])}
+	if string(header[1]) != name {
+		if reader.columnList, err = reader.findCopy(true); err != nil {
+			return nil, explainMissingCopy(err, reader.isPartitioned)
 		}
 	}
+	return openTextColumns(lines, tables[name].types.createColumns(reader.columnList), options, reader.readCopyCells)
+}
+
+// explainMissingCopy replaces io.EOF.
+func explainMissingCopy(err error, isPartitioned bool) error {
+	switch {
+	case !errors.Is(err, io.EOF):
+		return err
+	case isPartitioned:
+		return errors.New("the table is partitioned; create the dump with its partitions and --load-via-partition-root")
+	}
+	return errors.New("the dump has no COPY for the table; create it without --inserts and --schema-only")
+}
+
+// readDumpSchema reads through the first COPY line, which follows every CREATE TABLE. header is its match of copyLine.
+func (r *lineReader) readDumpSchema() (tables map[string]*dumpTable, header [][]byte, _ error) {
+	tables = map[string]*dumpTable{}
+	var lastTable *dumpTable
+	for isInColumnList := false; header == nil; {
+		line, err := r.appendLine(nil)
+		if err != nil {
+			return nil, nil, err
+		}
+		if match := createTableLine.FindSubmatch(line); match != nil {
+			lastTable, isInColumnList = &dumpTable{types: columnTypes{}}, true
+			tables[string(match[1])] = lastTable
+		} else if match := columnLine.FindSubmatch(line); match != nil && isInColumnList {
+			lastTable.types[unquoteIdentifier(string(match[1]))] = string(match[2])
+		} else if bytes.HasPrefix(line, []byte(")")) {
+			isInColumnList = false
+		} else if bytes.HasPrefix(line, []byte("PARTITION BY ")) && lastTable != nil {
+			lastTable.isPartitioned = true
+		} else {
+			header = copyLine.FindSubmatch(line)
+		}
+	}
+	return tables, header, nil
 }
 
 func unquoteIdentifier(name string) string {
@@ -75,11 +107,11 @@ func unquoteIdentifier(name string) string {
 }
 
 // selectTable returns options.Table, or else the only table with the column of the embeddings.
-func selectTable(tables map[string]columnTypes, options *ImportOptions) (string, error) {
+func selectTable(tables map[string]*dumpTable, options *ImportOptions) (string, error) {
 	allNames := slices.Sorted(maps.Keys(tables))
 	names := slices.DeleteFunc(slices.Clone(allNames), func(name string) bool {
 		if options.Table == "" {
-			return tables[name][options.Fields[1]] == "" && len(tables) > 1
+			return tables[name].types[options.Fields[1]] == "" && len(tables) > 1
 		}
 		_, unqualified, _ := strings.Cut(name, ".")
 		return options.Table != name && options.Table != unquoteIdentifier(unqualified)
@@ -146,19 +178,58 @@ func createArrayEncoder(encodeElement cellEncoder) cellEncoder {
 	}
 }
 
+// copyReader reads the rows of one table. columnList is that of its first COPY.
+type copyReader struct {
+	*lineReader
+	tableName, columnList string
+	isPartitioned         bool
+}
+
+// findCopy reads through the table's next COPY line, or returns io.EOF. isInCopy is set within the rows of another table.
+func (r *copyReader) findCopy(isInCopy bool) (columnList string, _ error) {
+	for {
+		line, err := r.appendLine(nil)
+		if err != nil {
+			return "", err
+		}
+		if isInCopy {
+			isInCopy = string(line) != endOfCopy
+		} else if match := copyLine.FindSubmatch(line); match != nil {
+			if isInCopy = string(match[1]) != r.tableName; !isInCopy {
+				return string(match[2]), nil
+			}
+		}
+	}
+}
+
+// openNextPartition follows the end of a COPY, and returns io.EOF after the table's last.
+func (r *copyReader) openNextPartition() error {
+	if !r.isPartitioned {
+		// Reading the rest checks the checksum of a compressed file, and lets the writer of a pipe end normally.
+		_, err := io.Copy(io.Discard, r.text)
+		return cmp.Or(err, io.EOF)
+	}
+	columnList, err := r.findCopy(false)
+	if err == nil && columnList != r.columnList {
+		return fmt.Errorf("a partition has the columns %.200q, expected %.200q; import each partition from a dump without --load-via-partition-root",
+			columnList, r.columnList)
+	}
+	return err
+}
+
 // readCopyCells returns the next row of COPY's text format.
-func (r *lineReader) readCopyCells() ([][]byte, error) {
+func (r *copyReader) readCopyCells() ([][]byte, error) {
 	rawLine, err := r.appendRawLine(nil)
+	for err == nil && string(bytes.TrimRight(rawLine, "\r\n")) == endOfCopy {
+		if err := r.openNextPartition(); err != nil {
+			return nil, err
+		}
+		rawLine, err = r.appendRawLine(nil)
+	}
 	line := bytes.TrimRight(rawLine, "\r\n")
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):
 		return nil, err
-	case string(line) == endOfCopy:
-		// Reading the rest checks the checksum of a compressed file, and lets the writer of a pipe end normally.
-		if _, err := io.Copy(io.Discard, r.text); err != nil {
-			return nil, err
-		}
-		return nil, io.EOF
 	case !bytes.HasSuffix(rawLine, []byte("\n")):
 		return nil, errTruncatedDump
 	}

@@ -47,6 +47,27 @@ func TestCSVFilesAndDumpGiveTheSameRecords(t *testing.T) {
 	}
 }
 
+func TestDumpOfAPartitionedTableGivesEveryPartition(t *testing.T) {
+	const schema = "--\nCREATE TABLE public.items (\n    id text,\n    embedding real[]\n)\nPARTITION BY HASH (id);\n"
+	const header, footer = "COPY public.items (id, embedding) FROM stdin;\n", "\\.\n\n"
+	// The row of the other table equals the COPY line.
+	const otherCopy = "COPY public.statements (text) FROM stdin;\n" + header + footer
+	const dump = schema + header + "a\t{1}\n" + footer + header + footer + otherCopy + header + "b\t{2}\n" + footer
+	const expectedLines = `{"id":"a","embedding":[1.0]}` + "\n" + `{"id":"b","embedding":[2.0]}` + "\n"
+	if actual, err := importText(t, dump, ImportOptions{}); err != nil || actual != expectedLines {
+		t.Errorf("error = %v, records:\n%s", err, actual)
+	}
+	for text, expected := range map[string]string{
+		schema + otherCopy: "the table is partitioned",
+		dump + header:      "the dump ends before",
+		dump + "COPY public.items (embedding, id) FROM stdin;\n" + footer: `a partition has the columns "embedding, id"`,
+	} {
+		if _, err := importText(t, text, ImportOptions{}); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("text=%q: error = %v, expected %s", text, err, expected)
+		}
+	}
+}
+
 func TestParquetDecimalsBecomeNumbers(t *testing.T) {
 	const expected = `{"id":"1","embedding":[0.5,-1.25],"metadata":{"middle":-1.1,"narrow":-1.1,"whole":7,"wide":-1.1}}` + "\n"
 	if actual, err := importSample(t, "types-decimals.parquet"); err != nil || actual != expected {
