@@ -102,3 +102,22 @@ By calculation, 16 bytes of each gain are the chunk's. With 3 per tenant, a garb
 
 At 10 million, 42% of a log node's heap is the 208-byte `Collection`, of which 72 are for scheduling. It still has two pointers, so the collector scans it, and the heap may grow by 60% between cycles.
 Removing them means passing the registry to each of its methods, which was not built.
+
+## Resident memory
+
+At 10 million collections the live heap was within the target, but the process had 810 to 860 bytes per collection. There were three causes:
+
+| Cause | Change | Gain by itself |
+|---|---|---|
+| Every collection had 72 bytes for scheduling, which are zero when it is idle | A table of the other states, addressed by a 4-byte index | 64 bytes, by calculation |
+| The runtime keeps free memory up to the next heap goal | A release after two idle minutes. Huge pages are off until the next activity, so that `khugepaged` does not refill the gaps | 9,280 to 4,780 MB in one run, in which the history of the last flushes also expired |
+| Scrubs allocated every block that they read, so an idle heap grew by 4 to 8 MB/s | Reused buffers, and no decompression | 0.9 MB/s remain |
+
+With the table, a flush at 30,000 collections took 5.2, 6.8 and 6.0 µs, against 6.3, 6.5 and 7.5 before, alternating on a busy machine.
+A pointer to the schedule was rejected: a collection waits an hour for its merge, so a busy node would have millions of objects to mark again.
+
+The release has a price. Long-lived chunks alternate with garbage, so it split nearly all huge pages: 7,800 MB fell to 690. The effect on the next burst was not measured.
+[Their gain](hot-path.md) in CPU per step was within the noise, but up to 15% for a flush at 3 million collections.
+
+The runtime still collects every two minutes, which takes 2 to 4 CPU seconds at 10 million on a busy machine, and misses the target for idle CPU. The probable cause is the
+3.7 million tenant and database records of the 30 shards, with several pointers each. Making them pointer-free, or suspending the collector of an idle process, was not built.

@@ -42,8 +42,44 @@ The options below were compared by reading the code. Only the chosen ones were b
 | A move after `accept-loss` deleted live collections | It copied a database deletion that the target had lost | The controller completes such deletions before it orders a move |
 | No slot moved for 10 minutes after `accept-loss` | A rollback notice arrived after the new history | A notice names its history |
 
+## The wait of writes
+
+The install timeout was 250 ms, and doubled at each abort. The metric omitted aborted moves, so it hid the worst waits. These are the slowest writes in virtual time:
+
+| Case | Before | Timeout of 50 ms, and a byte limit that aborts halve |
+|---|---|---|
+| The target stalls for 400 ms at each of four freezes | 439 ms | 58 ms |
+| Links of 100 Mbit/s, 256 KB per slot | 49 ms | 47 ms |
+| The same with 1.5 MB per slot | 135 ms | 5 ms, after a flush |
+
+The first version doubled the timeout after 5 s of aborts, and gave 107 ms. That time included the stalled step 4 and its pause, so three aborts reached it. It now counts aborts.
+A trial commit in the target before each freeze was not built: it cannot foresee a stall, and an abort is now cheap.
+No timeout bounds steps 3 and 4. With 48 servers on 10 cores, 1% of the moves therefore still took 100 to 250 ms.
+
+## Transactions across a move
+
+Once the checked load had transactions, the growth test failed in 2 of 2 runs, with one and two answers 412. A commit reads the log since its token. The source keeps flushed batches
+for that, but the target started at the compacted offset. The copy now has the recent ones. Of four later runs, one with 48 servers still had one 412, beside stalls of 2 s and a WAL of 16 MiB.
+Its cause was not found, and the two runs with logging for it had none. A fifth run, of 48 servers on cores that were oversubscribed eightfold, lost the system shard's leader and did not finish growing.
+
+After a rolling upgrade from `52382ff`, the first query of the partitioned collection took 2.3 s, before any shard was added. That was not investigated.
+
+## Coverage of faults during moves
+
+400 seeds must reach each fault during a move three times. Two kinds had a count of 7, and executions differ between runs, so by a Poisson estimate each misses that in 3% of the runs.
+
+| Scenario, 400 seeds | Three rarest counts | Seeds that moved a collection |
+|---|---|---|
+| Drawn faults only | 7, 7, 9 | 244 |
+| Each seed also repeats an assigned kind, beside the drawn ones | 9, 9, 13 | 221 |
+| **The drawn faults wait until that has started** | 11, 14, 17; for other seeds 13, 15, 16 | 316 |
+
+The second option failed because few moves take a step under faults, and a disk is damaged only in a fully replicated cluster. The third costs about a third more CPU time.
+
 ## Not built: removing an emptied Raft group
 
 An emptied shard still owns blobs, until packs are rewritten, large segments are merged and backups expire: two days with the defaults, or never for an idle large collection.
 Its ID would then have to stay unused, which exhausts the 4,096 IDs, or start again above every term, index, replica ID and fencing epoch that a commit record, a receipt or a stopped node remembers.
 The group stays instead. The planner gives it no weight, and the next growth uses it.
+With 96 emptied shards, three idle servers each used 5.6% to 6.4% of a core instead of 3.4% to 4.3%. A removal would also have to repair the chains of hints that lead through the shard,
+and the recovery from an accepted loss, which asks every shard.
