@@ -135,6 +135,9 @@ func (c *collectionCopy) openStaging(ctx context.Context) (progress stagingMetad
 		if c.staging.ID = staging.ID; err != nil {
 			return err
 		}
+		if err := c.checkMarker(ctx); err != nil {
+			return err
+		}
 		if json.Unmarshal(staging.Metadata, &progress) != nil {
 			progress = stagingMetadata{} // A client has replaced the metadata.
 		}

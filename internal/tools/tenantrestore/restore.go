@@ -12,6 +12,7 @@ package tenantrestore
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -116,20 +117,32 @@ func (r *restorer) restoreCollections(ctx context.Context) error {
 	for _, source := range r.image.Collections {
 		r.totalBytes += source.GetStoredBytes()
 	}
-	copies, ctx := errgroup.WithContext(ctx)
+	copies, copyContext := errgroup.WithContext(ctx)
 	copies.SetLimit(collectionConcurrency)
-	for _, source := range r.image.Collections {
+	failedCopies := make([]*collectionCopy, len(r.image.Collections))
+	for index, source := range r.image.Collections {
 		copies.Go(func() error {
-			if ctx.Err() != nil {
-				return context.Cause(ctx)
+			if copyContext.Err() != nil {
+				return context.Cause(copyContext)
 			}
-			if err := r.newCollectionCopy(source).restoreCollection(ctx); err != nil {
+			started := r.newCollectionCopy(source)
+			if err := started.restoreCollection(copyContext); err != nil {
+				failedCopies[index] = started
 				return fmt.Errorf("collection %q of database %q: %w", source.Name, source.DatabaseName, err)
 			}
 			return nil
 		})
 	}
-	return copies.Wait()
+	err := copies.Wait()
+	// After another run has finished the tenant, no run resumes the copies that the first error has canceled.
+	if errcode.GetCode(err) == errcode.NotFound && errors.Is(r.callCluster(ctx, errcode.OK, r.checkMarker), errMarkerDeleted) {
+		for _, failed := range failedCopies {
+			if failed != nil {
+				err = errors.Join(err, failed.deleteStaging(ctx))
+			}
+		}
+	}
+	return err
 }
 
 func (r *restorer) addProgress(recordCount int, sizeBytes int64) {

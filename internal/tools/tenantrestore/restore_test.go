@@ -318,6 +318,44 @@ func TestPausedRestoreReturnsNoRecordAfterAnotherHasFinished(t *testing.T) {
 	})
 }
 
+func TestPausedRestoreRecreatesNoDeletedDatabaseAndLeavesNoStaging(t *testing.T) {
+	// The pause follows the creation of pausedDatabase.
+	for pausedDatabase, deletesDatabase := range map[string]bool{"first": true, "main": false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t)
+			c.sendPost("/tenants/acme/databases", object{"name": "first"})
+			for index := range collectionConcurrency {
+				c.writeRecords(c.openCollection("acme", fmt.Sprint("notes-", index), nil), 0, 20, "text")
+			}
+			c.createBackup()
+			expected, request := c.readTenant("acme"), Request{Selection: wholeTenant, TargetTenant: "target"}
+			var isFinished atomic.Bool
+			var delayCount atomic.Int64
+			log := &interceptedLog{Client: c.backups.Log, intercept: func(_ int64, propose func() ([]byte, error)) ([]byte, error) {
+				reply, err := propose()
+				if isFinished.Load() {
+					time.Sleep(time.Duration(delayCount.Add(1)) * 20 * time.Millisecond) // The first copy fails before the others.
+				} else if status, _ := c.api.SendRequest(t.Context(), http.MethodGet, "/tenants/target/databases/"+pausedDatabase, nil, nil); status == http.StatusOK {
+					_, err := c.runRestore(t.Context(), nil, request)
+					requireNoError(t, err)
+					for name := range expected["main"] {
+						c.api.DeletePermanently(t, "/tenants/target/databases/main/collections/"+name)
+					}
+					if clear(expected["main"]); deletesDatabase {
+						c.api.DeletePermanently(t, "/tenants/target/databases/main")
+						delete(expected, "main")
+					}
+					isFinished.Store(true)
+				}
+				return reply, err
+			}}
+			_, err := c.runRestore(t.Context(), log, request)
+			requireError(t, err, "finished")
+			c.requireTenant(request.TargetTenant, expected)
+		})
+	}
+}
+
 func TestResumedRestoreSkipsCopiedRecordsBesideCrashes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const recordCount = 200

@@ -18,6 +18,8 @@ import (
 // featureName is the subject of the error that a cluster gets before its upgrade is finalized.
 const featureName = "the restore of a tenant"
 
+var errMarkerDeleted = errcode.Errorf(errcode.NotFound, "the marker database of the restore was deleted, which a finished run does")
+
 // validateName applies a parser of the HTTP API to name.
 func validateName(flagName, name string, parse func(*payload.Parser, []byte) (string, error)) error {
 	body, _ := json.Marshal(map[string]string{"name": name}) // It cannot fail.
@@ -52,15 +54,18 @@ func (r *restorer) getMarkerName() string { return r.formatTemporaryName() }
 
 // prepareTarget sets owner, and creates the databases.
 func (r *restorer) prepareTarget(ctx context.Context) error {
-	prepareTenant, databaseNames := r.findExistingTenant, r.image.DatabaseNames
+	prepareTenant := r.findExistingTenant
 	if r.isWholeTenant() {
-		prepareTenant, databaseNames = r.claimEmptyTenant, slices.Concat([]string{r.getMarkerName()}, databaseNames)
+		prepareTenant = r.claimEmptyTenant
 	}
 	if err := r.callCluster(ctx, errcode.OK, prepareTenant); err != nil {
 		return err
 	}
-	for _, name := range databaseNames {
+	for _, name := range r.image.DatabaseNames {
 		if err := r.callCluster(ctx, errcode.AlreadyExists, func(ctx context.Context) error {
+			if err := r.checkMarker(ctx); err != nil {
+				return err
+			}
 			return r.names.CreateDatabase(ctx, r.owner, name)
 		}); err != nil {
 			return fmt.Errorf("create database %q: %w", name, err)
@@ -81,7 +86,7 @@ func (r *restorer) findExistingTenant(ctx context.Context) (err error) {
 	return err
 }
 
-// claimEmptyTenant creates the tenant unless it exists. An existing one must have no database, or the marker.
+// claimEmptyTenant creates the tenant and the marker unless they exist. An existing tenant must have no database, or the marker.
 func (r *restorer) claimEmptyTenant(ctx context.Context) (err error) {
 	name := r.result.TargetTenant
 	if r.owner, err = r.tenants.ReadTenant(ctx, name); errcode.GetCode(err) == errcode.NotFound {
@@ -102,7 +107,13 @@ func (r *restorer) claimEmptyTenant(ctx context.Context) (err error) {
 		return errcode.Errorf(errcode.QuotaExceeded,
 			"tenant %q has max_collections=%d, but the backup has collection_count=%d", name, limit, len(r.image.Collections))
 	}
-	return err
+	if err != nil || len(databases) > 0 {
+		return err
+	}
+	if err := r.names.CreateDatabase(ctx, r.owner, r.getMarkerName()); errcode.GetCode(err) != errcode.AlreadyExists {
+		return err
+	}
+	return nil
 }
 
 // getUnlimitedOwner returns owner without its quota, for a collection that replaces a temporary one or was already counted.
@@ -116,6 +127,9 @@ func (r *restorer) checkMarker(ctx context.Context) error {
 		return nil
 	}
 	_, err := r.names.GetDatabase(ctx, r.owner, r.getMarkerName())
+	if errcode.GetCode(err) == errcode.NotFound {
+		return errMarkerDeleted
+	}
 	return err
 }
 
