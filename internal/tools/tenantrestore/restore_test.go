@@ -334,7 +334,10 @@ func TestPausedRestoreRecreatesNoDeletedDatabaseAndLeavesNoStaging(t *testing.T)
 			log := &interceptedLog{Client: c.backups.Log, intercept: func(_ int64, propose func() ([]byte, error)) ([]byte, error) {
 				reply, err := propose()
 				if isFinished.Load() {
-					time.Sleep(time.Duration(delayCount.Add(1)) * 20 * time.Millisecond) // The first copy fails before the others.
+					// One copy fails while the others wait with their staging collections.
+					if len(c.readTenant(request.TargetTenant)["main"]) > 0 && delayCount.Add(1) < collectionConcurrency {
+						time.Sleep(3 * time.Second)
+					}
 				} else if status, _ := c.api.SendRequest(t.Context(), http.MethodGet, "/tenants/target/databases/"+pausedDatabase, nil, nil); status == http.StatusOK {
 					_, err := c.runRestore(t.Context(), nil, request)
 					requireNoError(t, err)
