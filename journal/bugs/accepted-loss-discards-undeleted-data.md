@@ -46,6 +46,9 @@ The two rarest data losses appeared in 2 of 15,000 rollbacks. After all fixes, 1
 An independent model test on real processes then found the opposite error. The permanent deletion of a live tenant also set `AssumesCopy`, so one that was acknowledged between
 `accept-loss` and the scan returned the tenant's bin as a deleted tenant (2 of 7 runs). Only the purge of a recycled tenant sets it now.
 
+The same test, with requests for the earlier resources, found a loss. A database was undeleted before the scan, which skips a source whose purge is pending. That purge removed the
+collections whose creation or undelete the catalog had lost (2 of 3 runs of a dedicated script). Every undelete now needs the reconciliation, which costs it one read.
+
 ## Cost
 
 Each undeleted collection has a map entry and a checkpoint key in its data shard. The first reconciliation of a history reads every collection once. While a shard is down after an accepted loss,

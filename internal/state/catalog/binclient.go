@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/tenant"
 )
 
@@ -54,6 +55,9 @@ func (c *Client) RestoreCollection(
 	arguments := newCollectionBinRequest(owner, database, id)
 	arguments.MaxCollections = owner.Quota.MaxCollections
 	found, err := c.lookUpCollection(ctx, readRecycledCollection, *arguments)
+	if err == nil {
+		_, err = c.requireReconciliation(ctx, owner.Name, id)
+	}
 	if err != nil {
 		return Collection{}, err
 	}
@@ -67,6 +71,13 @@ func (c *Client) RestoreCollection(
 func (c *Client) RestoreDatabase(
 	ctx context.Context, owner *tenant.Tenant, id collection.DatabaseID, name string,
 ) (Database, error) {
+	err := c.requireVersion(ctx, c.selectShard(owner.Name), version.RecycleBin)
+	if err == nil {
+		_, err = c.requireReconciliation(ctx, owner.Name, collection.ID{})
+	}
+	if err != nil {
+		return Database{}, err
+	}
 	arguments := newRequest(owner, name)
 	arguments.ListedID, arguments.DatabaseID = id, collection.DatabaseID(uuid.New())
 	arguments.MaxCollections = owner.Quota.MaxCollections

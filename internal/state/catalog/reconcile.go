@@ -27,6 +27,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -36,6 +37,8 @@ import (
 
 // reconciliationConcurrency bounds the calls of one callEach.
 const reconciliationConcurrency = 32
+
+const reconciliationPollInterval = 250 * time.Millisecond
 
 // reconciliation is one attempt of Reconcile.
 type reconciliation struct {
@@ -282,27 +285,44 @@ func (r *reconciliation) completeDatabaseDeletions(ctx context.Context) error {
 	return err
 }
 
+// requireReconciledShard waits from an accepted loss until step 5. It returns errcode.Unavailable at the deadline.
+func (c *Client) requireReconciledShard(ctx context.Context, shardID statemachine.ShardID) (hasLoss bool, _ error) {
+	ctx, cancel := statemachine.LimitDeadline(ctx)
+	defer cancel()
+	for {
+		if status, err := c.data.ReadSlots(ctx, shardID); !status.NeedsReconciliation {
+			return status.History > 0, err
+		}
+		if !clock.SleepFor(ctx, reconciliationPollInterval) {
+			return true, errcode.Errorf(errcode.Unavailable, "shard=%d waits for the reconciliation after an accepted loss", shardID)
+		}
+	}
+}
+
+// requireReconciliation precedes each undelete, whose purge of its source would remove what the earlier steps leave or
+// put there. After an accepted loss it checks the shard of id, or all data shards if id is zero.
+func (c *Client) requireReconciliation(ctx context.Context, tenantName string, id collection.ID) (hasLoss bool, _ error) {
+	if hasLoss, err := c.requireReconciledShard(ctx, c.selectShard(tenantName)); err != nil || !hasLoss {
+		return false, err
+	}
+	if id != (collection.ID{}) {
+		_, err := c.requireReconciledShard(ctx, c.data.SelectShard(id))
+		return true, err
+	}
+	table, err := c.data.ReadCurrentTable(ctx)
+	if err != nil {
+		return true, err
+	}
+	return true, callEach(table.ListOwners(), func(shardID statemachine.ShardID) error {
+		_, err := c.requireReconciledShard(ctx, shardID)
+		return err
+	})
+}
+
 // admitBinJob returns errcode.Unavailable from an accepted loss until step 5, because the earlier steps may need the
 // entries of job.Tenant, or add to them. They may also abort job.
 func (c *Client) admitBinJob(ctx context.Context, job *tenant.BinEntry) error {
-	readStatus := func(shardID statemachine.ShardID) (shardproto.SlotStatus, error) {
-		status, err := c.data.ReadSlots(ctx, shardID)
-		if status.NeedsReconciliation {
-			err = errcode.Errorf(errcode.Unavailable, "shard=%d waits for the reconciliation after an accepted loss", shardID)
-		}
-		return status, err
-	}
-	if status, err := readStatus(c.selectShard(job.Tenant.Name)); err != nil || status.History == 0 {
-		return err
-	}
-	table, err := c.data.ReadCurrentTable(ctx)
-	if err == nil {
-		err = callEach(table.ListOwners(), func(shardID statemachine.ShardID) error {
-			_, err := readStatus(shardID)
-			return err
-		})
-	}
-	if err != nil {
+	if hasLoss, err := c.requireReconciliation(ctx, job.Tenant.Name, collection.ID{}); err != nil || !hasLoss {
 		return err
 	}
 	return tenant.CheckBinJob(ctx, c.log, job)

@@ -533,6 +533,47 @@ func TestTenantThatIsDeletedPermanentlyBeforeTheReconciliationStaysDeleted(t *te
 	}
 }
 
+// The undelete would purge its source, together with the collections whose creation the catalog has lost.
+func TestUndeleteWaitsForTheReconciliation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startLifecycleCluster(t, nil)
+		c.requireNoError(c.addTenant("acme"))
+		c.executeOperation(c.selectOperations("collection", "delete")[0])
+		owner, err := c.tenants.ReadTenant(t.Context(), "acme")
+		c.requireNoError(err)
+		copiedDisks, catalogID := c.cluster.CopyDisks(), c.selectShard("acme")
+		for range 20 {
+			c.requireNoError(c.addCollection(owner, "main", c.generateName()))
+		}
+		disks := c.cluster.CopyDisks()
+		c.stopCluster()
+		disks[catalogID] = copiedDisks[catalogID]
+		kept := readKeptCollections(t, disks)
+
+		c = startLifecycleCluster(t, disks)
+		defer c.stopCluster()
+		c.nameCount = 1000
+		time.Sleep(settleDelay)
+		requireRefusal := func(level string) {
+			if err := c.selectOperations(level, "undelete")[0].execute(); errcode.GetCode(err) != errcode.Unavailable {
+				t.Errorf("the undelete of a %s has error=%v, expected Unavailable", level, err)
+			}
+		}
+		requireRefusal("collection")
+		c.requireNoError(c.RecycleDatabase(t.Context(), owner, "main"))
+		requireRefusal("database")
+		c.requireNoError(Reconcile(t.Context(), c.cluster, lifecycleShardCount))
+		time.Sleep(settleDelay)
+		c.executeAll("undelete under another name")
+		_, live := c.listOperations()
+		for dimension := range kept {
+			if !slices.ContainsFunc(live, func(listed liveCollection) bool { return listed.Dimension == dimension }) {
+				t.Errorf("the collection with dimension=%d is neither live nor restorable", dimension)
+			}
+		}
+	})
+}
+
 // Nothing is lost, so the reconciliation must not take an unfinished operation for the effect of a rollback.
 func TestReconciliationBesideOperationsSalvagesNothing(t *testing.T) {
 	for seed := range uint64(20) {
