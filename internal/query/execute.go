@@ -74,7 +74,7 @@ func (e *executor) executeOperation(ctx context.Context, op *operation) (_ answe
 	slowestTier := TierWarm
 	for attemptCount := 1; ; attemptCount++ {
 		root := e.acquireQueriedView(op.key, now)
-		answered, err := e.executeCollection(ctx, root, op)
+		answered, err := e.executeCollection(ctx, root, op, now)
 		root.Release()
 		slowestTier = max(slowestTier, answered.tier)
 		if !needsNewBarrier(err) {
@@ -115,7 +115,7 @@ func loadForHedge(ctx context.Context, cached *view.View, op *operation) (Tier, 
 	return loaded.Tier, err
 }
 
-func (e *executor) executeCollection(ctx context.Context, root *view.View, op *operation) (answered answer, err error) {
+func (e *executor) executeCollection(ctx context.Context, root *view.View, op *operation, startTime time.Time) (answered answer, err error) {
 	loadedTier, err := loadForHedge(ctx, root, op)
 	if err != nil {
 		return answer{}, err
@@ -126,6 +126,10 @@ func (e *executor) executeCollection(ctx context.Context, root *view.View, op *o
 	}
 	if err != nil {
 		return answer{}, err
+	}
+	if state.Table == nil {
+		e.metrics.observeStage(stageBarrier, op, startTime)
+		defer e.metrics.observeStage(stageCoordination, op, startTime)
 	}
 	if op.isHedge && state.Table == nil && e.router.IsEnteringPool(op.key.Collection.ID) {
 		return answer{}, errHedgeRefused // The owner would have to load the partitions.

@@ -11,7 +11,25 @@ import (
 	"github.com/nerola/logvec/internal/query/view"
 )
 
+// stage is a part of a read of a partitioned collection.
+type stage uint8
+
+const (
+	stageCoordination stage = iota
+	stageBarrier
+	stageRound
+	stageCall
+	stageFold
+	stageRead
+	stageCount
+)
+
+var stageNames = [stageCount]string{"coordination", "barrier", "round", "call", "fold", "read"}
+
 type metrics struct {
+	// scanStages has the reads that scan all rows, and otherStages the others.
+	scanStages, otherStages [stageCount]prometheus.Observer
+
 	latencies    [view.TierCount]prometheus.Observer
 	answerCounts [view.TierCount]atomic.Uint64
 	recall       prometheus.Histogram
@@ -50,7 +68,23 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	for tier := range view.TierCount {
 		created.latencies[tier] = latencies.WithLabelValues(tier.String())
 	}
+	stages := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "logvec_query_stage_seconds", Help: "Duration of the stages of reads of partitioned collections, by whether they scan all rows.",
+		Buckets: []float64{0.001, 0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.1, 0.5},
+	}, []string{"stage", "scan"})
+	for index, name := range stageNames {
+		created.scanStages[index], created.otherStages[index] = stages.WithLabelValues(name, "true"), stages.WithLabelValues(name, "false")
+	}
 	return created
+}
+
+// observeStage records a stage of op that ends now.
+func (m *metrics) observeStage(ended stage, op *operation, startTime time.Time) {
+	stages := &m.otherStages
+	if op.countFullScans() > 0 {
+		stages = &m.scanStages
+	}
+	stages[ended].Observe(time.Since(startTime).Seconds())
 }
 
 func (m *metrics) observeAnswer(tier Tier, latency time.Duration) {

@@ -67,6 +67,8 @@ func (e *executor) executePartitions(ctx context.Context, op *operation, now tim
 	if err := cmp.Or(logReads.Wait(), localErr); err != nil {
 		return answer{}, err
 	}
+	e.metrics.observeStage(stageFold, op, now)
+	defer e.metrics.observeStage(stageRead, op, time.Now())
 	answered, err := e.readAtToken(ctx, views, tables, op)
 	answered.tier = slices.Max(tiers)
 	return answered, err

@@ -148,6 +148,7 @@ func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]nodeAnswe
 			prefixes = append(prefixes, prefix)
 		}
 	}
+	defer s.forwarder.metrics.observeStage(stageRound, op, time.Now())
 	answers, err := s.askNodes(ctx, op, prefixes, methodExecute, nil)
 	if err != nil {
 		return nil, err

@@ -112,6 +112,7 @@ func (c partitionCaller) SendAttempt(ctx context.Context, sent attempt.Attempt) 
 	if sent.IsHedge || c.scatter.isHedge {
 		method = methodHedge
 	}
+	defer c.forwarder.metrics.observeStage(stageCall, c.op, time.Now())
 	answered, err := c.forwarder.callNode(ctx, sent.Node, method, c.op, c.body)
 	return []nodeAnswer{{answered, len(c.prefixes)}}, err
 }
