@@ -120,24 +120,39 @@ func (e *executor) executeCollection(ctx context.Context, root *view.View, op *o
 	if err != nil {
 		return answer{}, err
 	}
+	if !root.HasTable() && op.canSearchEarly() {
+		if earlier, isRecent := root.GetRecentState(); isRecent {
+			return e.searchEarly(ctx, root, earlier, op, startTime)
+		}
+	}
+	state, err := e.takeBarrier(ctx, root, op, startTime)
+	if err != nil {
+		return answer{}, err
+	}
+	if state.Table == nil {
+		defer e.metrics.observeStage(stageCoordination, op, startTime)
+	}
+	answered, err = e.readCollection(ctx, root, &state, op)
+	answered.tier = max(answered.tier, loadedTier, state.Tier)
+	return answered, err
+}
+
+// takeBarrier returns the state of root at which op may be answered.
+func (e *executor) takeBarrier(ctx context.Context, root *view.View, op *operation, startTime time.Time) (view.State, error) {
 	state, err := root.Synchronize(ctx)
 	if err == nil && op.token != 0 {
 		err = op.token.CheckIssued(state.HeadOffset)
 	}
 	if err != nil {
-		return answer{}, err
+		return view.State{}, err
 	}
 	if state.Table == nil {
-		e.metrics.observeStage(stageBarrier, op, startTime)
-		defer e.metrics.observeStage(stageCoordination, op, startTime)
-	}
-	if op.isHedge && state.Table == nil && e.router.IsEnteringPool(op.key.Collection.ID) {
-		return answer{}, errHedgeRefused // The owner would have to load the partitions.
+		if e.metrics.observeStage(stageBarrier, op, startTime); op.isHedge && e.router.IsEnteringPool(op.key.Collection.ID) {
+			return view.State{}, errHedgeRefused // The owner would have to load the partitions.
+		}
 	}
 	e.poolAgent.ObserveBarrier(root, &state, 1, op.countFullScans())
-	answered, err = e.readCollection(ctx, root, &state, op)
-	answered.tier = max(answered.tier, loadedTier, state.Tier)
-	return answered, err
+	return state, nil
 }
 
 // handleExecute runs another node's operation here, whether or not this node is its owner.

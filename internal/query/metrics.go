@@ -36,7 +36,7 @@ type metrics struct {
 
 	overloadedCount, unavailableCount                     prometheus.Counter
 	hedgeCount, failoverCount, resolveCount, refreshCount prometheus.Counter
-	excerptSearchCount                                    prometheus.Counter
+	excerptSearchCount, repeatedSearchCount               prometheus.Counter
 	scatterCount, roundCount, partitionCallCount          prometheus.Counter
 }
 
@@ -50,16 +50,17 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "logvec_query_recall", Help: "Recall of sampled live searches against exact search.",
 			Buckets: []float64{0.5, 0.8, 0.89, 0.95, 0.99},
 		}),
-		overloadedCount:    newCounter("logvec_query_overloaded_total", "Reads refused by admission control."),
-		unavailableCount:   newCounter("logvec_query_unavailable_total", "Reads that failed or timed out."),
-		hedgeCount:         newCounter("logvec_query_hedges_total", "Slow calls that were also sent to the next owner."),
-		failoverCount:      newCounter("logvec_query_failovers_total", "Failed calls that were sent to the next owner."),
-		resolveCount:       newCounter("logvec_query_resolves_total", "Reads repeated after a missing object, a bad checksum or a split."),
-		excerptSearchCount: newCounter("logvec_query_excerpt_searches_total", "Filtered searches that the node answered for partitions that were not loaded."),
-		scatterCount:       newCounter("logvec_query_scatters_total", "Reads of partitioned collections that this node coordinated."),
-		roundCount:         newCounter("logvec_query_scatter_rounds_total", "Rounds of calls in those reads."),
-		partitionCallCount: newCounter("logvec_query_scatter_calls_total", "Calls in those rounds."),
-		refreshCount:       newCounter("logvec_query_prefetches_total", "Barriers sent because of a hint."),
+		overloadedCount:     newCounter("logvec_query_overloaded_total", "Reads refused by admission control."),
+		unavailableCount:    newCounter("logvec_query_unavailable_total", "Reads that failed or timed out."),
+		hedgeCount:          newCounter("logvec_query_hedges_total", "Slow calls that were also sent to the next owner."),
+		failoverCount:       newCounter("logvec_query_failovers_total", "Failed calls that were sent to the next owner."),
+		resolveCount:        newCounter("logvec_query_resolves_total", "Reads repeated after a missing object, a bad checksum or a split."),
+		excerptSearchCount:  newCounter("logvec_query_excerpt_searches_total", "Filtered searches that the node answered for partitions that were not loaded."),
+		scatterCount:        newCounter("logvec_query_scatters_total", "Reads of partitioned collections that this node coordinated."),
+		roundCount:          newCounter("logvec_query_scatter_rounds_total", "Rounds of calls in those reads."),
+		partitionCallCount:  newCounter("logvec_query_scatter_calls_total", "Calls in those rounds."),
+		repeatedSearchCount: newCounter("logvec_query_repeated_searches_total", "Searches that started before their barrier, and were repeated after it."),
+		refreshCount:        newCounter("logvec_query_prefetches_total", "Barriers sent because of a hint."),
 	}
 	latencies := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "logvec_query_duration_seconds", Help: "Duration of answered reads on the node that received them, by storage tier.",

@@ -22,8 +22,9 @@ const (
 	// A coordinator runs scatterCapacity searches of several slices. Partitions then rarely refuse one for a full
 	// scan queue, which under overload would discard the work of all other partitions
 	// (journal/measurements/full-load.md).
-	scatterCapacity       = 256
-	maxScatterQueueLength = 256
+	scatterCapacity = 256
+	// maxScatterQueueLength holds a tenant's 1,000 searches per second until a silent node has been replaced.
+	maxScatterQueueLength = 1536
 	// assignmentTimeout covers a measurement, a heartbeat and a plan.
 	assignmentTimeout      = 3 * time.Second
 	assignmentPollInterval = 20 * time.Millisecond
@@ -67,12 +68,21 @@ type nodeAnswer struct {
 // coordinateOperation answers op from all partitions, at the barrier of state.
 func (e *executor) coordinateOperation(ctx context.Context, op *operation, state view.State) (answer, error) {
 	e.metrics.scatterCount.Inc()
-	e.waitForAssignment(ctx, op.key, state.PartitionBits)
-	partitions := scatter{
+	return e.readPartitions(ctx, op, state)
+}
+
+func (e *executor) createScatter(op *operation, state view.State) *scatter {
+	return &scatter{
 		forwarder: e.forwarder, distances: &e.distances, state: state, partitionBits: state.PartitionBits, isHedge: op.isHedge,
 		token:  op.token,
 		routes: e.router.RoutePartitions(op.key.Collection.ID, state.PartitionBits), assignment: e.router.GetMap().Collections[op.key.Collection.ID],
 	}
+}
+
+// readPartitions is coordinateOperation without its metric.
+func (e *executor) readPartitions(ctx context.Context, op *operation, state view.State) (answer, error) {
+	e.waitForAssignment(ctx, op.key, state.PartitionBits)
+	partitions := e.createScatter(op, state)
 	if op.Vectors != nil && (partitions.assignment == nil || len(partitions.assignment.Slices) > 1) {
 		release, err := e.scatterLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, 1)
 		if err != nil {

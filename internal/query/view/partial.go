@@ -1,6 +1,7 @@
 package view
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/nerola/logvec/internal/engine/record"
@@ -29,6 +30,9 @@ type SnapshotPartition struct {
 
 // deliveries holds the head of the newest snapshot of each partition that a coordinator has sent to each node.
 type deliveries struct {
+	// log has the records of the snapshots that a node may have missed.
+	log recentLog
+
 	mutex   sync.Mutex // guards offsets
 	offsets map[deliveryKey]collection.Offset
 }
@@ -38,21 +42,31 @@ type deliveryKey struct {
 	prefix   uint32
 }
 
-// recordSnapshot reports whether receiver was sent the records that precede snapshot, and whether also those of snapshot.
-func (d *deliveries) recordSnapshot(receiver string, snapshot *PartialSnapshot) (hasPredecessors, isRepeated bool) {
+// recordSnapshot reports whether receiver was already sent the records of snapshot. It extends snapshot by the records of
+// earlier barriers that no query has taken to receiver, as far as they are retained, and sets its HasPredecessors.
+func (d *deliveries) recordSnapshot(receiver string, snapshot *PartialSnapshot) (isRepeated bool) {
 	if d == nil {
-		return false, false
+		return false
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	hasPredecessors, isRepeated = true, true
+	missed, isRepeated := collection.OffsetRange{Start: snapshot.HeadOffset, End: snapshot.HeadOffset}, true
 	for _, partition := range snapshot.Partitions {
 		key := deliveryKey{receiver, partition.Prefix}
 		sentOffset := d.offsets[key]
-		hasPredecessors, isRepeated = hasPredecessors && sentOffset >= partition.QuietOffset, isRepeated && sentOffset >= snapshot.HeadOffset
-		d.offsets[key] = max(sentOffset, snapshot.HeadOffset)
+		if sentOffset < partition.QuietOffset {
+			missed.Start = min(missed.Start, sentOffset)
+		}
+		d.offsets[key], isRepeated = max(sentOffset, snapshot.HeadOffset), isRepeated && sentOffset >= snapshot.HeadOffset
 	}
-	return hasPredecessors, isRepeated
+	var parts [][]byte
+	if parts, snapshot.HasPredecessors = d.log.listBatches(missed); snapshot.HasPredecessors && len(parts) > 0 {
+		snapshot.BatchOffset, snapshot.Batches = missed.Start, slices.Concat(parts...)
+		for index := range snapshot.Partitions {
+			snapshot.Partitions[index].QuietOffset = min(snapshot.Partitions[index].QuietOffset, missed.Start)
+		}
+	}
+	return isRepeated
 }
 
 // SelectPartitions returns the snapshot of s for the partitions with the ascending prefixes, which the caller sends to the node
@@ -66,8 +80,7 @@ func (s *State) SelectPartitions(receiver string, prefixes []uint32) (selected P
 			selected.Partitions[index].QuietOffset = s.quietOffsets[prefix]
 		}
 	}
-	var isRepeated bool
-	if selected.HasPredecessors, isRepeated = s.deliveries.recordSnapshot(receiver, &selected); isRepeated {
+	if s.deliveries.recordSnapshot(receiver, &selected) {
 		selected.BatchOffset, selected.Batches = s.HeadOffset, nil
 		for index, prefix := range prefixes {
 			if selected.Partitions[index].QuietOffset = s.HeadOffset; s.nextQuietOffsets != nil {
@@ -76,7 +89,7 @@ func (s *State) SelectPartitions(receiver string, prefixes []uint32) (selected P
 		}
 		return selected, nil
 	}
-	selected.Batches, err = record.SelectRecords(nil, s.Batches, func(hash uint64) bool { return isSelected[hash>>(64-s.PartitionBits)] })
+	selected.Batches, err = record.SelectRecords(nil, selected.Batches, func(hash uint64) bool { return isSelected[hash>>(64-s.PartitionBits)] })
 	return selected, err
 }
 

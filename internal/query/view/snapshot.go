@@ -60,9 +60,9 @@ func (v *View) readSnapshot(ctx context.Context, previous *State, isPrefetch boo
 		state.BatchOffset, state.Batches = tail.Offsets.Start, tail.Batches
 	}
 	if state.BatchOffset == previous.HeadOffset && state.PartitionBits == previous.PartitionBits {
-		state.quietOffsets = previous.nextQuietOffsets
+		state.quietOffsets, state.isContinuous = previous.nextQuietOffsets, !request.OmitBatches
 	}
-	v.reservedBytes.Store(int64(len(state.Batches)))
+	v.reservedBytes.Store(int64(state.deliveries.log.addSnapshot(&state.Snapshot)))
 	return state, state.computeNextQuietOffsets()
 }
 

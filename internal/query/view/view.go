@@ -49,6 +49,8 @@ type State struct {
 	quietOffsets, nextQuietOffsets []collection.Offset
 	// deliveries is shared by the consecutive states of a coordinator. It may be nil.
 	deliveries *deliveries
+	// isContinuous is set if the Batches of a coordinator start at the head of its previous barrier.
+	isContinuous bool
 }
 
 // Snapshot is what the barrier of a collection's owner tells the partitions.
