@@ -41,6 +41,8 @@ type clusterOptions struct {
 	reportsCapacity bool
 	// reportedWriteRate replaces the measured rate of every large collection.
 	reportedWriteRate float64
+	// reportedDiskBytes, if not 0, replaces the size of every disk cache.
+	reportedDiskBytes int64
 }
 
 // testCluster runs query nodes, the collections service and a compactor on an in-memory network and object store.

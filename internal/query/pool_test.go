@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/pool"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/query/poolagent"
 	"github.com/nerola/logvec/internal/query/view"
 	"github.com/nerola/logvec/internal/state/shard"
@@ -26,6 +28,7 @@ func (c *testCluster) planAssignments(context.Context) {
 			if !c.options.reportsCapacity {
 				report.Capacity.MemoryBytes = 1
 			}
+			report.Capacity.DiskBytes = cmp.Or(c.options.reportedDiskBytes, report.Capacity.DiskBytes)
 			report.Changes = slices.Clone(report.Changes)
 			for index := range report.Changes {
 				report.Changes[index].Demand.WriteRate = c.options.reportedWriteRate
@@ -33,7 +36,7 @@ func (c *testCluster) planAssignments(context.Context) {
 			nodes = append(nodes, pool.Node{Name: name, IsPool: member.IsPool, Report: *report})
 		}
 	}
-	if changes := pool.PlanAssignments(current.Collections, nodes, restartingNames); len(changes) > 0 {
+	if changes := pool.PlanAssignments(current.Collections, nodes, restartingNames, version.Binary); len(changes) > 0 {
 		state := current.State
 		state.Collections = state.Collections.ApplyChanges(changes)
 		c.currentMap.CompareAndSwap(current, placement.NewMap(state, current))
@@ -195,6 +198,38 @@ func TestStandbyLeavesMemoryWhileOpenFilesFillItsDisk(t *testing.T) {
 		requireNoError(t, file.Close())
 		if time.Sleep(3 * time.Minute); !standby.views.IsWarm(key, partitionBits) {
 			t.Error("the standby has not returned to memory")
+		}
+	})
+}
+
+func TestPartialStandbyAnswersWithoutALoadAndThenDownloadsItsSlice(t *testing.T) {
+	const rowCount, rowBytes, fetchDuration = 12000, 4 * 256, 100 * time.Millisecond
+	options := poolOptions
+	options.nodeCount, options.reportedDiskBytes = 3, 13*rowCount*rowBytes/10
+	options.shard = shard.Config{PartitionRows: 8000, LargeBytes: 1 << 20, DeletionDelay: time.Minute}
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		model, reader := cluster.createCollection("tenant", 256), cluster.nodes[0]
+		model.insertRows(rowCount)
+		time.Sleep(time.Minute)
+		cluster.truncateLog()
+		cluster.waitUntilMoved(model)
+		owner, standby := cluster.findSliceNodes(model)
+		manifest, assigned := cluster.getManifest(model), cluster.currentMap.Load().Collections[model.reference.ID].Slices
+		if len(manifest.Segments) != 2 || len(assigned) != 2 || !assigned[0].IsPartial {
+			t.Fatalf("segments=%+v, slices=%+v: expected two of each, and a partial standby", manifest.Segments, assigned)
+		}
+		wholeBytes := int64(manifest.Segments[0].Length + manifest.Segments[1].Length)
+		if usedBytes, _ := standby.config.Blobs.GetUsage(); usedBytes > wholeBytes-rowCount/2*rowBytes*9/10 {
+			t.Errorf("used_bytes=%d, expected whole_bytes=%d less the vectors of one slice", usedBytes, wholeBytes)
+		}
+		cluster.interceptFetch.Store(createDelay(fetchDuration))
+		owner.stopNode()
+		model.checkTier(reader, TierWarm)
+		model.checkSearch(reader, 1, nil, 10)
+		time.Sleep(10 * time.Second)
+		model.checkNoWait(reader)
+		if usedBytes, _ := standby.config.Blobs.GetUsage(); usedBytes < wholeBytes {
+			t.Errorf("used_bytes=%d after the failover, expected whole_bytes=%d", usedBytes, wholeBytes)
 		}
 	})
 }

@@ -66,10 +66,12 @@ func (s *scatter) canHedgeOn(node *routing.Node, prefix uint32) bool {
 	return s.state.HeadOffset>>s.partitionBits <= maxHedgedRecordCount || s.routes[prefix].HasCopyOn(node)
 }
 
-// hasWarmStandbys reports whether all partitions have a standby that follows the log. None does during a bulk load.
+// hasWarmStandbys reports whether all partitions have a whole standby that follows the log. None does during a bulk load.
+// A partial standby would take longer than most stragglers, because it reads its results from the object store.
 func (s *scatter) hasWarmStandbys(prefixes []uint32) bool {
 	return s.assignment != nil && !s.assignment.Demand.IsLoading() && !slices.ContainsFunc(prefixes, func(prefix uint32) bool {
-		return s.assignment.FindSlice(collection.HashRange{Prefix: prefix, Bits: s.partitionBits}).Standby == ""
+		slice := s.assignment.FindSlice(collection.HashRange{Prefix: prefix, Bits: s.partitionBits})
+		return slice.Standby == "" || slice.IsPartial
 	})
 }
 

@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
-
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/vector"
 	"github.com/nerola/logvec/internal/model/collection"
@@ -103,7 +101,7 @@ func TestEarlySearchReflectsEveryWriteSinceThePreviousBarrier(t *testing.T) {
 				model.checkExactSearch(owner, query, group, resultCount)
 			}
 		}
-		if count := testutil.ToFloat64(owner.metrics.repeatedSearchCount); count == 0 || count > searchCount/2 {
+		if count := readCounter(t, owner.metrics.repeatedSearchCount); count == 0 || count > searchCount/2 {
 			t.Errorf("repeated_search_count=%v of %d, expected some, and under half", count, searchCount)
 		}
 	})

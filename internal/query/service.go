@@ -123,7 +123,7 @@ func NewService(config Config) *Service {
 	}
 	s.views = view.NewCache(view.Config{
 		Shards: config.Shards, Blobs: config.Blobs, Searcher: s.searcher, IsOwner: s.router.IsOwner, IsLeaving: s.router.IsLeaving,
-		MemoryBytes: config.MemoryBytes, Scheduler: scheduler,
+		IsPartial: s.router.IsPartialStandby, MemoryBytes: config.MemoryBytes, Scheduler: scheduler,
 		HasLocalFollower: s.router.HasLocalFollower, MaxLoadCount: config.MaxLoadCount, SweepInterval: cmp.Or(config.SweepInterval, 5*time.Minute),
 		Logger: config.Logger, Registerer: config.Registerer,
 	})

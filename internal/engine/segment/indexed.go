@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/pagefault"
+	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
 // Indexed is an open indexed segment. Its IDs, ID index and insertion offsets are loaded, and a Reader reads its other
@@ -178,8 +179,29 @@ func (s *Indexed) GetMemoryBytes() int64 {
 	return int64(size+4*len(s.ids.bucketStarts)+8*cap(s.ids.overflowEntries)) + s.fieldMemoryBytes.Load()
 }
 
-// Prefetch makes the whole segment present in its Source. Blocks are still verified on first use.
+// listValueRanges returns the sections that a vector search does not scan: it reads a few values for each result.
+func (s *Indexed) listValueRanges() (ranges []blobcache.Range) {
+	addRange := func(e extent) {
+		ranges = append(ranges, blobcache.Range{Position: int64(e.position), Length: int64(e.length)})
+	}
+	if s.directory.vectorIndex.length == 0 {
+		return nil
+	}
+	addRange(s.directory.columns[ColumnVector].values)
+	addRange(s.directory.columns[ColumnDocument].values)
+	for _, section := range s.directory.optionalSections {
+		if section.loaded.Load() == nil {
+			addRange(section.extent)
+		}
+	}
+	return ranges
+}
+
+// Prefetch makes the whole segment present in its Source, or the part that a partial file needs. Blocks are still verified on first use.
 func (s *Indexed) Prefetch(ctx context.Context) error {
+	if file, isCached := s.file.source.(*blobcache.File); isCached {
+		return file.Download(ctx, s.listValueRanges())
+	}
 	if downloader, isDownloader := s.file.source.(interface{ FetchAll(context.Context) error }); isDownloader {
 		return downloader.FetchAll(ctx)
 	}

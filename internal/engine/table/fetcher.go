@@ -41,6 +41,8 @@ type CacheFetcher struct {
 	Cache *blobcache.Cache
 	// IsSecondary, if not nil, reports whether another node owns the segments, so that the cache evicts them first.
 	IsSecondary func() bool
+	// IsPartial, if not nil, reports whether downloads omit the vectors, the documents and the text indexes.
+	IsPartial func() bool
 }
 
 func (f CacheFetcher) markSecondary(object collection.ObjectID, position, length int64) {
@@ -66,6 +68,7 @@ func (f CacheFetcher) OpenFile(object collection.ObjectID, position, length int6
 	if err != nil {
 		return nil, err
 	}
+	file.SetPartialCondition(f.IsPartial)
 	f.markSecondary(object, position, length)
 	return file, nil
 }

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/placement/pool"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // planCollectionsLocked returns the changes to the assignments of large collections.
-func (m *machine) planCollectionsLocked(now statemachine.Time) pool.Table {
+func (m *machine) planCollectionsLocked(now statemachine.Time, clusterVersion version.Version) pool.Table {
 	o := &m.observations
 	if time.Duration(now-o.startTime) < 2*HeartbeatInterval {
 		return nil // A new leader has not heard from every node yet.
@@ -41,7 +42,7 @@ func (m *machine) planCollectionsLocked(now statemachine.Time) pool.Table {
 		}
 	}
 	o.absenceTimes = absenceTimes
-	return pool.PlanAssignments(m.state.Collections, nodes, restartingNames)
+	return pool.PlanAssignments(m.state.Collections, nodes, restartingNames, clusterVersion)
 }
 
 // logAssignments logs the changes that affect the nodes of a collection.

@@ -8,12 +8,16 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/version"
 )
 
 const (
-	// A node gets a standby only up to standbyDiskShare of its disk cache, and loses one above maxDiskShare. The
+	// A node gets a whole standby only up to standbyDiskShare of its disk cache, and loses one above maxDiskShare. The
 	// rest is for merges, whose inputs stay until the output is downloaded.
 	standbyDiskShare, maxDiskShare = 0.85, 0.92
+	// A partial standby takes about partialCopyShare of its slice. Without it a failure would fail queries, so a node gets one
+	// up to maxDiskShare, and loses it above maxPartialDiskShare.
+	partialCopyShare, maxPartialDiskShare = 0.3, 1
 	// A node's compactor stores the IDs of a whole collection, and the inputs of its small merges. Where lookupDiskShare of the
 	// largest collection exceeds the rest, it lowers both limits.
 	lookupDiskShare = 0.03
@@ -41,28 +45,31 @@ type plannedNode struct {
 	// isEligible is set for pool nodes, or for all nodes if there are none.
 	isEligible bool
 	// usage counts only owned slices, so that standbys never cause a move. diskShare counts all copies.
-	usage      usage
-	diskShare  float64
-	moveCount  int
-	warmSlices map[SliceKey]bool
+	usage     usage
+	diskShare float64
+	// optionalDiskShare is the part of diskShare that a partial standby may take.
+	optionalDiskShare float64
+	moveCount         int
+	warmSlices        map[SliceKey]bool
 }
 
 type planner struct {
 	nodes map[string]*plannedNode
 	// eligibleNodes is sorted by name.
-	eligibleNodes   []*plannedNode
-	hasPool         bool
-	restartingNames map[string]bool
+	eligibleNodes                []*plannedNode
+	hasPool, allowsPartialCopies bool
+	restartingNames              map[string]bool
 }
 
 // PlanAssignments returns the assignments that should change, with nil for a removed one. restartingNames are the
 // absent nodes that are expected to return with their disks. It is a pure function.
-func PlanAssignments(current Table, nodes []Node, restartingNames map[string]bool) (changes Table) {
+func PlanAssignments(current Table, nodes []Node, restartingNames map[string]bool, clusterVersion version.Version) (changes Table) {
 	if len(nodes) == 0 {
 		return nil
 	}
 	nodes = slices.SortedFunc(slices.Values(nodes), func(left, right Node) int { return cmp.Compare(left.Name, right.Name) })
 	p, next := newPlanner(nodes, restartingNames), make(Table, len(current))
+	p.allowsPartialCopies = clusterVersion >= version.PartialStandbys
 	for id, assignment := range current {
 		next[id] = &Assignment{Collection: assignment.Collection, Demand: assignment.Demand, Slices: slices.Clone(assignment.Slices)}
 	}
@@ -74,13 +81,19 @@ func PlanAssignments(current Table, nodes []Node, restartingNames map[string]boo
 	assignments := slices.SortedFunc(maps.Values(next), func(left, right *Assignment) int {
 		return slices.Compare(left.Collection.ID[:], right.Collection.ID[:])
 	})
-	var maxDiskBytes int64
+	var maxDiskBytes, maxPartitionBytes int64
 	for _, assignment := range assignments {
 		p.chargeAssignment(assignment, 1)
 		maxDiskBytes = max(maxDiskBytes, assignment.Demand.DiskBytes)
+		maxPartitionBytes = max(maxPartitionBytes, assignment.Demand.DiskBytes>>assignment.Demand.PartitionBits)
 	}
 	for _, node := range p.eligibleNodes {
 		node.diskShare += max(0, lookupDiskShare*computeUsage(&Demand{DiskBytes: maxDiskBytes}, 1, node.Report.Capacity)[diskResource]-(1-maxDiskShare))
+		if p.allowsPartialCopies {
+			// A merge of a whole partition doubles it for a while. Only whole standbys yield to that.
+			mergeShare := computeUsage(&Demand{DiskBytes: maxPartitionBytes}, 1, node.Report.Capacity)[diskResource]
+			node.diskShare, node.optionalDiskShare = node.diskShare+mergeShare, node.optionalDiskShare+mergeShare
+		}
 	}
 	for _, assignment := range assignments {
 		p.resizeAssignment(assignment)
@@ -167,7 +180,13 @@ func (p *planner) chargeSlice(assignment *Assignment, index, sign int) {
 	for _, name := range [...]string{slice.Owner, slice.Standby} {
 		if node := p.nodes[name]; node != nil {
 			sliceUsage := node.computeSliceUsage(assignment)
-			if node.diskShare += float64(sign) * sliceUsage[diskResource]; name == slice.GetFutureOwner() {
+			diskShare := float64(sign) * sliceUsage[diskResource]
+			if slice.HasPartialCopyOn(name) {
+				diskShare *= partialCopyShare
+			} else if name == slice.Standby && !slice.IsMoving {
+				node.optionalDiskShare += (1 - partialCopyShare) * diskShare
+			}
+			if node.diskShare += diskShare; name == slice.GetFutureOwner() {
 				node.usage = node.usage.addScaled(sliceUsage, float64(sign))
 			}
 			if slice.IsMoving && name == slice.Standby {
@@ -183,6 +202,11 @@ func (n *plannedNode) computeSliceUsage(assignment *Assignment) usage {
 
 func (n *plannedNode) hasDiskSpace(assignment *Assignment, share float64) bool {
 	return n.diskShare+n.computeSliceUsage(assignment)[diskResource] <= share
+}
+
+// canHoldPartialCopy disregards the space of whole standbys beyond their indexes, which later plans take from them.
+func (p *planner) canHoldPartialCopy(node *plannedNode, assignment *Assignment, share float64) bool {
+	return p.allowsPartialCopies && node.diskShare-node.optionalDiskShare+partialCopyShare*node.computeSliceUsage(assignment)[diskResource] <= share
 }
 
 // computeMeanNodeNeed returns how many eligible nodes of average capacity the collection needs.
@@ -234,15 +258,22 @@ func (p *planner) repairSlice(assignment *Assignment, index int) {
 	owner, standby := p.nodes[slice.Owner], p.nodes[slice.Standby]
 	canFinishMove := slice.IsMoving && owner != nil && (owner.isEligible || p.isWarmAfterMoves(assignment))
 	switch {
-	case standby != nil && (owner == nil || (standby.warmSlices[key] && (canFinishMove || !owner.warmSlices[key]))):
+	case standby != nil && (owner == nil || (standby.warmSlices[key] && !slice.IsPartial && (canFinishMove || !owner.warmSlices[key]))):
 		*slice = Slice{Owner: slice.Standby, Standby: slice.Owner}
 	case owner == nil && !p.restartingNames[slice.Owner]:
-		*slice = Slice{Owner: p.selectOwner(assignment, index).Name, Standby: slice.Standby}
+		*slice = Slice{Owner: p.selectOwner(assignment, index).Name, Standby: slice.Standby, IsPartial: slice.IsPartial}
 	}
 	switch standby = p.nodes[slice.Standby]; {
 	case standby == nil && p.restartingNames[slice.Standby]:
 		slice.IsMoving = false
-	case standby == nil || !standby.isEligible || (!slice.IsMoving && !standby.hasDiskSpace(assignment, maxDiskShare)):
+	case standby == nil || !standby.isEligible:
+		*slice = Slice{Owner: slice.Owner}
+	case slice.IsMoving:
+	case standby.hasDiskSpace(assignment, standbyDiskShare) || !slice.IsPartial && standby.hasDiskSpace(assignment, maxDiskShare):
+		slice.IsPartial = false
+	case p.canHoldPartialCopy(standby, assignment, maxPartialDiskShare):
+		slice.IsPartial = true
+	default:
 		*slice = Slice{Owner: slice.Owner}
 	}
 }
@@ -264,7 +295,7 @@ func (p *planner) improveSlice(assignment *Assignment, index int) {
 	// A new owner would have to catch up with a bulk load over one link. The split follows within seconds.
 	if owner := p.nodes[slice.Owner]; owner != nil && assignment.Demand.PartitionBits == 0 && assignment.Demand.IsLoading() {
 		if slice.IsMoving = false; !owner.isEligible {
-			slice.Standby = ""
+			slice.Standby, slice.IsPartial = "", false
 		}
 		return
 	}
@@ -274,10 +305,10 @@ func (p *planner) improveSlice(assignment *Assignment, index int) {
 	}
 	if target := p.selectOwner(assignment, index); target.Name != slice.Owner {
 		if target.moveCount < maxMoveCount {
-			slice.Standby, slice.IsMoving = target.Name, true
+			*slice = Slice{Owner: slice.Owner, Standby: target.Name, IsMoving: true}
 		}
-	} else {
-		slice.Standby = p.selectStandby(assignment, index)
+	} else if standby := p.selectStandby(assignment, index); standby != nil && standby.Name != slice.Standby {
+		slice.Standby, slice.IsPartial = standby.Name, !standby.hasDiskSpace(assignment, standbyDiskShare)
 	}
 }
 
@@ -303,7 +334,7 @@ func (p *planner) selectOwner(assignment *Assignment, index int) *plannedNode {
 			return -1
 		case node.Name == slice.Owner:
 			return cost * moveCostShare
-		case node.Name == slice.Standby:
+		case node.Name == slice.Standby && !slice.IsPartial:
 			return cost * math.Sqrt(moveCostShare)
 		}
 		return cost
@@ -312,8 +343,8 @@ func (p *planner) selectOwner(assignment *Assignment, index int) *plannedNode {
 
 // selectStandby returns a node with room and with the fewest copies of the collection, so that the downloads of a bulk
 // load and the scans after a failure spread. Among those it prefers the present standby, and then another zone and an
-// empty disk. It returns an empty name if no node has room.
-func (p *planner) selectStandby(assignment *Assignment, index int) string {
+// empty disk. A node with room for a whole copy precedes all others. It returns nil if no node has room.
+func (p *planner) selectStandby(assignment *Assignment, index int) *plannedNode {
 	slice, copyCounts := assignment.Slices[index], map[string]float64{}
 	for otherIndex, other := range assignment.Slices {
 		if otherIndex != index {
@@ -321,22 +352,24 @@ func (p *planner) selectStandby(assignment *Assignment, index int) string {
 			copyCounts[other.Standby]++
 		}
 	}
-	standby := p.findCheapestNode(func(node *plannedNode) float64 {
-		cost := 2 * copyCounts[node.Name]
+	return p.findCheapestNode(func(node *plannedNode) float64 {
+		cost, isPartial := 2*copyCounts[node.Name], !node.hasDiskSpace(assignment, standbyDiskShare)
+		if node.Name == slice.Standby {
+			isPartial = slice.IsPartial
+		}
+		if isPartial {
+			cost += 4 * float64(len(assignment.Slices))
+		}
 		switch {
 		case node.Name == slice.Standby:
 			return cost - sameZonePenalty
-		case node.Name == slice.Owner || !node.hasDiskSpace(assignment, standbyDiskShare):
+		case node.Name == slice.Owner || isPartial && !p.canHoldPartialCopy(node, assignment, maxDiskShare):
 			return math.Inf(1)
 		case node.Zone == p.nodes[slice.Owner].Zone:
 			cost += sameZonePenalty
 		}
 		return cost + node.diskShare
 	})
-	if standby == nil {
-		return ""
-	}
-	return standby.Name
 }
 
 // findCheapestNode returns nil if the cost of every eligible node is infinite.

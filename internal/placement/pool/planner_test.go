@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/version"
 )
 
 // simulation runs the planner against nodes that finish each move in one round.
@@ -16,10 +17,11 @@ type simulation struct {
 	table           Table
 	nodes           []Node
 	restartingNames map[string]bool
+	clusterVersion  version.Version
 }
 
 func newSimulation(t *testing.T, cellNodeCount, poolNodeCount int) *simulation {
-	s := &simulation{t: t, restartingNames: map[string]bool{}}
+	s := &simulation{t: t, restartingNames: map[string]bool{}, clusterVersion: version.Binary}
 	for index := range cellNodeCount + poolNodeCount {
 		s.addNode(fmt.Sprintf("node%02d", index), index >= cellNodeCount)
 	}
@@ -58,7 +60,7 @@ func (s *simulation) planUntilStable(changes ...Change) {
 		if roundCount == 200 {
 			s.t.Fatalf("the plan is not stable after %d rounds", roundCount)
 		}
-		changes := PlanAssignments(s.table, s.nodes, s.restartingNames)
+		changes := PlanAssignments(s.table, s.nodes, s.restartingNames, s.clusterVersion)
 		s.table, isChanged = s.table.ApplyChanges(changes), len(changes) > 0
 		for index := range s.nodes {
 			report := &s.nodes[index].Report
@@ -131,7 +133,7 @@ func TestWarmCollectionMovesOnlyAfterItsTargetIsWarm(t *testing.T) {
 	s, change := newSimulation(t, 1, 2), makeChange(1, MinRowCount, 0)
 	s.nodes[0].Report.Changes, s.nodes[0].Report.WarmSlices = []Change{change}, []SliceKey{{ID: change.Collection.ID}}
 	for range 3 {
-		if s.table = s.table.ApplyChanges(PlanAssignments(s.table, s.nodes, nil)); s.table[firstID].Slices[0] != (Slice{"node00", "node01", true}) {
+		if s.table = s.table.ApplyChanges(PlanAssignments(s.table, s.nodes, nil, version.Binary)); s.table[firstID].Slices[0] != (Slice{Owner: "node00", Standby: "node01", IsMoving: true}) {
 			t.Fatalf("slices = %+v, expected a move from node00", s.table[firstID].Slices)
 		}
 	}
@@ -220,8 +222,11 @@ func checkFullDisks(t *testing.T, diskBytes int64) {
 	usedBytes := map[string]int64{}
 	for _, assignment := range s.table {
 		for _, slice := range assignment.Slices {
-			usedBytes[slice.Owner] += assignment.Demand.DiskBytes / int64(len(assignment.Slices))
-			usedBytes[slice.Standby] += assignment.Demand.DiskBytes / int64(len(assignment.Slices))
+			sizeBytes := assignment.Demand.DiskBytes / int64(len(assignment.Slices))
+			if usedBytes[slice.Owner] += sizeBytes; slice.IsPartial {
+				sizeBytes = int64(partialCopyShare * float64(sizeBytes))
+			}
+			usedBytes[slice.Standby] += sizeBytes
 		}
 	}
 	const idBytes = 45 * 50e6 // A compactor needs them on its disk.
@@ -246,6 +251,43 @@ func TestRandomPlansConvergeAndLeaveTheirInputUnchanged(t *testing.T) {
 			if s.planUntilStable(change); formatTable(previous) != previousText {
 				t.Fatalf("seed=%d: the planner modified its input", seed)
 			}
+		}
+	}
+}
+
+func TestEverySliceHasAStandbyOnDisksThatHoldOnlyOneWholeCopy(t *testing.T) {
+	for _, clusterVersion := range []version.Version{version.PartialStandbys - 1, version.PartialStandbys} {
+		s := newSimulation(t, 0, 14)
+		for index := range s.nodes {
+			s.nodes[index].Report.Capacity.DiskBytes, s.clusterVersion = 22<<30, clusterVersion
+		}
+		countStandbys := func() (missingCount, partialCount int) {
+			for _, assignment := range s.table {
+				for _, slice := range assignment.Slices {
+					if slice.Standby == "" {
+						missingCount++
+					} else if slice.IsPartial {
+						partialCount++
+					}
+				}
+			}
+			return missingCount, partialCount
+		}
+		for rowCount := int64(1e6); rowCount <= 10e6; rowCount += 1e6 {
+			small, large := makeChange(1, rowCount, 3), makeChange(2, 5*rowCount, 5)
+			small.Demand.DiskBytes, large.Demand.DiskBytes = 2800*rowCount, 2800*5*rowCount
+			s.planUntilStable(small, large)
+		}
+		missingCount, partialCount := countStandbys()
+		if isActive := clusterVersion >= version.PartialStandbys; (missingCount == 0) != isActive || (partialCount > 0) != isActive {
+			t.Errorf("cluster_version=%d: %d slices lack a standby, and %d have a partial one", clusterVersion, missingCount, partialCount)
+		}
+		for index := range s.nodes {
+			s.nodes[index].Report.Capacity.DiskBytes *= 2
+		}
+		s.planUntilStable()
+		if missingCount, partialCount = countStandbys(); missingCount+partialCount > 0 {
+			t.Errorf("on larger disks, %d slices lack a standby, and %d have a partial one", missingCount, partialCount)
 		}
 	}
 }

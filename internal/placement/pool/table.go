@@ -34,6 +34,9 @@ type Slice struct {
 	Standby string `cbor:",omitempty"`
 	// IsMoving asks Standby to load the slice and follow its log. Once it reports that, the two nodes change roles.
 	IsMoving bool `cbor:",omitempty"`
+	// IsPartial is set if Standby lacks the disk space for the vectors and documents, and keeps only the indexes of a queried
+	// collection. It excludes IsMoving, and needs version.PartialStandbys.
+	IsPartial bool `cbor:",omitempty"`
 }
 
 // Demand is what a whole collection needs, as its coordinator has measured it.
@@ -115,3 +118,6 @@ func (a *Assignment) FindSlice(hashes collection.HashRange) Slice {
 
 // HasCopyOn reports whether node is the owner or the standby.
 func (s Slice) HasCopyOn(node string) bool { return s.Owner == node || s.Standby == node }
+
+// HasPartialCopyOn reports whether node is the standby, and keeps only the indexes.
+func (s Slice) HasPartialCopyOn(node string) bool { return s.IsPartial && s.Standby == node }

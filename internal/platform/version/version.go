@@ -55,6 +55,8 @@ const (
 	KeyRestrictions
 	// Usage adds the ledger of usage, and the number of held rows in the answers between query nodes.
 	Usage
+	// PartialStandbys adds standbys of large collections that keep only the indexes of their slices.
+	PartialStandbys
 
 	endOfList
 )

@@ -12,7 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
-// diskCopy is the part of a collection that this node keeps on its disk.
+// diskCopy is the part of a collection that this node keeps whole on its disk. The view of a partial standby downloads its own part.
 type diskCopy struct {
 	reference     collection.Reference
 	partitionBits uint8
@@ -42,7 +42,7 @@ func (c *copier) updateCopies(ctx context.Context) {
 		}
 		expected := diskCopy{reference: assignment.Collection}
 		for index, slice := range assignment.Slices {
-			if slice.HasCopyOn(localName) {
+			if slice.HasCopyOn(localName) && !slice.HasPartialCopyOn(localName) {
 				expected.partitionBits, expected.hashRanges = assignment.Demand.PartitionBits, append(expected.hashRanges, assignment.GetHashes(index))
 			}
 		}

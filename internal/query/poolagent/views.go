@@ -38,9 +38,9 @@ const (
 
 // followerPlan describes a slice that this node keeps in memory without owning it.
 type followerPlan struct {
-	key           view.Key
-	partitionBits uint8
-	isMoving      bool
+	key                 view.Key
+	partitionBits       uint8
+	isMoving, isPartial bool
 }
 
 // follower is the goroutine of a followerPlan.
@@ -49,6 +49,9 @@ type follower struct {
 	cancel     context.CancelFunc
 	isCaughtUp atomic.Bool
 }
+
+// isWarm reports whether the node could own the slice without reading the object store.
+func (f *follower) isWarm() bool { return f.isCaughtUp.Load() && !f.plan.isPartial }
 
 // updateViews starts and stops followers, finds the warm slices, and releases the views that are no longer needed.
 func (a *Agent) updateViews(ctx context.Context) {
@@ -61,7 +64,7 @@ func (a *Agent) updateViews(ctx context.Context) {
 			delete(a.followers, key)
 			// A warm standby stays warm when a move begins. A report without it would make the planner undo that move.
 			if plan, isPlanned := plans[key]; isPlanned && plan.partitionBits == running.plan.partitionBits {
-				a.followers[key] = a.startFollower(ctx, plan, running.isCaughtUp.Load())
+				a.followers[key] = a.startFollower(ctx, plan, running.isWarm())
 			}
 		}
 	}
@@ -77,7 +80,7 @@ func (a *Agent) updateViews(ctx context.Context) {
 		}
 	}
 	for key, running := range a.followers {
-		if running.isCaughtUp.Load() {
+		if running.isWarm() {
 			warmSlices = append(warmSlices, key)
 		}
 	}
@@ -152,7 +155,7 @@ func (a *Agent) planFollowers(table pool.Table, localName string) map[pool.Slice
 		demand := &assignment.Demand
 		memoryBytes := demand.MemoryBytes / int64(len(assignment.Slices))
 		for index, slice := range assignment.Slices {
-			switch plan := (followerPlan{getViewKey(assignment, index), demand.PartitionBits, slice.IsMoving}); {
+			switch plan := (followerPlan{getViewKey(assignment, index), demand.PartitionBits, slice.IsMoving, slice.IsPartial}); {
 			case slice.Owner == localName && demand.IsQueried:
 				freeBytes -= memoryBytes
 			case slice.Standby != localName || demand.IsSplitting:

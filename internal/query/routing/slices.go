@@ -122,11 +122,17 @@ func (r *Router) IsOwner(id collection.ID, hashes collection.HashRange) bool {
 	return r.RouteCollection(id).Owner.IsLocal
 }
 
-// AppendOwnedSegments appends those segments of a collection for which IsOwner is true.
+// IsPartialStandby reports whether this node keeps only the indexes of a hash range.
+func (r *Router) IsPartialStandby(id collection.ID, hashes collection.HashRange) bool {
+	assignments, localName := r.GetAssignments()
+	return assignments[id] != nil && assignments[id].FindSlice(hashes).HasPartialCopyOn(localName)
+}
+
+// AppendOwnedSegments appends those segments of a collection that this node keeps whole.
 func (r *Router) AppendOwnedSegments(destination []collection.Segment, id collection.ID, partitionBits uint8, segments []collection.Segment) []collection.Segment {
 	if r.IsAssigned(id) {
 		for _, entry := range segments {
-			if r.IsOwner(id, entry.Hashes) && !r.IsEnteringPool(id) {
+			if r.IsOwner(id, entry.Hashes) && !r.IsPartialStandby(id, entry.Hashes) && !r.IsEnteringPool(id) {
 				destination = append(destination, entry)
 			}
 		}

@@ -57,6 +57,8 @@ type Config struct {
 	HasLocalFollower func(collection.ID) bool
 	// IsOwner reports whether this node is the first choice for a collection or a partition.
 	IsOwner func(collection.ID, collection.HashRange) bool
+	// IsPartial, if not nil, reports whether this node is the partial standby of a partition.
+	IsPartial func(collection.ID, collection.HashRange) bool
 	// IsLeaving, if not nil, reports whether a collection will soon move to other nodes, so that its segments are not worth a download.
 	IsLeaving   func(id collection.ID, isSplit bool) bool
 	MemoryBytes int64

@@ -59,7 +59,7 @@ func (v *View) hasDiskSpace(segments []collection.Segment) bool {
 // postponeMerges returns manifest with the table's present segments in place of the merged ones that the disk
 // cache lacks, and those merged segments. A merge can write gigabytes, and flushes must not wait for their download.
 func (v *View) postponeMerges(rows *table.Table, manifest *collection.Manifest) (*collection.Manifest, []collection.Segment) {
-	if _, capacityBytes := v.cache.config.Blobs.GetUsage(); capacityBytes == 0 {
+	if _, capacityBytes := v.cache.config.Blobs.GetUsage(); capacityBytes == 0 || v.isPartial() {
 		return manifest, nil
 	}
 	var finished []collection.Segment

@@ -21,6 +21,11 @@ const maxStandbyLagRecords = 8192
 // isSecondary reports whether another node owns the view's hash range.
 func (v *View) isSecondary() bool { return !v.cache.config.IsOwner(v.key.Collection.ID, v.key.Hashes) }
 
+// isPartial reports whether this node is a standby that keeps only the indexes of the view's segments.
+func (v *View) isPartial() bool {
+	return v.cache.config.IsPartial != nil && v.cache.config.IsPartial(v.key.Collection.ID, v.key.Hashes)
+}
+
 // IsFarBehind reports whether a large table lacks more records than a standby does between two refreshes. If hedges
 // made it catch up, it would follow a bulk load beside the owner, and double the load's traffic. partitionHeadOffset
 // is that of the coordinator's Snapshot; a root view asks the shard.

@@ -23,6 +23,8 @@ const (
 	// bulkRequestLimit bounds the buffers of readers' bulk requests to 128 MiB. Short requests have their
 	// own limit, so that a query that needs one row does not wait behind a load.
 	bulkRequestLimit = 32
+	// downloadConcurrency is the number of requests of one background download.
+	downloadConcurrency = overload.ReadWindowBytes / maxRunBytes
 )
 
 var runBufferPool = sync.Pool{New: func() any { return new([maxRunBytes]byte) }}
@@ -80,28 +82,35 @@ func (m *mapping) fetchRange(ctx context.Context, position, length int64, priori
 
 // FetchAll fetches the whole segment with background priority. It returns ErrFull if that would take the space that readers need.
 func (m *mapping) FetchAll(ctx context.Context) error {
-	return m.fetchAll(ctx, overload.ReadWindowBytes/maxRunBytes)
+	return m.fetchAll(ctx, downloadConcurrency)
 }
 
 func (m *mapping) fetchAll(ctx context.Context, concurrency int) error {
 	if !m.CanFetchAll() {
 		return ErrFull
 	}
+	return m.fetchSpans(ctx, []span{{0, int64(len(m.data))}}, concurrency)
+}
+
+// fetchSpans fetches with background priority.
+func (m *mapping) fetchSpans(ctx context.Context, spans []span, concurrency int) error {
 	requests, requestContext := errgroup.WithContext(ctx)
 	requests.SetLimit(concurrency)
-	for position, size := int64(0), int64(len(m.data)); position < size && requestContext.Err() == nil; position += maxRunBytes {
-		length := min(maxRunBytes, size-position)
-		if m.HasRange(position, length) {
-			continue
-		}
-		requests.Go(func() error {
-			end, err := m.cache.startDownload(requestContext, length)
-			if err != nil {
-				return createCanceledError(requestContext, m.shared.key)
+	for _, fetched := range spans {
+		for position, end := fetched.position, fetched.position+fetched.length; position < end && requestContext.Err() == nil; position += maxRunBytes {
+			length := min(maxRunBytes, end-position)
+			if m.HasRange(position, length) {
+				continue
 			}
-			defer end()
-			return m.fetchRange(requestContext, position, length, priorityBackground)
-		})
+			requests.Go(func() error {
+				endDownload, err := m.cache.startDownload(requestContext, length)
+				if err != nil {
+					return createCanceledError(requestContext, m.shared.key)
+				}
+				defer endDownload()
+				return m.fetchRange(requestContext, position, length, priorityBackground)
+			})
+		}
 	}
 	if err := requests.Wait(); err != nil || ctx.Err() == nil {
 		return err

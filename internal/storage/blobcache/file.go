@@ -26,10 +26,10 @@ type sharedFile struct {
 	key rangeKey
 	// Cache.mutex guards the fields below.
 	mapping *mapping
-	// sparseCount of the references read only a small part of the file.
-	referenceCount, sparseCount int
-	storedBytes                 int64
-	closedAt                    time.Time
+	// sparseCount of the references read only a small part of the file, and partialCount omit ranges from its download.
+	referenceCount, sparseCount, partialCount int
+	storedBytes                               int64
+	closedAt                                  time.Time
 	// isObsolete removes the file when it is closed.
 	isObsolete bool
 	// isDeleted is set for an obsolete file whose blob may have left the object store.
@@ -45,6 +45,9 @@ type File struct {
 	*mapping
 	closeOnce sync.Once
 	isSparse  bool
+	// partialCondition may be nil. Cache.mutex guards isPartial, its last result.
+	partialCondition func() bool
+	isPartial        bool
 }
 
 // OpenFile maps a range of a blob without fetching any of it.
@@ -118,7 +121,7 @@ func (m *mapping) mapWithoutDisk() (err error) {
 // Close releases the reference. The bytes from GetBytes become invalid.
 func (f *File) Close() error {
 	f.closeOnce.Do(func() {
-		if f.cache.releaseFile(f.shared, f.isSparse) && f.file != nil {
+		if f.cache.releaseFile(f) && f.file != nil {
 			f.cache.goroutines.Go(f.unmapFile)
 		}
 	})
@@ -156,10 +159,11 @@ func (f *File) IsDeleted() bool {
 }
 
 // releaseFile reports whether it dropped the last reference.
-func (c *Cache) releaseFile(shared *sharedFile, isSparse bool) bool {
+func (c *Cache) releaseFile(file *File) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if isSparse {
+	shared, isSparse := file.shared, file.isSparse
+	if file.setPartialLocked(false); isSparse {
 		shared.sparseCount--
 	}
 	if shared.referenceCount--; shared.referenceCount > 0 {

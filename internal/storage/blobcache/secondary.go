@@ -24,7 +24,7 @@ func (c *Cache) GetOccupancy() Occupancy {
 	occupancy := Occupancy{PrimaryBytes: c.usedBytes - c.secondaryRangeBytes, CapacityBytes: c.capacityBytes}
 	for _, file := range c.secondaryFiles {
 		if occupancy.PrimaryBytes -= file.storedBytes; file.referenceCount > 0 {
-			occupancy.OpenSecondaryBytes += file.key.length
+			occupancy.OpenSecondaryBytes += file.getExpectedBytes()
 		}
 	}
 	return occupancy

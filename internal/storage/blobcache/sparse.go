@@ -13,11 +13,14 @@ const (
 
 // getExpectedBytes returns the size that an open file will reach. It needs Cache.mutex.
 func (f *sharedFile) getExpectedBytes() int64 {
-	if f.sparseCount == f.referenceCount {
-		return f.storedBytes
+	if f.isNeededWhole() {
+		return f.key.length
 	}
-	return f.key.length
+	return f.storedBytes
 }
+
+// isNeededWhole needs Cache.mutex.
+func (f *sharedFile) isNeededWhole() bool { return f.sparseCount+f.partialCount < f.referenceCount }
 
 // MarkSparse declares, once, that this reference reads only a small part of the file, so that the cache keeps no space for the rest.
 func (f *File) MarkSparse() {
