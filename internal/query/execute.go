@@ -120,10 +120,8 @@ func (e *executor) executeCollection(ctx context.Context, root *view.View, op *o
 	if err != nil {
 		return answer{}, err
 	}
-	if !root.HasTable() && op.canSearchEarly() {
-		if earlier, isRecent := root.GetRecentState(); isRecent {
-			return e.searchEarly(ctx, root, earlier, op, startTime)
-		}
+	if !root.HasTable() && op.canSearchEarly() && root.HasRecentState() {
+		return e.searchEarly(ctx, root, op, startTime)
 	}
 	state, err := e.takeBarrier(ctx, root, op, startTime)
 	if err != nil {

@@ -67,7 +67,11 @@ type nodeAnswer struct {
 
 // coordinateOperation answers op from all partitions, at the barrier of state.
 func (e *executor) coordinateOperation(ctx context.Context, op *operation, state view.State) (answer, error) {
-	e.metrics.scatterCount.Inc()
+	release, err := e.admitScatter(ctx, op, state.PartitionBits)
+	if err != nil {
+		return answer{}, err
+	}
+	defer release()
 	return e.readPartitions(ctx, op, state)
 }
 
@@ -79,17 +83,18 @@ func (e *executor) createScatter(op *operation, state view.State) *scatter {
 	}
 }
 
-// readPartitions is coordinateOperation without its metric.
-func (e *executor) readPartitions(ctx context.Context, op *operation, state view.State) (answer, error) {
-	e.waitForAssignment(ctx, op.key, state.PartitionBits)
-	partitions := e.createScatter(op, state)
-	if op.Vectors != nil && (partitions.assignment == nil || len(partitions.assignment.Slices) > 1) {
-		release, err := e.scatterLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, 1)
-		if err != nil {
-			return answer{}, err
-		}
-		defer release()
+// admitScatter waits until op may call the nodes of its partitions.
+func (e *executor) admitScatter(ctx context.Context, op *operation, partitionBits uint8) (release func(), _ error) {
+	e.metrics.scatterCount.Inc()
+	e.waitForAssignment(ctx, op.key, partitionBits)
+	if assignment := e.router.GetMap().Collections[op.key.Collection.ID]; op.Vectors == nil || assignment != nil && len(assignment.Slices) == 1 {
+		return func() {}, nil
 	}
+	return e.scatterLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, 1)
+}
+
+func (e *executor) readPartitions(ctx context.Context, op *operation, state view.State) (answer, error) {
+	partitions := e.createScatter(op, state)
 	return partitions.createAnswer(partitions.runPlan(ctx, op))
 }
 

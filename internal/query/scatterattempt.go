@@ -60,10 +60,10 @@ func (s *scatter) askNodes(
 	return slices.Concat(answers...), err
 }
 
-// canHedgeOn keeps the hedges of a large partition on the nodes that have its slice. Another node would read the object
+// canHedgeOn keeps the hedges of a large partition on the nodes that have its whole slice. Another node would read the object
 // store, into the disk space of its own slices.
 func (s *scatter) canHedgeOn(node *routing.Node, prefix uint32) bool {
-	return s.state.HeadOffset>>s.partitionBits <= maxHedgedRecordCount || s.routes[prefix].HasCopyOn(node)
+	return s.state.HeadOffset>>s.partitionBits <= maxHedgedRecordCount || s.routes[prefix].HasWholeCopyOn(node)
 }
 
 // hasWarmStandbys reports whether all partitions have a whole standby that follows the log. None does during a bulk load.

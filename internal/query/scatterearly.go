@@ -31,17 +31,28 @@ func (op *operation) canSearchEarly() bool {
 		len(op.Filter) <= maxEarlyFilterBytes
 }
 
-// searchEarly answers op at a new barrier of root. earlier is a result of View.GetRecentState.
-func (e *executor) searchEarly(ctx context.Context, root *view.View, earlier view.State, op *operation, startTime time.Time) (answer, error) {
+// searchEarly answers op at a new barrier of root. View.HasRecentState holds for root.
+func (e *executor) searchEarly(ctx context.Context, root *view.View, op *operation, startTime time.Time) (answer, error) {
 	defer e.metrics.observeStage(stageCoordination, op, startTime)
-	e.metrics.scatterCount.Inc()
+	release, err := e.admitScatter(ctx, op, root.GetLastState().PartitionBits)
+	if err != nil {
+		return answer{}, err
+	}
+	defer release()
+	// Only the last barriers are retained, so no wait may separate earlier from the barrier, nor that from ListBatchesAfter.
+	earlier, barrierStartTime := root.GetLastState(), time.Now()
 	var state view.State
+	var batchParts [][]byte
+	var areBatchesKnown bool
 	var barrier errgroup.Group
 	earlyContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	barrier.Go(func() (err error) {
 		defer panics.Recover(&err)
-		if state, err = e.takeBarrier(ctx, root, op, startTime); err != nil {
+		if state, err = e.takeBarrier(ctx, root, op, barrierStartTime); err == nil {
+			batchParts, areBatchesKnown = state.ListBatchesAfter(&earlier)
+		}
+		if areBatchesKnown = areBatchesKnown && !slices.ContainsFunc(batchParts, record.ContainsFilter); !areBatchesKnown {
 			cancel()
 		}
 		return err
@@ -50,12 +61,12 @@ func (e *executor) searchEarly(ctx context.Context, root *view.View, earlier vie
 	if barrierErr := barrier.Wait(); barrierErr != nil {
 		return answer{}, barrierErr
 	}
-	switch errcode.GetCode(err) {
-	case errcode.OK:
-		if corrected, isValid, err := e.correctAnswer(ctx, op, early, &earlier, state); isValid || err != nil {
+	switch code := errcode.GetCode(err); {
+	case !areBatchesKnown, needsNewBarrier(err), code == errcode.TooLarge: // Those errors may apply only to the earlier offset.
+	case err == nil:
+		if corrected, isValid, err := e.correctAnswer(ctx, op, early, batchParts, state); isValid || err != nil {
 			return corrected, err
 		}
-	case errcode.Truncated, errcode.Fenced, errcode.TooLarge: // These may apply only to the earlier offset.
 	default:
 		return answer{}, err
 	}
@@ -65,16 +76,15 @@ func (e *executor) searchEarly(ctx context.Context, root *view.View, earlier vie
 	return answered, err
 }
 
-// correctAnswer turns the answer of op at earlier into that at state. If isValid is false, only a whole search can.
+// correctAnswer turns the answer of op before batchParts into that at state. If isValid is false, only a whole search can.
 func (e *executor) correctAnswer(
-	ctx context.Context, op *operation, early answer, earlier *view.State, state view.State,
+	ctx context.Context, op *operation, early answer, batchParts [][]byte, state view.State,
 ) (_ answer, isValid bool, _ error) {
-	batchParts, isKnown := state.ListBatchesAfter(earlier)
-	if !isKnown || len(batchParts) == 0 {
-		return early, isKnown, nil
+	if len(batchParts) == 0 {
+		return early, true, nil
 	}
 	rows := early.Lists[0]
-	if lacksRankingDistances(rows) || slices.ContainsFunc(batchParts, record.ContainsFilter) {
+	if lacksRankingDistances(rows) {
 		return answer{}, false, nil
 	}
 	changes, err := newChangeDetector(op, state.Space, rows)

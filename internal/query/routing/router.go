@@ -259,6 +259,8 @@ type Route struct {
 	owners    []*placement.Member
 	// The first copyCount of owners have a large collection's slice. They precede the others even if they are slow.
 	copyCount int
+	// partialName is that of the slice's standby, if it is a partial one.
+	partialName string
 }
 
 // PreferLocalNode makes this node the first of the route.

@@ -43,14 +43,16 @@ func (r *Router) routeSlice(table *routingTable, assignment *pool.Assignment, in
 		owners = append(owners, candidates[(start+count)%len(candidates)])
 	}
 	route := r.createRoute(table.nodes, owners)
-	route.copyCount = copyCount
+	if route.copyCount = copyCount; slice.IsPartial {
+		route.partialName = slice.Standby
+	}
 	return route
 }
 
-// HasCopyOn reports whether node is the owner or the standby of the route's slice.
-func (r *Route) HasCopyOn(node *Node) bool {
+// HasWholeCopyOn reports whether node is the owner of the route's slice, or its standby and not a partial one.
+func (r *Route) HasWholeCopyOn(node *Node) bool {
 	return slices.ContainsFunc(r.owners[:r.copyCount], func(owner *placement.Member) bool {
-		return owner.Address == node.Address
+		return owner.Address == node.Address && owner.Name != r.partialName
 	})
 }
 

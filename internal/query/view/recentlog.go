@@ -60,12 +60,12 @@ func (l *recentLog) listBatches(offsets collection.OffsetRange) (parts [][]byte,
 	return parts, offsets.Start == offsets.End
 }
 
-// GetRecentState returns the last state of a coordinator's view, if State.ListBatchesAfter will probably succeed for it
-// after the next barrier. It may lack acknowledged writes.
-func (v *View) GetRecentState() (_ State, isRecent bool) {
+// HasRecentState reports whether the view is a coordinator's, and State.ListBatchesAfter will probably succeed for its
+// last state after the next barrier.
+func (v *View) HasRecentState() bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.state, v.state.isContinuous && v.barrierErr == nil && time.Since(v.barrierTime) < maxRecentStateAge
+	return v.state.isContinuous && v.barrierErr == nil && time.Since(v.barrierTime) < maxRecentStateAge
 }
 
 // ListBatchesAfter returns the log between an earlier state of the same coordinator and s, in parts, or false if it is not known.
