@@ -58,7 +58,9 @@ type planner struct {
 	// eligibleNodes is sorted by name.
 	eligibleNodes                []*plannedNode
 	hasPool, allowsPartialCopies bool
-	restartingNames              map[string]bool
+	// awaitsRestart is set if a node with a copy is expected to return. Its absence causes an imbalance that is not worth a download.
+	awaitsRestart   bool
+	restartingNames map[string]bool
 }
 
 // PlanAssignments returns the assignments that should change, with nil for a removed one. restartingNames are the
@@ -95,15 +97,13 @@ func PlanAssignments(current Table, nodes []Node, restartingNames map[string]boo
 			node.diskShare, node.optionalDiskShare = node.diskShare+mergeShare, node.optionalDiskShare+mergeShare
 		}
 	}
+	// A node that returns without slices would attract any, so it first gets those that it has on its disk.
 	for _, assignment := range assignments {
 		p.resizeAssignment(assignment)
-		// In this order the first slice, and so the coordinator, is the last to move.
-		for index := range slices.Backward(assignment.Slices) {
-			p.chargeSlice(assignment, index, -1)
-			p.repairSlice(assignment, index)
-			p.improveSlice(assignment, index)
-			p.chargeSlice(assignment, index, 1)
-		}
+		p.planSlices(assignment, p.repairSlice, p.exchangeRoles)
+	}
+	for _, assignment := range assignments {
+		p.planSlices(assignment, p.improveSlice)
 	}
 	for id, assignment := range current {
 		if planned := next[id]; assignment.IsEqual(planned) {
@@ -113,6 +113,18 @@ func PlanAssignments(current Table, nodes []Node, restartingNames map[string]boo
 		}
 	}
 	return next
+}
+
+// planSlices runs steps on each slice, while it is not charged to any node.
+func (p *planner) planSlices(assignment *Assignment, steps ...func(assignment *Assignment, index int)) {
+	// In this order the first slice, and so the coordinator, is the last to move.
+	for index := range slices.Backward(assignment.Slices) {
+		p.chargeSlice(assignment, index, -1)
+		for _, step := range steps {
+			step(assignment, index)
+		}
+		p.chargeSlice(assignment, index, 1)
+	}
 }
 
 // ApplyChanges returns the table after a result of PlanAssignments.
@@ -261,11 +273,11 @@ func (p *planner) repairSlice(assignment *Assignment, index int) {
 	case standby != nil && (owner == nil || (standby.warmSlices[key] && !slice.IsPartial && (canFinishMove || !owner.warmSlices[key]))):
 		*slice = Slice{Owner: slice.Standby, Standby: slice.Owner}
 	case owner == nil && !p.restartingNames[slice.Owner]:
-		*slice = Slice{Owner: p.selectOwner(assignment, index).Name, Standby: slice.Standby, IsPartial: slice.IsPartial}
+		*slice = Slice{Owner: p.selectOwner(assignment, index, p.eligibleNodes).Name, Standby: slice.Standby, IsPartial: slice.IsPartial}
 	}
 	switch standby = p.nodes[slice.Standby]; {
 	case standby == nil && p.restartingNames[slice.Standby]:
-		slice.IsMoving = false
+		slice.IsMoving, p.awaitsRestart = false, true
 	case standby == nil || !standby.isEligible:
 		*slice = Slice{Owner: slice.Owner}
 	case slice.IsMoving:
@@ -289,6 +301,16 @@ func (p *planner) isWarmAfterMoves(assignment *Assignment) bool {
 	return true
 }
 
+// exchangeRoles starts a move to a whole standby that would be a better owner. That needs no download.
+func (p *planner) exchangeRoles(assignment *Assignment, index int) {
+	slice, demand := &assignment.Slices[index], &assignment.Demand
+	owner, standby := p.nodes[slice.Owner], p.nodes[slice.Standby]
+	if owner == nil || standby == nil || slice.IsMoving || slice.IsPartial || demand.IsSplitting || demand.IsLoading() || standby.moveCount >= maxMoveCount {
+		return
+	}
+	slice.IsMoving = p.selectOwner(assignment, index, []*plannedNode{owner, standby}) == standby
+}
+
 // improveSlice starts a move to a better owner, or selects the standby.
 func (p *planner) improveSlice(assignment *Assignment, index int) {
 	slice := &assignment.Slices[index]
@@ -303,7 +325,8 @@ func (p *planner) improveSlice(assignment *Assignment, index int) {
 	if p.nodes[slice.Owner] == nil || slice.IsMoving || assignment.Demand.IsSplitting || p.restartingNames[slice.Standby] {
 		return
 	}
-	if target := p.selectOwner(assignment, index); target.Name != slice.Owner {
+	isBalancing := p.nodes[slice.Owner].isEligible && !assignment.Demand.IsLoading()
+	if target := p.selectOwner(assignment, index, p.eligibleNodes); target.Name != slice.Owner && !(isBalancing && p.awaitsRestart) {
 		if target.moveCount < maxMoveCount {
 			*slice = Slice{Owner: slice.Owner, Standby: target.Name, IsMoving: true}
 		}
@@ -313,7 +336,7 @@ func (p *planner) improveSlice(assignment *Assignment, index int) {
 }
 
 // selectOwner returns the best owner of a slice that is not charged to any node. It prefers the nodes that have its data.
-func (p *planner) selectOwner(assignment *Assignment, index int) *plannedNode {
+func (p *planner) selectOwner(assignment *Assignment, index int, candidates []*plannedNode) *plannedNode {
 	slice, isJoining := assignment.Slices[index], p.shouldJoinSlices(assignment)
 	if first := p.nodes[assignment.Slices[index&^1].GetFutureOwner()]; isJoining && first != nil && first.isEligible {
 		return first
@@ -325,7 +348,7 @@ func (p *planner) selectOwner(assignment *Assignment, index int) *plannedNode {
 			ownedCounts[other.GetFutureOwner()]++
 		}
 	}
-	return p.findCheapestNode(func(node *plannedNode) float64 {
+	return findCheapestNode(candidates, func(node *plannedNode) float64 {
 		cost := node.usage.computeCost(node.computeSliceUsage(assignment))
 		switch {
 		case ownedCounts[node.Name] >= maxOwnedCount:
@@ -352,7 +375,7 @@ func (p *planner) selectStandby(assignment *Assignment, index int) *plannedNode 
 			copyCounts[other.Standby]++
 		}
 	}
-	return p.findCheapestNode(func(node *plannedNode) float64 {
+	return findCheapestNode(p.eligibleNodes, func(node *plannedNode) float64 {
 		cost, isPartial := 2*copyCounts[node.Name], !node.hasDiskSpace(assignment, standbyDiskShare)
 		if node.Name == slice.Standby {
 			isPartial = slice.IsPartial
@@ -372,10 +395,10 @@ func (p *planner) selectStandby(assignment *Assignment, index int) *plannedNode 
 	})
 }
 
-// findCheapestNode returns nil if the cost of every eligible node is infinite.
-func (p *planner) findCheapestNode(computeCost func(*plannedNode) float64) (cheapest *plannedNode) {
+// findCheapestNode returns nil if the cost of every candidate is infinite.
+func findCheapestNode(candidates []*plannedNode, computeCost func(*plannedNode) float64) (cheapest *plannedNode) {
 	minCost := math.Inf(1)
-	for _, node := range p.eligibleNodes {
+	for _, node := range candidates {
 		if cost := computeCost(node); cost < minCost {
 			cheapest, minCost = node, cost
 		}

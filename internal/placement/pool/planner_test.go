@@ -255,12 +255,44 @@ func TestRandomPlansConvergeAndLeaveTheirInputUnchanged(t *testing.T) {
 	}
 }
 
+// loadSmallDisks returns 14 nodes whose disks hold 60 million rows once, but not twice.
+func loadSmallDisks(t *testing.T, clusterVersion version.Version) *simulation {
+	s := newSimulation(t, 0, 14)
+	for index := range s.nodes {
+		s.nodes[index].Report.Capacity.DiskBytes, s.clusterVersion = 22<<30, clusterVersion
+	}
+	for rowCount := int64(1e6); rowCount <= 10e6; rowCount += 1e6 {
+		small, large := makeChange(1, rowCount, 3), makeChange(2, 5*rowCount, 5)
+		small.Demand.DiskBytes, large.Demand.DiskBytes = 2800*rowCount, 2800*5*rowCount
+		s.planUntilStable(small, large)
+	}
+	return s
+}
+
+func TestRestartBesidePartialStandbysMovesNoOtherSlice(t *testing.T) {
+	for first := range 14 {
+		s := loadSmallDisks(t, version.Binary)
+		original, nodes := s.table, s.nodes
+		checkOwners := func(phase string) {
+			s.planUntilStable()
+			for id, assignment := range s.table {
+				for index, slice := range assignment.Slices {
+					if before := original[id].Slices[index]; !before.HasCopyOn(slice.Owner) || slice.Owner != before.Owner && before.Owner != nodes[first].Name {
+						t.Errorf("%s of %s: slice=%+v, previously %+v", phase, nodes[first].Name, slice, before)
+					}
+				}
+			}
+		}
+		s.nodes, s.restartingNames = slices.Delete(slices.Clone(nodes), first, first+1), map[string]bool{nodes[first].Name: true}
+		checkOwners("absence")
+		s.nodes, s.restartingNames = nodes, nil
+		checkOwners("return")
+	}
+}
+
 func TestEverySliceHasAStandbyOnDisksThatHoldOnlyOneWholeCopy(t *testing.T) {
 	for _, clusterVersion := range []version.Version{version.PartialStandbys - 1, version.PartialStandbys} {
-		s := newSimulation(t, 0, 14)
-		for index := range s.nodes {
-			s.nodes[index].Report.Capacity.DiskBytes, s.clusterVersion = 22<<30, clusterVersion
-		}
+		s := loadSmallDisks(t, clusterVersion)
 		countStandbys := func() (missingCount, partialCount int) {
 			for _, assignment := range s.table {
 				for _, slice := range assignment.Slices {
@@ -272,11 +304,6 @@ func TestEverySliceHasAStandbyOnDisksThatHoldOnlyOneWholeCopy(t *testing.T) {
 				}
 			}
 			return missingCount, partialCount
-		}
-		for rowCount := int64(1e6); rowCount <= 10e6; rowCount += 1e6 {
-			small, large := makeChange(1, rowCount, 3), makeChange(2, 5*rowCount, 5)
-			small.Demand.DiskBytes, large.Demand.DiskBytes = 2800*rowCount, 2800*5*rowCount
-			s.planUntilStable(small, large)
 		}
 		missingCount, partialCount := countStandbys()
 		if isActive := clusterVersion >= version.PartialStandbys; (missingCount == 0) != isActive || (partialCount > 0) != isActive {
