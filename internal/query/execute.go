@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
@@ -115,7 +116,18 @@ func loadForHedge(ctx context.Context, cached *view.View, op *operation) (Tier, 
 	return loaded.Tier, err
 }
 
+// canHedgeCoordinator reports whether a second coordinator can avoid the first one's node. Otherwise it would only repeat
+// the scans of the same owners, which turns a short stall into an overload.
+func (e *executor) canHedgeCoordinator(id collection.ID) bool {
+	assignment := e.router.GetMap().Collections[id]
+	return assignment == nil || assignment.Demand.RowCount>>assignment.Demand.PartitionBits <= maxHedgedRecordCount ||
+		assignment.Slices[0].HasWholeStandby()
+}
+
 func (e *executor) executeCollection(ctx context.Context, root *view.View, op *operation, startTime time.Time) (answered answer, err error) {
+	if op.isHedge && op.Vectors != nil && !e.canHedgeCoordinator(op.key.Collection.ID) {
+		return answer{}, errHedgeRefused
+	}
 	loadedTier, err := loadForHedge(ctx, root, op)
 	if err != nil {
 		return answer{}, err

@@ -40,10 +40,12 @@ func selectViews(op *operation, findServingKey func(key view.Key, minBits uint8)
 func (e *executor) executePartitions(ctx context.Context, op *operation, now time.Time) (answer, error) {
 	keys := selectViews(op, e.views.FindServingKey)
 	count := len(keys)
+	op.snapshot.Batches = slices.Clone(op.snapshot.Batches) // A queue can outlive the request's buffer.
 	views, tables, tiers := make([]*view.View, count), make(table.Group, count), make([]Tier, count)
 	for index, key := range keys {
 		views[index], _ = e.views.AcquireQueriedView(key, now)
 		defer views[index].Release()
+		views[index].QueueSnapshot(&op.snapshot)
 	}
 	if shouldSearchExcerpts(views, op) {
 		if answered, isAnswered, err := e.searchExcerpts(ctx, views, op); isAnswered || err != nil {

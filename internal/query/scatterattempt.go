@@ -70,8 +70,7 @@ func (s *scatter) canHedgeOn(node *routing.Node, prefix uint32) bool {
 // A partial standby would take longer than most stragglers, because it reads its results from the object store.
 func (s *scatter) hasWarmStandbys(prefixes []uint32) bool {
 	return s.assignment != nil && !s.assignment.Demand.IsLoading() && !slices.ContainsFunc(prefixes, func(prefix uint32) bool {
-		slice := s.assignment.FindSlice(collection.HashRange{Prefix: prefix, Bits: s.partitionBits})
-		return slice.Standby == "" || slice.IsPartial
+		return !s.assignment.FindSlice(collection.HashRange{Prefix: prefix, Bits: s.partitionBits}).HasWholeStandby()
 	})
 }
 

@@ -121,3 +121,6 @@ func (s Slice) HasCopyOn(node string) bool { return s.Owner == node || s.Standby
 
 // HasPartialCopyOn reports whether node is the standby, and keeps only the indexes.
 func (s Slice) HasPartialCopyOn(node string) bool { return s.IsPartial && s.Standby == node }
+
+// HasWholeStandby reports whether a second node can answer from its disk.
+func (s Slice) HasWholeStandby() bool { return s.Standby != "" && !s.IsPartial }

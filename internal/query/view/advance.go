@@ -2,17 +2,51 @@ package view
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
-// reorderTimeout is how long a partition waits for the records of a snapshot that another has overtaken, before it reads the log.
-const reorderTimeout = 5 * time.Millisecond
+// The calls of a coordinator run in any order, and each new record travels with only one of them. So a partition queues the
+// records on arrival, and one call folds all that are queued. If each call folded its own, a node that lacks CPU would
+// wait for the scheduler once per barrier of its backlog (journal/measurements/large-query-stages.md).
 
-// AdvanceToSnapshot returns a state that holds at least [0, partial.HeadOffset). partial must come from a
-// barrier for the same tenant and database. Logged records are immutable, so the caller waits for a barrier
+const (
+	// reorderTimeout is how long a partition waits for the records of a snapshot that another has overtaken, before it reads the log.
+	reorderTimeout = 20 * time.Millisecond
+	// maxQueuedSnapshotCount covers a stall of half a second.
+	maxQueuedSnapshotCount = 64
+)
+
+// queuedSnapshot is the part of a PartialSnapshot that concerns one view.
+type queuedSnapshot struct {
+	Snapshot
+	// The log has no operation on the view from quietOffset to BatchOffset.
+	quietOffset collection.Offset
+}
+
+// QueueSnapshot keeps the records of partial for AdvanceToSnapshot. Its Batches must not change afterwards.
+func (v *View) QueueSnapshot(partial *PartialSnapshot) {
+	rows := v.table.Load()
+	quietOffsets, batches := partial.selectRecords(v.key.Hashes)
+	if rows == nil || max(rows.GetOffset(), quietOffsets.Start) >= partial.HeadOffset {
+		return
+	}
+	queued := queuedSnapshot{partial.Snapshot, quietOffsets.Start}
+	queued.BatchOffset, queued.Batches = quietOffsets.End, batches
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if len(v.queuedSnapshots) == maxQueuedSnapshotCount {
+		v.queuedSnapshots = slices.Delete(v.queuedSnapshots, 0, 1)
+	}
+	v.queuedSnapshots = append(v.queuedSnapshots, queued)
+}
+
+// AdvanceToSnapshot follows QueueSnapshot, and returns a state that holds at least [0, partial.HeadOffset). partial must
+// come from a barrier for the same tenant and database. Logged records are immutable, so the caller waits for a barrier
 // of this view only if it lacks records.
 func (v *View) AdvanceToSnapshot(ctx context.Context, partial *PartialSnapshot) (State, error) {
 	snapshot := &partial.Snapshot
@@ -23,23 +57,8 @@ func (v *View) AdvanceToSnapshot(ctx context.Context, partial *PartialSnapshot) 
 	if rows == nil || v.isManifestStale.Load() || !v.matchLineage(snapshot) {
 		return v.Synchronize(ctx)
 	}
-	quietOffsets, batches := partial.selectRecords(v.key.Hashes)
-	if rows.GetOffset() < quietOffsets.Start && !v.receivesBatches() && v.GetLastState().Table == rows {
-		v.waitForOffset(ctx, rows, quietOffsets.Start, partial.HasPredecessors)
-	}
-	if rows.GetOffset() >= quietOffsets.Start {
-		v.extendLineage(snapshot)
-	}
-	if err := rows.SkipOffsets(ctx, quietOffsets); err != nil {
-		return State{}, v.ConvertTableError(err)
-	}
-	if len(batches) > 0 && rows.GetOffset() >= quietOffsets.End {
-		if err := rows.ApplyBatches(ctx, quietOffsets.End, batches); err != nil {
-			return State{}, v.ConvertTableError(err)
-		}
-		v.mutex.Lock()
-		v.wakeWaitersLocked()
-		v.mutex.Unlock()
+	if err := v.foldQueuedSnapshots(ctx, rows, partial); err != nil {
+		return State{}, err
 	}
 	if rows.GetOffset() < snapshot.HeadOffset && v.receivesBatches() {
 		v.extendLineage(snapshot)
@@ -60,24 +79,88 @@ func (v *View) AdvanceToSnapshot(ctx context.Context, partial *PartialSnapshot) 
 
 // CanAdvanceLocally reports whether AdvanceToSnapshot will probably return without reading the log.
 func (v *View) CanAdvanceLocally(partial *PartialSnapshot) bool {
-	quietOffsets, _ := partial.selectRecords(v.key.Hashes)
 	rows := v.table.Load()
-	return rows != nil && !v.isManifestStale.Load() && rows.GetOffset() >= quietOffsets.Start && v.matchLineage(&partial.Snapshot)
+	if rows == nil || v.isManifestStale.Load() || !v.matchLineage(&partial.Snapshot) {
+		return false
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	offset := rows.GetOffset()
+	for next := v.findQueuedLocked(offset, partial.InstanceID); next != nil; next = v.findQueuedLocked(offset, partial.InstanceID) {
+		offset = next.HeadOffset
+	}
+	return offset >= partial.HeadOffset
 }
 
-// waitForOffset returns once rows has reached offset, or neither a running barrier nor, if isSent, an earlier snapshot will take it there.
-func (v *View) waitForOffset(ctx context.Context, rows *table.Table, offset collection.Offset, isSent bool) {
+// findQueuedLocked returns a snapshot that takes a table beyond offset, or nil. Those of another instance of the log's
+// replica may have records that the log has lost.
+func (v *View) findQueuedLocked(offset collection.Offset, instanceID uint32) *queuedSnapshot {
+	for index := range v.queuedSnapshots {
+		if queued := &v.queuedSnapshots[index]; queued.quietOffset <= offset && offset < queued.HeadOffset && queued.InstanceID == instanceID {
+			return queued
+		}
+	}
+	return nil
+}
+
+// foldQueuedSnapshots returns once rows has reached partial, or neither a running barrier nor a snapshot that was sent will take it there.
+func (v *View) foldQueuedSnapshots(ctx context.Context, rows *table.Table, partial *PartialSnapshot) error {
+	if rows.GetOffset() >= partial.HeadOffset {
+		return nil
+	}
+	mayWait := !v.receivesBatches() && v.GetLastState().Table == rows
 	reorderContext, cancel := context.WithTimeout(ctx, reorderTimeout)
 	defer cancel()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	for rows.GetOffset() < offset && (v.isBarrierRunning || isSent) {
-		waitContext := ctx
-		if !v.isBarrierRunning {
-			waitContext = reorderContext
+	for rows.GetOffset() < partial.HeadOffset {
+		var err error
+		switch {
+		case !v.isFoldingQueue && v.findQueuedLocked(rows.GetOffset(), partial.InstanceID) != nil:
+			err = v.foldQueueLocked(ctx, rows, partial.InstanceID)
+		case v.isFoldingQueue, mayWait && v.isBarrierRunning:
+			err = v.waitForBarrierLocked(ctx)
+		case mayWait && partial.HasPredecessors && reorderContext.Err() == nil:
+			_ = v.waitForBarrierLocked(reorderContext) // The next iteration sees a timeout.
+		default:
+			return nil
 		}
-		if v.waitForBarrierLocked(waitContext) != nil {
-			return
+		if err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+// foldQueueLocked folds what the queue has at its start, also for later calls, and wakes those. It unlocks the mutex meanwhile.
+func (v *View) foldQueueLocked(ctx context.Context, rows *table.Table, instanceID uint32) (err error) {
+	v.isFoldingQueue = true
+	defer func() {
+		v.isFoldingQueue = false
+		v.queuedSnapshots = slices.DeleteFunc(v.queuedSnapshots, func(queued queuedSnapshot) bool { return queued.HeadOffset <= rows.GetOffset() })
+		v.wakeWaitersLocked()
+	}()
+	for count := len(v.queuedSnapshots); count > 0 && err == nil; count-- {
+		next := v.findQueuedLocked(rows.GetOffset(), instanceID)
+		if next == nil {
+			break
+		}
+		err = v.foldSnapshotLocked(ctx, rows, *next)
+	}
+	return err
+}
+
+// foldSnapshotLocked unlocks the mutex meanwhile.
+func (v *View) foldSnapshotLocked(ctx context.Context, rows *table.Table, queued queuedSnapshot) error {
+	v.mutex.Unlock()
+	defer v.mutex.Lock()
+	v.extendLineage(&queued.Snapshot)
+	err := rows.SkipOffsets(ctx, collection.OffsetRange{Start: queued.quietOffset, End: queued.BatchOffset})
+	if err == nil && len(queued.Batches) > 0 {
+		err = rows.ApplyBatches(ctx, queued.BatchOffset, queued.Batches)
+	}
+	if err == nil && rows.GetOffset() < queued.HeadOffset {
+		err = errcode.Errorf(errcode.Internal, "a snapshot with head_offset=%d ends at offset=%d", queued.HeadOffset, rows.GetOffset())
+	}
+	return v.ConvertTableError(err)
 }

@@ -118,6 +118,9 @@ type View struct {
 	// download is nil without large segments.
 	download *download
 	lineage  lineage
+	// queuedSnapshots are in the order of their arrival. isFoldingQueue is set while a call folds them.
+	queuedSnapshots []queuedSnapshot
+	isFoldingQueue  bool
 }
 
 // GetKey returns the view's key.
