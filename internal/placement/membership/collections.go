@@ -26,6 +26,7 @@ func (m *machine) planCollectionsLocked(now statemachine.Time, clusterVersion ve
 	if len(m.state.Collections) == 0 && !hasChanges {
 		return nil
 	}
+	isStarting := false
 	absenceTimes, restartingNames := map[string]statemachine.Time{}, map[string]bool{}
 	for _, assignment := range m.state.Collections {
 		for _, slice := range assignment.Slices {
@@ -38,10 +39,14 @@ func (m *machine) planCollectionsLocked(now statemachine.Time, clusterVersion ve
 					absenceTime = now
 				}
 				absenceTimes[name], restartingNames[name] = absenceTime, time.Duration(now-absenceTime) < m.delays.permanent
+				isStarting = isStarting || o.isLiveLocked(name, now) && time.Duration(now-absenceTime) < LivenessTimeout
 			}
 		}
 	}
-	o.absenceTimes = absenceTimes
+	// The first heartbeats of a restarted node have no report. A partial standby would start to download its slices.
+	if o.absenceTimes = absenceTimes; isStarting {
+		return nil
+	}
 	return pool.PlanAssignments(m.state.Collections, nodes, restartingNames, clusterVersion)
 }
 

@@ -12,6 +12,13 @@ import (
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
+func queueAndAdvance(t *testing.T, snapshot *PartialSnapshot) func(*View) (State, error) {
+	return func(view *View) (State, error) {
+		view.QueueSnapshot(snapshot)
+		return view.AdvanceToSnapshot(t.Context(), snapshot)
+	}
+}
+
 // Every view of up to three hash bits gets the snapshot of every subset of four partitions.
 func TestViewFoldsOnlyASnapshotThatCoversItsHashRange(t *testing.T) {
 	runCacheTest(t, 0, func(t *testing.T, f *fixture) {
@@ -41,7 +48,7 @@ func TestViewFoldsOnlyASnapshotThatCoversItsHashRange(t *testing.T) {
 					return isOmitted(prefix) && key.Hashes.OverlapsRange(collection.HashRange{Prefix: prefix, Bits: partitionBits})
 				})
 				readCount := f.log.readCount.Load()
-				advanced := f.retryTruncated(key.Hashes, func(view *View) (State, error) { return view.AdvanceToSnapshot(t.Context(), &snapshot) })
+				advanced := f.retryTruncated(key.Hashes, queueAndAdvance(t, &snapshot))
 				f.requireIDs(table.Group{advanced.Table}, slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
 					return !key.Hashes.ContainsHash(collection.HashRecordID([]byte(id)))
 				})...)
@@ -77,7 +84,7 @@ func TestSnapshotsCarryRecordsOnceAndMayArriveInAnyOrder(t *testing.T) {
 			var queries sync.WaitGroup
 			for _, snapshot := range slices.Backward(snapshots) {
 				queries.Go(func() {
-					state := f.retryTruncated(collection.HashRange{}, func(view *View) (State, error) { return view.AdvanceToSnapshot(t.Context(), &snapshot) })
+					state := f.retryTruncated(collection.HashRange{}, queueAndAdvance(t, &snapshot))
 					if int(snapshot.HeadOffset) == len(ids)-1 {
 						f.requireIDs(table.Group{state.Table}, ids[:len(ids)-1]...)
 					}
@@ -90,6 +97,14 @@ func TestSnapshotsCarryRecordsOnceAndMayArriveInAnyOrder(t *testing.T) {
 		advanceInReverse(createSnapshots())
 		if advanceInReverse(append(createSnapshots(), createSnapshots()...)) {
 			t.Error("reordered snapshots caused a read of the log")
+		}
+		view := f.cache.AcquireView(Key{Collection: f.reference})
+		defer view.Release()
+		for range 10 {
+			view.QueueSnapshot(&createSnapshots()[0])
+		}
+		if advanceInReverse(createSnapshots()) {
+			t.Error("the snapshots of calls that have yet to run caused a read of the log")
 		}
 		if !advanceInReverse(append(createSnapshots()[1:], createSnapshots()...)) {
 			t.Error("a lost snapshot caused no read of the log")
