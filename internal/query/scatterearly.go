@@ -114,7 +114,7 @@ func (e *executor) correctAnswer(
 		return answer{}, false, nil
 	}
 	err = partitions.addMissedCopies(ctx, op, lists)
-	partitions.tier = max(partitions.tier, early.tier)
+	partitions.tier, partitions.heldRowCount = max(partitions.tier, early.tier), max(partitions.heldRowCount, early.heldRowCount)
 	corrected, err := partitions.createAnswer(plan.Output{Lists: lists}, err)
 	return corrected, true, err
 }

@@ -325,8 +325,8 @@ func (p *planner) improveSlice(assignment *Assignment, index int) {
 	if p.nodes[slice.Owner] == nil || slice.IsMoving || assignment.Demand.IsSplitting || p.restartingNames[slice.Standby] {
 		return
 	}
-	isBalancing := p.nodes[slice.Owner].isEligible && !assignment.Demand.IsLoading()
-	if target := p.selectOwner(assignment, index, p.eligibleNodes); target.Name != slice.Owner && !(isBalancing && p.awaitsRestart) {
+	mayMove := !p.awaitsRestart || !p.nodes[slice.Owner].isEligible || assignment.Demand.IsLoading()
+	if target := p.selectOwner(assignment, index, p.eligibleNodes); target.Name != slice.Owner && mayMove {
 		if target.moveCount < maxMoveCount {
 			*slice = Slice{Owner: slice.Owner, Standby: target.Name, IsMoving: true}
 		}

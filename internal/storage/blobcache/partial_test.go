@@ -13,7 +13,7 @@ func TestPartialFileFreesItsOptionalRangesUnlessAnotherReferenceNeedsThem(t *tes
 	sizeBytes, optional := int64(len(f.blob)), []blobcache.Range{{Position: 8<<20 - 1, Length: 1<<20 + 2}, {Position: 0, Length: 5 << 20}, {Position: 6<<20 + 1, Length: 100}}
 	file, err := f.cache.OpenFile(object, 0, sizeBytes)
 	f.requireSuccess(err)
-	defer file.Close()
+	defer func() { f.requireSuccess(file.Close()) }()
 	file.SetPartialCondition(func() bool { return isPartial })
 	checkDownload := func(phase string, expectedBytes int64) {
 		f.requireSuccess(file.Download(t.Context(), optional))
