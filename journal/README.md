@@ -364,6 +364,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Measurement: [The full data set on cells](measurements/full-size-runs.md)
 - Measurement: [The full load after the redesign](measurements/full-load-after-the-redesign.md)
 - Measurement: [Filtered and grouped counts](measurements/grouped-counts.md)
+- Measurement: [Where a large query spends its time](measurements/large-query-stages.md)
 - Measurement: [Large collections before the pool](measurements/large-collection-baseline.md)
 - Measurement: [Separate machines at `49a45f1`](measurements/separate-machines-baseline.md)
 - Measurement: [The write p99 follows the WAL's syncs](measurements/write-tail-latency.md)

@@ -20,7 +20,7 @@ import (
 
 // An early search asks the partitions at the offset of the previous barrier, while its own barrier runs. That barrier returns
 // the writes in between. Only the rows that they name can differ, so the result at the new offset is the early one with those
-// rows searched again. Most writes are too far from the query to need that (journal/decisions/early-search.md).
+// rows searched again. Most writes are too far from the query to need that (journal/measurements/large-query-stages.md).
 
 // These bound the coordinator's work per written record, which no Meter sees.
 const maxEarlyResultCount, maxEarlyFilterBytes = 256, 4 << 10

@@ -47,7 +47,7 @@ type plannedNode struct {
 	// usage counts only owned slices, so that standbys never cause a move. diskShare counts all copies.
 	usage     usage
 	diskShare float64
-	// optionalDiskShare is the part of diskShare that a partial standby may take.
+	// optionalDiskShare is the part of diskShare that making all standbys partial would free.
 	optionalDiskShare float64
 	moveCount         int
 	warmSlices        map[SliceKey]bool
@@ -83,19 +83,13 @@ func PlanAssignments(current Table, nodes []Node, restartingNames map[string]boo
 	assignments := slices.SortedFunc(maps.Values(next), func(left, right *Assignment) int {
 		return slices.Compare(left.Collection.ID[:], right.Collection.ID[:])
 	})
-	var maxDiskBytes, maxPartitionBytes int64
+	var maxDiskBytes int64
 	for _, assignment := range assignments {
 		p.chargeAssignment(assignment, 1)
 		maxDiskBytes = max(maxDiskBytes, assignment.Demand.DiskBytes)
-		maxPartitionBytes = max(maxPartitionBytes, assignment.Demand.DiskBytes>>assignment.Demand.PartitionBits)
 	}
 	for _, node := range p.eligibleNodes {
 		node.diskShare += max(0, lookupDiskShare*computeUsage(&Demand{DiskBytes: maxDiskBytes}, 1, node.Report.Capacity)[diskResource]-(1-maxDiskShare))
-		if p.allowsPartialCopies {
-			// A merge of a whole partition doubles it for a while. Only whole standbys yield to that.
-			mergeShare := computeUsage(&Demand{DiskBytes: maxPartitionBytes}, 1, node.Report.Capacity)[diskResource]
-			node.diskShare, node.optionalDiskShare = node.diskShare+mergeShare, node.optionalDiskShare+mergeShare
-		}
 	}
 	// A node that returns without slices would attract any, so it first gets those that it has on its disk.
 	for _, assignment := range assignments {
