@@ -72,7 +72,9 @@ func (e *executor) executePartitions(ctx context.Context, op *operation, now tim
 	e.metrics.observeStage(stageFold, op, now)
 	defer e.metrics.observeStage(stageRead, op, time.Now())
 	answered, err := e.readAtToken(ctx, views, tables, op)
-	answered.tier = slices.Max(tiers)
+	if answered.tier = slices.Max(tiers); answered.tier == TierWarm && op.countFullScans() == 1 && op.Limit <= maxEarlyResultCount {
+		e.poolAgent.ObserveScan(time.Since(now))
+	}
 	return answered, err
 }
 

@@ -24,6 +24,8 @@ const (
 	// A slice moves for balance if it costs less than moveCostShare as much on another node, and its owner uses
 	// at least minBalancedShare of a resource.
 	moveCostShare, minBalancedShare = 0.7, 0.05
+	// One of nodesPerSlowNode may be relieved, if the others then need at most maxRelievingShare of any resource on average.
+	nodesPerSlowNode, maxRelievingShare = 5, 0.65
 	// sameZonePenalty is the share of its disk by which a node in the owner's zone must be emptier to become the standby.
 	sameZonePenalty = 0.25
 	// maxMoveCount bounds the slices that one node loads for moves at a time.
@@ -44,6 +46,8 @@ type plannedNode struct {
 	*Node
 	// isEligible is set for pool nodes, or for all nodes if there are none.
 	isEligible bool
+	// isRelieved is set for a slow node whose slices move to others. It keeps standbys.
+	isRelieved bool
 	// usage counts only owned slices, so that standbys never cause a move. diskShare counts all copies.
 	usage     usage
 	diskShare float64
@@ -58,6 +62,7 @@ type planner struct {
 	// eligibleNodes is sorted by name.
 	eligibleNodes                []*plannedNode
 	hasPool, allowsPartialCopies bool
+	relievedCount                int
 	// awaitsRestart is set if a node with a copy is expected to return. Its absence causes an imbalance that is not worth a download.
 	awaitsRestart   bool
 	restartingNames map[string]bool
@@ -91,6 +96,7 @@ func PlanAssignments(current Table, nodes []Node, restartingNames map[string]boo
 	for _, node := range p.eligibleNodes {
 		node.diskShare += max(0, lookupDiskShare*computeUsage(&Demand{DiskBytes: maxDiskBytes}, 1, node.Report.Capacity)[diskResource]-(1-maxDiskShare))
 	}
+	p.relieveSlowNodes()
 	// A node that returns without slices would attract any, so it first gets those that it has on its disk.
 	for _, assignment := range assignments {
 		p.resizeAssignment(assignment)
@@ -107,6 +113,24 @@ func PlanAssignments(current Table, nodes []Node, restartingNames map[string]boo
 		}
 	}
 	return next
+}
+
+// relieveSlowNodes marks none if many are slow, because the cause is then the load, or if the others lack room.
+func (p *planner) relieveSlowNodes() {
+	var slowNodes []*plannedNode
+	var total usage
+	for _, node := range p.eligibleNodes {
+		if total = total.addScaled(node.usage, 1); node.Report.IsSlow {
+			slowNodes = append(slowNodes, node)
+		}
+	}
+	otherCount := len(p.eligibleNodes) - len(slowNodes)
+	if len(slowNodes)*nodesPerSlowNode <= len(p.eligibleNodes) && total.getMaximum() <= maxRelievingShare*float64(otherCount) {
+		p.relievedCount = len(slowNodes)
+		for _, node := range slowNodes {
+			node.isRelieved = true
+		}
+	}
 }
 
 // planSlices runs steps on each slice, while it is not charged to any node.
@@ -332,11 +356,12 @@ func (p *planner) improveSlice(assignment *Assignment, index int) {
 // selectOwner returns the best owner of a slice that is not charged to any node. It prefers the nodes that have its data.
 func (p *planner) selectOwner(assignment *Assignment, index int, candidates []*plannedNode) *plannedNode {
 	slice, isJoining := assignment.Slices[index], p.shouldJoinSlices(assignment)
-	if first := p.nodes[assignment.Slices[index&^1].GetFutureOwner()]; isJoining && first != nil && first.isEligible {
+	if first := p.nodes[assignment.Slices[index&^1].GetFutureOwner()]; isJoining && first != nil && first.isEligible && !first.isRelieved {
 		return first
 	}
 	// A query is as slow as its busiest node, so no node owns more than an even share of a collection.
-	ownedCounts, maxOwnedCount := map[string]int{}, (len(assignment.Slices)+len(p.eligibleNodes)-1)/len(p.eligibleNodes)
+	ownerCount := len(p.eligibleNodes) - p.relievedCount
+	ownedCounts, maxOwnedCount := map[string]int{}, (len(assignment.Slices)+ownerCount-1)/ownerCount
 	for otherIndex, other := range assignment.Slices {
 		if otherIndex != index {
 			ownedCounts[other.GetFutureOwner()]++
@@ -345,6 +370,8 @@ func (p *planner) selectOwner(assignment *Assignment, index int, candidates []*p
 	return findCheapestNode(candidates, func(node *plannedNode) float64 {
 		cost := node.usage.computeCost(node.computeSliceUsage(assignment))
 		switch {
+		case node.isRelieved:
+			return math.MaxFloat64
 		case ownedCounts[node.Name] >= maxOwnedCount:
 			return math.Inf(1)
 		case node.Name == slice.Owner && node.usage.getMaximum() < minBalancedShare:

@@ -269,7 +269,7 @@ func loadSmallDisks(t *testing.T, clusterVersion version.Version) *simulation {
 	return s
 }
 
-func TestRestartBesidePartialStandbysMovesNoOtherSlice(t *testing.T) {
+func TestRestartBesidePartialStandbysDownloadsNoOtherSlice(t *testing.T) {
 	for first := range 14 {
 		s := loadSmallDisks(t, version.Binary)
 		original, nodes := s.table, s.nodes
@@ -277,7 +277,8 @@ func TestRestartBesidePartialStandbysMovesNoOtherSlice(t *testing.T) {
 			s.planUntilStable()
 			for id, assignment := range s.table {
 				for index, slice := range assignment.Slices {
-					if before := original[id].Slices[index]; !before.HasCopyOn(slice.Owner) || slice.Owner != before.Owner && before.Owner != nodes[first].Name {
+					before := original[id].Slices[index]
+					if !before.HasCopyOn(slice.Owner) || before.HasPartialCopyOn(slice.Owner) && before.Owner != nodes[first].Name {
 						t.Errorf("%s of %s: slice=%+v, previously %+v", phase, nodes[first].Name, slice, before)
 					}
 				}
@@ -315,6 +316,19 @@ func TestEverySliceHasAStandbyOnDisksThatHoldOnlyOneWholeCopy(t *testing.T) {
 		s.planUntilStable()
 		if missingCount, partialCount = countStandbys(); missingCount+partialCount > 0 {
 			t.Errorf("on larger disks, %d slices lack a standby, and %d have a partial one", missingCount, partialCount)
+		}
+	}
+}
+
+func TestOnlyAFewSlowNodesLoseTheirSlices(t *testing.T) {
+	for slowCount, isRelieved := range map[int]bool{1: true, 2: true, 5: false} {
+		s := loadSmallDisks(t, version.Binary)
+		for index := range slowCount {
+			s.nodes[index].Report.IsSlow = true
+		}
+		s.planUntilStable()
+		if counts := s.countOwnedSlices(); (counts[s.nodes[0].Name] == 0) != isRelieved {
+			t.Errorf("slow_count=%d: owned slice counts=%v, expected is_relieved=%v", slowCount, counts, isRelieved)
 		}
 	}
 }

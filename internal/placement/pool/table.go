@@ -85,6 +85,8 @@ type Report struct {
 	Changes []Change `cbor:",omitempty"`
 	// WarmSlices are in the node's memory, and close to the head of their log.
 	WarmSlices []SliceKey `cbor:",omitempty"`
+	// IsSlow is set if the node's scans have recently taken several times as long as they should.
+	IsSlow bool `cbor:",omitempty"`
 }
 
 // Change is the present state of a collection.

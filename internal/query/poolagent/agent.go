@@ -41,6 +41,9 @@ type Agent struct {
 	config     Config
 	changes    atomic.Pointer[[]pool.Change]
 	warmSlices atomic.Pointer[[]pool.SliceKey]
+	health     health
+	// isDownloading is set while the disk lacks segments of an assigned slice.
+	isDownloading atomic.Bool
 	// followers belongs to the goroutine of updateViews.
 	followers map[pool.SliceKey]*follower
 	// initialLoadCount counts the followers whose first attempt to load has not ended.
@@ -72,7 +75,7 @@ func StartAgent(config Config) *Agent {
 
 // GetReport returns the node's part of a heartbeat.
 func (a *Agent) GetReport() pool.Report {
-	report := pool.Report{Capacity: a.config.Capacity, Changes: *a.changes.Load()}
+	report := pool.Report{Capacity: a.config.Capacity, Changes: *a.changes.Load(), IsSlow: a.health.isSlow(time.Now())}
 	report.WarmSlices = append(report.WarmSlices, *a.warmSlices.Load()...)
 	table, _ := a.config.GetAssignments()
 	for _, change := range report.Changes {

@@ -72,6 +72,8 @@ func (c *copier) copySegments(ctx context.Context, expected diskCopy) error {
 		}
 	}
 	ctx = blobs.WithPacing(ctx)
+	c.isDownloading.Store(len(missing) > 0)
+	defer c.isDownloading.Store(false)
 	for _, entry := range missing {
 		if occupancy := blobs.GetOccupancy(); occupancy.PrimaryBytes+int64(entry.Length) > occupancy.CapacityBytes {
 			return blobcache.ErrFull
