@@ -67,3 +67,11 @@ The same layout therefore answers two more questions:
 1. **No.** The covering index enlarged the segments, and downloads still failed on the full caches. Two servers sent 1,000 and 2,100 small GETs per second.
    Five more pool servers joined after 225 s, to separate the disks from other causes. The query p99 fell from 162 to 80 ms, so disks are not the only cause.
 2. Less often: 15 changes instead of 34, and no failed write. The p99 of small collections was still 73 ms, on links whose own p99 was 21 to 24 ms at the median server.
+
+## Third run
+
+The large collections alone, on separate machines, showed that healthy pool servers read in 17 ms, and that only a whole standby hides a server whose processors are withheld.
+With disks of 24 GiB that takes 20 pool servers. Two questions need the cells' traffic beside them:
+
+1. What is the p99 of the full load over ten minutes, once no query reads a large collection from the object store?
+2. What does T3 cost with all its faults in one run? Earlier runs had them separately, and the pool had no standbys.
