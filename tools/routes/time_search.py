@@ -175,10 +175,13 @@ def iterate_logvec_cases(
         if uses_client:
             return time_client_call(collection, route, body)
         if name == DEEP_CURSOR_CASE:
-            if not deep_cursor:
-                depth = min(options.row_count // 2, MAX_CURSOR_DEPTH)
+            step = {
+                "limit": min(options.row_count // 2, MAX_CURSOR_DEPTH) // 50,
+                "include": [],
+            }
+            for _ in range(0 if deep_cursor else 50):
                 deep_cursor = connection.send_request(
-                    f"{path}/get", body | {"limit": depth, "include": []}
+                    f"{path}/get", body | step | {"cursor": deep_cursor}
                 )[1]["next_cursor"]
             body["cursor"] = deep_cursor
         return connection.send_request(f"{path}/{route}", body)[0]
