@@ -50,6 +50,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [One segment format from 1 row to millions](decisions/segment-format.md)
 - Decision: [One query plan, and searches on top of it](decisions/query-plan.md)
 - Decision: [Exact BM25, and indexes for scanning filters](decisions/text-index.md)
+- Decision: [One query over several collections](decisions/several-collections.md)
 - Decision: [Record and segment format 2](decisions/segment-format-2.md)
 - Decision: [The disk tier: scan first, and refine afterwards](decisions/disk-tier.md)
 - Decision: [A covering index instead of a row order](decisions/covering-index.md)

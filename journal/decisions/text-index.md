@@ -71,3 +71,24 @@ The fields beyond 256 share one list, keyed by a hash of name and value. That re
 The third run ended after its load, because a count got 429 for cold loads. Between the two sets, the dense search of the same data rose from 15 ms to 66 to 73 ms. The vector index changed its format meanwhile; the cause was not isolated.
 
 PostgreSQL 15 with a GIN index and `ts_rank` answered 3 words on 1,000 rows in 1.4 ms, p99 3.1, in one run on another machine. Its run on a million rows exceeded the two minutes allowed for loading and 61 queries, so there is no comparison at that size.
+
+On 16 cores and with 16 partitions, it later took about 1 s for any of 3 words in 10 million rows.
+
+## Inputs that it was not tuned to
+
+New cases on 4 million rows of 8 dimensions found three gaps. Old and new ran one after the other, once each, with 60 requests on a busy machine. The figures are the server's CPU ms per request.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| Read a block's lengths once instead of per term; loops without calls | BM25 of 3; 12; 100 words | 14; 34; 182 | 13; 26; 106 |
+| | 4 words such as `the`; a code with a common prefix | 50; 62 | 31; 37 |
+| Sort many ties with a nested walk | Page by a key with 5 values, and then by time | 294 | 9.0 |
+| Growing reads of postings | Page by time among the oldest half | 10.8 | 7.4 |
+| Count the runs of postings | All rows in 5 groups | 786 | 9.0 |
+
+What remains of BM25 is mostly cache misses and checksums of short reads. The bound of a term is always 2.2 times its weight. A stored maximum per list would prune more, and is not built.
+
+Hybrid search ran its vector scan and BM25 one after the other, and now runs them at once. On that busy machine its median was 4.0 ms above the dense search's before, and 2.4 ms after, which is within the noise.
+On 10 million rows of 384 dimensions and idle cores, dense search takes 20 ms, BM25 8 to 14 and hybrid 19 to 21. The earlier 73 ms were of 64 dimensions, and preceded changes to the vector scan, so they are not comparable.
+
+A page of a million records of 10 million is within the limits, and still reaches its deadline. It was not profiled. Each segment's walk restarts with the threshold so far, so several million rows enter the page and leave it again.
