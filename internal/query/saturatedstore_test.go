@@ -2,12 +2,15 @@ package query
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/placement"
+	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/query/routing"
 	"github.com/nerola/logvec/internal/query/view"
 )
@@ -91,5 +94,27 @@ func TestBackfilledCollectionsWaitForTheirLoadsBehindASlowStore(t *testing.T) {
 			})
 		}
 		requireNoError(t, counts.Wait())
+	})
+}
+
+func TestHedgesOfALargeCollectionNeedAWholeStandby(t *testing.T) {
+	runPoolTest(t, poolOptions, func(t *testing.T, cluster *testCluster, model *modelCollection) {
+		_, standby := cluster.findSliceNodes(model)
+		current := cluster.currentMap.Load()
+		for _, isPartial := range []bool{false, true} {
+			state, assignment := current.State, *current.Collections[model.reference.ID]
+			assignment.Slices = slices.Clone(assignment.Slices)
+			assignment.Demand.RowCount, assignment.Slices[0].IsPartial = 1e8, isPartial
+			state.Collections = pool.Table{model.reference.ID: &assignment}
+			cluster.currentMap.Store(placement.NewMap(state, current))
+
+			route := standby.router.RouteCollection(model.reference.ID)
+			search := operation{key: view.Key{Collection: model.reference}, isHedge: true}
+			search.Vectors, search.Limit = [][]float32{{1, 2, 3, 4}}, 1
+			_, err := standby.executor.executeOperation(t.Context(), &search)
+			if errors.Is(err, errHedgeRefused) != isPartial || route.HasWholeCopyOn(route.SelectNode(route.Owner)) == isPartial {
+				t.Errorf("is_partial=%v: error=%v, expected hedges only with a whole standby", isPartial, err)
+			}
+		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -146,6 +147,49 @@ func TestPartitionsReceiveTheRecordsOfSnapshotsThatNoQueryUsed(t *testing.T) {
 		}
 		if readCount := cluster.barrierCount.Load() + cluster.hintCount.Load(); readCount != 40 {
 			t.Errorf("40 queries read the log %d times", readCount)
+		}
+	})
+}
+
+func TestCorrectedSearchCountsTheRowsOfAllPartitions(t *testing.T) {
+	options := partitionedOptions
+	options.query.IsUsageActive = func() bool { return true }
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		model, query := cluster.createCollection("tenant", 4), []float32{1, 2, 3, 4}
+		cluster.growUntilSplit(model, 2, func() {})
+		cluster.waitUntilMoved(model)
+		owner, _ := cluster.findOwner(model)
+		model.checkCount(owner)
+		model.updateRow("id1", query, allGroups)
+		request, err := owner.GetScheduler().AdmitRequest(t.Context(), "tenant")
+		requireNoError(t, err)
+		search := SearchRequest{Collection: model.reference, Vectors: [][]float32{query}, ResultCount: 3}
+		requireNoError(t, owner.Search(request.AttachTo(t.Context()), &search, new(Result)))
+		if request.Close(); request.GetScannedRowCount() != int64(len(model.rows)) {
+			t.Errorf("scanned_row_count=%d, expected row_count=%d", request.GetScannedRowCount(), len(model.rows))
+		}
+	})
+}
+
+// A search that waits for its admission must not lose the writes since its earlier offset, or an overload would double the scans.
+func TestQueuedEarlySearchesAreNotRepeated(t *testing.T) {
+	runEarlySearchTest(t, func(t *testing.T, cluster *testCluster, model *modelCollection, owner *testNode) {
+		cluster.network.SetDelay(func(_, _ string) time.Duration { return 100 * time.Millisecond })
+		var searches sync.WaitGroup
+		for range 50 {
+			model.updateRow("id1", []float32{9, 9, 9, 9}, allGroups)
+			for range 12 {
+				searches.Go(func() {
+					request := SearchRequest{Collection: model.reference, Vectors: [][]float32{{-1, -1, -1, -1}}, ResultCount: 1}
+					if err := owner.Search(t.Context(), &request, new(Result)); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			time.Sleep(2 * time.Millisecond)
+		}
+		if searches.Wait(); readCounter(t, owner.metrics.repeatedSearchCount) > 1 {
+			t.Errorf("repeated_search_count=%v, expected at most the first search", readCounter(t, owner.metrics.repeatedSearchCount))
 		}
 	})
 }
