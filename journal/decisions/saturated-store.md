@@ -45,3 +45,14 @@ These follow from the logs and metrics of one run with 9 pool servers, and have 
 | Pool disks ran to 0 bytes, because only cell servers checked the free space | All do |
 | One compactor ran five merges beside the load's flushes, and a cell server took the overdue ones, while seven were idle | Pool compactors are secondaries too. A secondary takes one merge, and a flushing compactor two |
 | Merges of over two minutes were revoked on three compactors at once, while their shard changed leaders | A large merge's lease grows with its running time |
+
+## The backlog must fit in memory
+
+12 collections with 500,000 rows, 28 MiB/s, 300 queries/s for 100 s, and `--partition-rows 15000`. Only four collections reached the pool, because the others' rows stayed unindexed on the cell's servers.
+
+| `--query-cache-bytes` | Views per cell server | Evictions per second | Failed queries |
+|---|---|---|---|
+| 1,000 MiB | 240 to 460 MB | Up to 4 | 20,087 of 29,870 |
+| 1,800 MiB | 570 to 770 MB | Under 0.1 | None |
+
+Each is one run on a busy machine, an hour of commits apart. An evicted view probably loads again from segments that the store has yet to deliver. Nothing was changed for this.
