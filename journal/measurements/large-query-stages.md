@@ -80,7 +80,7 @@ Three of 14 servers were slow at times: two lost 2 to 3.9 cores to the hyperviso
 |---|---|---|---|
 | 14 servers, with slow ones; four trials | 31 to 87 | 545 to 1,057 | None. A fifth, beside downloads, refused 11% |
 | 13 servers, without the slowest; per 5 s | | 88 to 132 | None |
-| 20 servers, the first 80 s after a restart, until the slowest had lost its slices; per 5 s | | 170 to 2,300 | 0.3%, in the first 5 s |
+| 20 servers, the first 110 s after a restart, while the slowest lost its slices; per 5 s | | 90 to 2,300 | 0.3%, in the first 5 s |
 | The last 20 s of that trial; per 5 s | | 50 to 65 | None |
 
 The clients' figures of a last trial, with a stall and a kill beside whole standbys, were lost: the machines were released before the generators had finished.
