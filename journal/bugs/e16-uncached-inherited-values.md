@@ -58,3 +58,6 @@ A job whose inputs exceed the disk cache also uploads two parts at a time instea
 | 562 MiB, with five scripts at once | 455 | 239 and 251 |
 
 So the script still fails on a busy machine. In the passing runs the heap stayed below 95 MiB; the rest includes 32 MiB of the cache's overflow memory.
+
+**The buffers.** A flush that has fewer bytes in the log than it indexes vectors, and whose collection exceeds the disk cache, now also reserves 200 MiB for each of up to two builds. That bounds how many run at once, and does not
+shrink one: the script peaked at 171 and 170 MiB. A flush of mostly inserts and a few updates still reserves nothing for them.

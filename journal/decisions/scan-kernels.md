@@ -50,6 +50,24 @@ At 300/s the sign kernel then had 62% of the CPU time, the second bits 14%, and 
 | A work unit groups its pending rows by sorting | The grouping was quadratic in the queries of a pass: 2% to 5% of an overloaded node. The sort was not timed alone |
 | The cycle follows all passes of a node | Not timed. On separate machines, a node with 2.5 and 1.6 million rows of two collections had spent 4.2 ms per million rows, and one with 4.7 million of one collection 2.3 |
 
+The first four together, alternately on the same data, three runs each:
+
+| Queries/s | Before: p99 ms; CPU ms | After |
+|---|---|---|
+| 200 | 65, 440, 89; 60, 63, 66 | 52, 53, 51; 51, 48, 48 |
+| 400 | 24%, 13% and 12% failed | **19% failed**, 115, 397; 40, 35, 36 |
+
+### The slow runs
+
+The p99 of 477 ms at 200/s above was taken for a regression. In nine runs of that code, seven had 65 to 89 ms, like the 84 ms before it, and two had 440 and 524.
+Neither had a major page fault or a merge, and both nodes used the same CPU time. That excludes the page cache, merges and the placement.
+
+One of them was sampled each second. It began with 500 more goroutines on nearly idle nodes, and had a p99 of 496 ms in its first 5 s and 84 ms in the next. Writes were not delayed, so the generator had not stalled.
+**What those first queries waited for was not found.** With 1 and 3 million rows, 24 starts after pauses of 3 to 22 s did not show it.
+
+Two things prolong such a backlog. The scan workers were already 80% busy. And a forwarded query that has waited 150 ms is hedged on a second coordinator, which repeats the scan on the same owners:
+the overloaded runs had 1,400 hedges in 5,600 queries.
+
 **A wrong step.** The narrower margin first narrowed the upper bounds too, to 1.2 deviations. Over 1% of the searches then repeated their scan, and the p99 rose from 19 to 34 ms.
 
 **Not built**, by operation count. Fewer sign bits, or bit planes for a query's largest components, save less in the kernel than they add in second bits, at 19 ns per row that passes.
