@@ -2,7 +2,7 @@
 
 A script exits with 1 if it shows its bug, with 0 if the promise holds, and with 2 after a
 harness error. EX_UNAVAILABLE skips its test, with the last line of output as the reason.
-It takes the binary from LOGVEC_BINARY, and its first port from --port. --control omits the trigger.
+It imports the package harness, and takes the binary from LOGVEC_BINARY, and its first port from --port.
 """
 
 import concurrent.futures
@@ -60,6 +60,7 @@ def run_script(command, job_index):
             env={
                 "LOGVEC_BINARY": str(DIRECTORY.parents[1] / "bin" / "logvec"),
                 **os.environ,
+                "PYTHONPATH": str(DIRECTORY),
                 "ANONYMIZED_TELEMETRY": "False",
                 "AWS_EC2_METADATA_DISABLED": "true",
             },

@@ -1,39 +1,31 @@
-"""ISO-14, DEL-6: below the backlog limit, cheap deletes by filter fail or wait beside a paced bulk load, while deletes by ID and the load succeed.
+"""Below the backlog limit, cheap deletes by filter fail or wait beside a paced bulk load, while deletes by ID and the load succeed.
 
-Compaction runs at the brief's 5,000 records per second. Four clients load batches of 5,000 records. Through each of four query nodes,
+Compaction runs at 5,000 records per second. Four clients load batches of 5,000 records. Through each of four query nodes,
 one client repeatedly deletes one record with {"where": {"user": N}}. --control deletes the same records by ID.
 """
 
+import argparse
 import collections
 import threading
 import time
 
-from cluster_support import run_script, start_cluster
+from harness.runner import run_scenario
+from harness.supervised_cluster import start_supervised_cluster
 
 NODE_COUNT, LOADER_COUNT, BATCH_RECORD_COUNT, DURATION_SECONDS = 4, 4, 5_000, 35
 # A delete that waits for the paced writes takes 3 s.
 MAX_MEDIAN_DELETE_SECONDS = 1
 
+FLAGS = f"--shards 3 --query-nodes {NODE_COUNT} --compaction-rate 5000 --query-cache-bytes 1GiB --disk-cache-bytes 1GiB --wal-bytes 512MiB"
 
-def check_promise(arguments):
-    with start_cluster(
-        arguments.port,
-        "--shards",
-        "3",
-        "--query-nodes",
-        str(NODE_COUNT),
-        "--compaction-rate",
-        "5000",
-    ) as cluster:
-        key, database_path = cluster.create_tenant("acme")
-        path = (
-            f"{database_path}/collections/"
-            + cluster.require_success(
-                "POST", database_path + "/collections", {"name": "memories"}, key=key
-            )["id"]
-        )
+
+def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
+    with start_supervised_cluster(directory, options.port, FLAGS) as cluster:
+        key, database_path = cluster.clients[0].create_tenant("acme")
+        clients = [client.with_options(key=key) for client in cluster.clients]
+        path = clients[0].create_collection("memories", database_path)
         user_numbers = range(1000 * NODE_COUNT)
-        cluster.require_success(
+        clients[0].require_success(
             "POST",
             path + "/add",
             {
@@ -41,7 +33,6 @@ def check_promise(arguments):
                 "embeddings": [[number, 1] for number in user_numbers],
                 "metadatas": [{"user": number} for number in user_numbers],
             },
-            key=key,
         )
         is_finished, durations, errors = (
             threading.Event(),
@@ -51,12 +42,12 @@ def check_promise(arguments):
 
         def send_write(operation, body, node_index):
             start_time = time.monotonic()
-            status, result = cluster.send_request(
-                "POST", f"{path}/{operation}", body, key, node_index
+            status, result = clients[node_index].send_request(
+                "POST", f"{path}/{operation}", body
             )
             durations[operation, status].append(time.monotonic() - start_time)
-            if status >= 400:
-                errors[operation, status, result["message"][:140]] += 1
+            if status not in (200, 201):
+                errors[operation, status, str(result)[:180]] += 1
 
         def run_loader(loader_index):
             for batch_index in range(1000):
@@ -82,7 +73,7 @@ def check_promise(arguments):
                 send_write(
                     "delete",
                     {"ids": [str(number)]}
-                    if arguments.control
+                    if options.control
                     else {"where": {"user": number}},
                     node_index,
                 )
@@ -104,9 +95,7 @@ def check_promise(arguments):
         is_finished.set()
         print(
             "backlog:",
-            cluster.require_success("GET", path + "/indexing_status")[
-                "num_unindexed_ops"
-            ],
+            cluster.clients[0].require_backlog(path),
         )
         for thread in loaders + deleters:
             thread.join()
@@ -128,4 +117,4 @@ def check_promise(arguments):
 
 
 if __name__ == "__main__":
-    run_script(check_promise)
+    run_scenario(run_test)

@@ -5,6 +5,7 @@ Trigger: a client keeps 600 handshakes pending for 15 s, against an RSA key of 4
 simultaneous requests from a third address.
 """
 
+import argparse
 import concurrent.futures
 import contextlib
 import os
@@ -14,10 +15,11 @@ import signal
 import socket
 import ssl
 import subprocess
-import sys
 import time
 
-from cluster_support import run_script, start_cluster
+from harness.conditions import MissingPrerequisiteError
+from harness.runner import run_scenario
+from harness.supervised_cluster import start_supervised_cluster
 
 HANDSHAKE_COUNT, LOAD_SECONDS, PROBE_COUNT = 600, 15, 40
 SHARED_ADDRESS, REFERENCE_ADDRESS, CONTROL_ADDRESS = (
@@ -25,6 +27,8 @@ SHARED_ADDRESS, REFERENCE_ADDRESS, CONTROL_ADDRESS = (
     "127.0.0.3",
     "127.0.0.4",
 )
+
+FLAGS = "--no-restart --log-nodes 1 --query-nodes 1 --compactors 1 --shards 2 --query-cache-bytes 1GiB --disk-cache-bytes 1GiB --wal-bytes 512MiB"
 
 
 @contextlib.contextmanager
@@ -57,20 +61,15 @@ def start_tls_node(cluster, key_bits):
         ssl.create_default_context(cafile=certificate_path),
         cluster.list_nodes("query")[0],
     )
-    os.kill(node["pid"], signal.SIGKILL)
     deadline = time.monotonic() + 60
-    while os.path.exists(f"/proc/{node['pid']}") and time.monotonic() < deadline:
-        time.sleep(0.1)
-    process = subprocess.Popen(
-        [*node["command"], "--tls-cert", certificate_path, "--tls-key", key_path],
-        stderr=subprocess.DEVNULL,
-    )
+    node.stop(signal.SIGKILL, 60)
+    node.start("--tls-cert", certificate_path, "--tls-key", key_path)
     try:
         while True:
             with (
                 contextlib.suppress(OSError),
                 socket.create_connection(
-                    ("127.0.0.1", cluster.ports[0]), timeout=10
+                    ("127.0.0.1", cluster.clients[0].port), timeout=10
                 ) as connection,
                 context.wrap_socket(connection, server_hostname="localhost") as session,
             ):
@@ -82,8 +81,7 @@ def start_tls_node(cluster, key_bits):
             time.sleep(0.2)
         yield context
     finally:
-        process.kill()
-        process.wait()
+        node.stop(signal.SIGKILL)
 
 
 def run_handshake_load(context, port, source_address):
@@ -133,23 +131,11 @@ def measure_request(context, port, source_address, key):
     return time.monotonic() - start_time
 
 
-def check_promise(arguments):
+def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
     if not shutil.which("openssl"):
-        print("openssl is not in PATH")
-        sys.exit(os.EX_UNAVAILABLE)
-    flags = (
-        "--no-restart",
-        "--log-nodes",
-        "1",
-        "--query-nodes",
-        "1",
-        "--compactors",
-        "1",
-        "--shards",
-        "2",
-    )
-    with start_cluster(arguments.port, *flags) as cluster:
-        key, port = cluster.create_tenant("acme")[0], cluster.ports[0]
+        raise MissingPrerequisiteError("openssl is not in PATH")
+    with start_supervised_cluster(directory, options.port, FLAGS) as cluster:
+        key, port = cluster.clients[0].create_tenant("acme")[0], cluster.clients[0].port
         with (
             start_tls_node(cluster, 4096) as context,
             concurrent.futures.ThreadPoolExecutor(2 * PROBE_COUNT + 1) as executor,
@@ -158,7 +144,7 @@ def check_promise(arguments):
                 run_handshake_load,
                 context,
                 port,
-                CONTROL_ADDRESS if arguments.control else SHARED_ADDRESS,
+                CONTROL_ADDRESS if options.control else SHARED_ADDRESS,
             )
             time.sleep(2)
             probes = {SHARED_ADDRESS: [], REFERENCE_ADDRESS: []}
@@ -183,4 +169,4 @@ def check_promise(arguments):
 
 
 if __name__ == "__main__":
-    run_script(check_promise)
+    run_scenario(run_test)

@@ -4,19 +4,22 @@ Trigger: JSON.stringify(2 ** 64) is 18446744073709552000, an integer that no flo
 --control sends the same float with an exponent.
 """
 
-from cluster_support import run_script, start_cluster
+import argparse
+
+from harness.runner import run_scenario
+from harness.supervised_cluster import start_supervised_cluster
+
+FLAGS = "--servers 1 --shards 2 --query-cache-bytes 1GiB --disk-cache-bytes 1GiB --wal-bytes 512MiB"
 
 
-def check_promise(arguments):
-    amount = 2.0**64 if arguments.control else 18446744073709552000
-    with start_cluster(arguments.port, "--servers", "1", "--shards", "2") as cluster:
-        _, database_path = cluster.create_tenant("floats")
-        collection_id = cluster.require_success(
-            "POST", database_path + "/collections", {"name": "values"}
-        )["id"]
-        status, reply = cluster.send_request(
+def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
+    amount = 2.0**64 if options.control else 18446744073709552000
+    with start_supervised_cluster(directory, options.port, FLAGS) as cluster:
+        _, database_path = cluster.clients[0].create_tenant("floats")
+        path = cluster.clients[0].create_collection("values", database_path)
+        status, reply = cluster.clients[0].send_request(
             "POST",
-            f"{database_path}/collections/{collection_id}/add",
+            path + "/add",
             {"ids": ["a"], "embeddings": [[1, 0]], "metadatas": [{"amount": amount}]},
         )
     if status not in (200, 201, 400):
@@ -25,4 +28,4 @@ def check_promise(arguments):
 
 
 if __name__ == "__main__":
-    run_script(check_promise)
+    run_scenario(run_test)

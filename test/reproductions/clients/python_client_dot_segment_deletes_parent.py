@@ -5,15 +5,22 @@ valid deletion. The promise is that the recycle bin undoes it, with the records 
 --control uses the invalid name "...", which the client sends unchanged.
 """
 
+import argparse
+
 import chromadb
 from chromadb.config import Settings
 from chromadb.errors import ChromaError
-from cluster_support import run_script, start_cluster
+from harness.runner import run_scenario
+from harness.supervised_cluster import start_supervised_cluster
+
+FLAGS = "--servers 1 --shards 2 --query-cache-bytes 1GiB --disk-cache-bytes 1GiB --wal-bytes 512MiB"
 
 
 def restore_newest_entry(cluster, bin_path, body):
-    for entry in cluster.require_success("GET", bin_path + "?limit=1"):
-        cluster.require_success("POST", f"{bin_path}/{entry['id']}/restore", body)
+    for entry in cluster.clients[0].require_success("GET", bin_path + "?limit=1"):
+        cluster.clients[0].require_success(
+            "POST", f"{bin_path}/{entry['id']}/restore", body
+        )
 
 
 def read_record_ids(cluster, key, tenant):
@@ -29,7 +36,7 @@ def read_record_ids(cluster, key, tenant):
 def connect_client(cluster, key, tenant):
     return chromadb.HttpClient(
         "127.0.0.1",
-        cluster.ports[0],
+        cluster.clients[0].port,
         headers={"x-chroma-token": key},
         tenant=tenant,
         database="main",
@@ -37,16 +44,15 @@ def connect_client(cluster, key, tenant):
     )
 
 
-def check_promise(arguments):
-    name, outcomes = "..." if arguments.control else "..", {}
-    with start_cluster(arguments.port, "--servers", "1", "--shards", "2") as cluster:
+def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
+    name, outcomes = "..." if options.control else "..", {}
+    with start_supervised_cluster(directory, options.port, FLAGS) as cluster:
         for operation in ("delete_collection", "delete_database"):
-            key, database_path = cluster.create_tenant(operation)
-            collection_id = cluster.require_success(
-                "POST", database_path + "/collections", {"name": "memories"}
-            )["id"]
-            collection_path = f"{database_path}/collections/{collection_id}"
-            cluster.require_success(
+            key, database_path = cluster.clients[0].create_tenant(operation)
+            collection_path = cluster.clients[0].create_collection(
+                "memories", database_path
+            )
+            cluster.clients[0].require_success(
                 "POST", collection_path + "/add", {"ids": ["a"], "embeddings": [[1, 0]]}
             )
             if operation == "delete_collection":
@@ -57,7 +63,7 @@ def check_promise(arguments):
                     Settings(
                         chroma_api_impl="chromadb.api.fastapi.FastAPI",
                         chroma_server_host="127.0.0.1",
-                        chroma_server_http_port=cluster.ports[0],
+                        chroma_server_http_port=cluster.clients[0].port,
                         chroma_server_headers={"x-chroma-token": cluster.admin_key},
                         anonymized_telemetry=False,
                     )
@@ -68,7 +74,7 @@ def check_promise(arguments):
                 delete_resource(*call_arguments)
             except ChromaError as error:
                 client_error = str(error)[:80]
-            status, record_count = cluster.send_request(
+            status, record_count = cluster.clients[0].send_request(
                 "GET", collection_path + "/count"
             )
             if status not in (200, 404):
@@ -90,10 +96,10 @@ def check_promise(arguments):
             }
     return any(
         outcome["final_ids"] != ["a"]
-        or (arguments.control and outcome["count_status"] != 200)
+        or (options.control and outcome["count_status"] != 200)
         for outcome in outcomes.values()
     ), f"name={name!r}: expected final_ids=['a']; got {outcomes}"
 
 
 if __name__ == "__main__":
-    run_script(check_promise)
+    run_scenario(run_test)

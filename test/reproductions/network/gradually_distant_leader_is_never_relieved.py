@@ -1,119 +1,69 @@
-"""A log node with a round trip of 1.1 s keeps its leaderships, and `cluster drain` never ends. B53 is incomplete.
+"""A log node with a round trip of 1.1 s keeps its leaderships, and `cluster drain` never ends.
 
-Promises: AVL-5, OPS-13. Trigger: a follower of the system shard gets, over 1 s, 550 ms of delay in each direction on its links to the other log nodes.
-A gradual delay causes no election timeout. Each of up to --trial-count trials has a new cluster of four log nodes. --control uses B53's 315 ms.
+Trigger: a follower of the system shard gets, over 1 s, 550 ms of delay in each direction on its links to the other log nodes.
+A gradual delay causes no election timeout. Each of up to --trial-count trials has a new cluster of four log nodes. --control uses 315 ms.
 """
 
-import sys
+import argparse
+import os
+import shutil
+import time
 
-sys.dont_write_bytecode = True
-import queue
-
-import network_support
-from network_support import *
+from harness.conditions import wait_until
+from harness.processes import FORK, kill_started_processes
+from harness.proxied_cluster import ProxiedCluster
+from harness.runner import run_scenario
+from harness.tcp_proxy import DelayedLink, Link
 
 LOG_NODE_INDEXES = {1, 2, 3, 4}
-MAX_RELIEF_SECONDS = 20  # AVL-5 promises 10 s.
+MAX_RELIEF_SECONDS = 20  # The promise is 10 s.
 
 
-class DelayedNetwork(Network):
-    """Delays the bytes between the log node at delayed_index and the other log nodes."""
-
-    def __init__(self):
-        super().__init__()
-        self.delayed_index, self.delay_seconds = (
-            FORK.RawValue("i", -1),
-            FORK.RawValue("d", 0),
-        )
-
-    def copy_bytes(self, source, destination, node_indexes):
-        packets = queue.Queue(4096)
-
-        def deliver_packets():
-            while packet := packets.get():
-                time.sleep(max(0, packet[0] - time.monotonic()))
-                with contextlib.suppress(OSError):
-                    destination.sendall(packet[1])
-            for connection in (source, destination):
-                with contextlib.suppress(OSError):
-                    connection.shutdown(socket.SHUT_RDWR)
-
-        threading.Thread(target=deliver_packets, daemon=True).start()
-        with contextlib.suppress(OSError):
-            while data := source.recv(1 << 17):
-                packets.put(
-                    (
-                        time.monotonic()
-                        + (self.delayed_index.value in node_indexes)
-                        * self.delay_seconds.value,
-                        data,
-                    )
-                )
-        packets.put(None)
-
-    def run_proxy(self, listener, target_port, destination_index, source_index):
-        while True:
-            client = listener.accept()[0]
-            try:
-                server = socket.create_connection(("127.0.0.1", target_port))
-            except OSError:
-                client.close()
-                continue
-            node_indexes = {
-                self.find_source_index(client),
-                destination_index,
-            } & LOG_NODE_INDEXES
-            for source, destination in ((client, server), (server, client)):
-                source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                threading.Thread(
-                    target=self.copy_bytes,
-                    args=(
-                        source,
-                        destination,
-                        node_indexes if len(node_indexes) == 2 else (),
-                    ),
-                    daemon=True,
-                ).start()
-
-
-def run_trial(directory, options):
+def run_trial(directory: str, options: argparse.Namespace) -> str | None:
     """Returns a description of the failure, or None if the slow node lost its leaderships."""
-    os.mkdir(directory)
-    cluster = Cluster(directory, options.port, wal_bytes="64MiB")
-    cluster.add_nodes("log", "log", 4, "--shards=6")
+    delayed_index, delay_seconds = FORK.RawValue("i", -1), FORK.RawValue("d", 0)
+
+    def select_links(source_index: int, destination_index: int) -> tuple[Link, Link]:
+        """Delays the bytes between the log node at delayed_index and the other log nodes."""
+        indexes = {source_index, destination_index} & LOG_NODE_INDEXES
+        link = DelayedLink(
+            lambda: (
+                (len(indexes) == 2 and delayed_index.value in indexes)
+                * delay_seconds.value
+            )
+        )
+        return link, link
+
+    cluster = ProxiedCluster(
+        directory, options.port, select_links, LOGVEC_WAL_BYTES="64MiB"
+    )
+    cluster.add_log_nodes(4, "--shards=6")
     time.sleep(3)
     slow_node = cluster.nodes[cluster.get_status()["shards"][0]["target"][1]]
-    cluster.network.delayed_index.value = slow_node.index
+    delayed_index.value = cluster.get_index(slow_node)
     for step in range(1, 11):
-        cluster.network.delay_seconds.value = (
-            (0.315 if options.control else 0.55) * step / 10
-        )
+        delay_seconds.value = (0.315 if options.control else 0.55) * step / 10
         time.sleep(0.1)
 
     def get_leader_count():
-        return int(slow_node.read_metrics("logvec_raft_leaders")[0])
+        return int(slow_node.read_metrics("logvec_raft_leaders", 5)[0])
 
-    if wait_until(lambda: get_leader_count() == 0, MAX_RELIEF_SECONDS):
-        drain = cluster.run_command("cluster", "drain", slow_node.name, "--timeout=30s")
-        return (
-            f"drain failed after the relief: {drain.stderr}"
-            if drain.returncode
-            else None
+    if wait_until(lambda: get_leader_count() == 0, MAX_RELIEF_SECONDS, 0.1):
+        exit_status, output = cluster.run_command(
+            "cluster", "drain", slow_node.name, "--timeout=30s"
         )
-    drain = cluster.run_command("cluster", "drain", slow_node.name, "--timeout=20s")
-    print(
-        cluster.run_command("cluster", "status").stdout,
-        *[
-            line[:220]
-            for line in slow_node.read_log().splitlines()
-            if "heartbeat failed" in line
-        ][-1:],
+        return f"drain failed after the relief: {output}" if exit_status != 0 else None
+    exit_status, output = cluster.run_command(
+        "cluster", "drain", slow_node.name, "--timeout=20s"
     )
-    return f"node={slow_node.name} has leader_count={get_leader_count()}; drain exit_status={drain.returncode} {drain.stderr.strip()[:150]}"
+    print(
+        cluster.run_command("cluster", "status")[1],
+        *[line[:220] for line in slow_node.find_log_lines("heartbeat failed")][-1:],
+    )
+    return f"node={slow_node.name} has leader_count={get_leader_count()}; drain {exit_status=} {output.strip()[-150:]}"
 
 
-def run_trials(directory, options):
-    network_support.Network = DelayedNetwork
+def run_trials(directory: str, options: argparse.Namespace) -> tuple[object, str]:
     for trial_number in range(1, options.trial_count + 1):
         trial_directory = os.path.join(directory, str(trial_number))
         if failure := run_trial(trial_directory, options):
@@ -121,10 +71,7 @@ def run_trials(directory, options):
                 True,
                 f"trial {trial_number}: no relief within {MAX_RELIEF_SECONDS} s; {failure}",
             )
-        while started_processes:
-            process = started_processes.pop()
-            process.kill()
-            process.wait() if isinstance(process, subprocess.Popen) else process.join()
+        kill_started_processes()
         shutil.rmtree(trial_directory)
     return (
         False,
@@ -133,4 +80,7 @@ def run_trials(directory, options):
 
 
 if __name__ == "__main__":
-    run_scenario(run_trials, trial_count=3)
+    run_scenario(
+        run_trials,
+        lambda parser: parser.add_argument("--trial-count", type=int, default=3),
+    )

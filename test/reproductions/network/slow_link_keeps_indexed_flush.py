@@ -1,98 +1,52 @@
-"""A slow compactor keeps the indexed flush of one large write beyond --flush-age, beside an unimpaired compactor. B44.
+"""A slow compactor keeps the indexed flush of one large write beyond --flush-age, beside an unimpaired compactor.
 
-Promise: OPS-20, ISO-25. Trigger: compactor-0 receives --slow-rate bytes per second from the log, and holds the flush of one write of 25 MB.
+Trigger: compactor-0 receives --slow-rate bytes per second from the log, and holds the flush of one write of 25 MB.
 Other collections get 3 MB/s of writes. --control does not limit compactor-0. --import-collection-count 20 makes it a pack flush.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
+import argparse
 import collections
+import threading
+import time
 
-import network_support
-from network_support import *
+import numpy
+from harness.client import Client, RetryPolicy, encode_vectors
+from harness.proxied_cluster import ProxiedCluster
+from harness.runner import run_scenario
+from harness.tcp_proxy import Link, RateLimitedLink
 
-COLLECTION_COUNT, DIMENSION, LOG_NODE_INDEXES, FIRST_COMPACTOR_INDEX = (
-    12,
-    1536,
-    (1, 2, 3),
-    5,
-)
+COLLECTION_COUNT, DIMENSION = 12, 1536
+LOG_NODE_INDEXES, SLOW_COMPACTOR_INDEX = (1, 2, 3), 5
 
 
-class RateLimitedNetwork(Network):
-    """Limits the replies from the log nodes to each node in limited_indexes to its element of rates, in bytes per second. 0 is unlimited."""
+def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
+    slow_link = RateLimitedLink(
+        1500 if 0 < options.slow_rate < 1e6 and not options.control else 1 << 16
+    )
 
-    limited_indexes = range(FIRST_COMPACTOR_INDEX, MAX_NODE_COUNT - 1)
-
-    def __init__(self):
-        super().__init__()
-        self.send_times, self.rates = (
-            FORK.Array("d", MAX_NODE_COUNT),
-            FORK.RawArray("d", MAX_NODE_COUNT),
+    def select_links(source_index: int, destination_index: int) -> tuple[Link, Link]:
+        is_limited = (
+            source_index == SLOW_COMPACTOR_INDEX
+            and destination_index in LOG_NODE_INDEXES
         )
+        return Link(1 << 16), slow_link if is_limited else Link(1 << 16)
 
-    def copy_bytes(self, source, destination, limited_index):
-        with contextlib.suppress(OSError):
-            while data := source.recv(
-                1500 if 0 < self.rates[limited_index] < 1e6 else 1 << 16
-            ):
-                if limited_index and (bytes_per_second := self.rates[limited_index]):
-                    with self.send_times.get_lock():
-                        send_time = (
-                            max(self.send_times[limited_index], time.monotonic() - 0.01)
-                            + len(data) / bytes_per_second
-                        )
-                        self.send_times[limited_index] = send_time
-                    time.sleep(max(0, send_time - time.monotonic()))
-                destination.sendall(data)
-        for connection in (source, destination):
-            with contextlib.suppress(OSError):
-                connection.shutdown(socket.SHUT_RDWR)
-
-    def run_proxy(self, listener, target_port, destination_index, source_index):
-        while True:
-            client = listener.accept()[0]
-            try:
-                server = socket.create_connection(("127.0.0.1", target_port))
-            except OSError:
-                client.close()
-                continue
-            client_index = (
-                self.find_source_index(client)
-                if destination_index in LOG_NODE_INDEXES
-                else 0
-            )
-            for source, destination in ((client, server), (server, client)):
-                source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                limited_index = (
-                    client_index
-                    if source is server and client_index in self.limited_indexes
-                    else 0
-                )
-                threading.Thread(
-                    target=self.copy_bytes,
-                    args=(source, destination, limited_index),
-                    daemon=True,
-                ).start()
-
-
-def run_test(directory, options):
-    network_support.Network = RateLimitedNetwork
-    cluster = Cluster(
+    cluster = ProxiedCluster(
         directory,
         options.port,
-        shards=options.shard_count,
-        flush_age="5s",
-        backup_interval="0",
-        processors=4,
-        wal_bytes=options.wal_bytes,
+        select_links,
+        LOGVEC_SHARDS=str(options.shard_count),
+        LOGVEC_FLUSH_AGE="5s",
+        LOGVEC_BACKUP_INTERVAL="0",
+        LOGVEC_PROCESSORS="4",
+        LOGVEC_WAL_BYTES=options.wal_bytes,
     )
-    log_nodes = cluster.add_nodes("log", "log", 3)
-    (gateway,) = cluster.add_nodes("query", "query", 1)
-    (slow_compactor,) = cluster.add_nodes("compactor", "compactor", 1)
+    log_nodes = cluster.add_log_nodes(3)
+    gateway = Client(cluster.add_node("query").http_port)
+    retrying_client = gateway.with_options(retry_policy=RetryPolicy(attempt_count=10))
+    slow_compactor = cluster.add_node("compactor")
     fast_compactor = cluster.define_node("compactor", "compactor-1")
-    collection_ids, status_counts = (
+    paths, status_counts = (
         [
             gateway.create_collection(f"collection-{index}")
             for index in range(COLLECTION_COUNT)
@@ -104,14 +58,12 @@ def run_test(directory, options):
             (options.import_row_count, DIMENSION)
         )
     )
-    cluster.network.rates[slow_compactor.index] = (
-        0 if options.control else options.slow_rate
-    )
+    slow_link.bytes_per_second.value = 0 if options.control else options.slow_rate
     request_length = len(vectors) // options.import_collection_count
     for start in range(0, len(vectors), request_length):
-        gateway.require_success(
-            gateway.create_collection(f"import-{start}"),
-            "add",
+        retrying_client.require_success(
+            "POST",
+            gateway.create_collection(f"import-{start}") + "/add",
             {
                 "ids": [str(start + index) for index in range(request_length)],
                 "embeddings": vectors[start : start + request_length],
@@ -129,9 +81,9 @@ def run_test(directory, options):
                 "embeddings": vectors[:40],
             }
             status_counts[
-                gateway.call_collection(
-                    collection_ids[collection_index], "upsert", body
-                )[0]
+                gateway.send_request("POST", paths[collection_index] + "/upsert", body)[
+                    0
+                ]
             ] += 1
             time.sleep(max(0, send_time + 1 - time.monotonic()))
 
@@ -151,15 +103,14 @@ def run_test(directory, options):
                 max(
                     age
                     for node in log_nodes
-                    for age in node.read_metrics("logvec_shard_oldest_tail_seconds")
+                    for age in node.read_metrics("logvec_shard_oldest_tail_seconds", 5)
                 )
             )
         )
     lines = sorted(
         f"{line[:240]} {node.name}"
         for node in (slow_compactor, fast_compactor)
-        for line in node.read_log().splitlines()
-        if "WARN" in line
+        for line in node.find_log_lines("WARN")
     )
     print(*lines[:14], f"tail_ages={tail_ages[::2]}", sep="\n")
     return set(status_counts) != {200} or max(tail_ages) > 60, (
@@ -168,13 +119,14 @@ def run_test(directory, options):
     )
 
 
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--slow-rate", type=float, default=200e3)
+    parser.add_argument("--shard-count", type=int, default=1)
+    parser.add_argument("--import-row-count", type=int, default=4000)
+    parser.add_argument("--import-collection-count", type=int, default=1)
+    parser.add_argument("--wal-bytes", default="1GiB")
+    parser.add_argument("--duration-seconds", type=int, default=70)
+
+
 if __name__ == "__main__":
-    run_scenario(
-        run_test,
-        slow_rate=200e3,
-        shard_count=1,
-        import_row_count=4000,
-        import_collection_count=1,
-        wal_bytes="1GiB",
-        duration_seconds=70,
-    )
+    run_scenario(run_test, add_arguments)

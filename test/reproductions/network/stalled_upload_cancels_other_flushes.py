@@ -1,47 +1,54 @@
-"""Two flushes whose uploads time out keep small collections unflushed, although their own uploads take 1 s. Regression against e462288.
+"""Two flushes whose uploads time out keep small collections unflushed, although their own uploads take 1 s.
 
-Promises: OPS-20, ISO-1. Trigger: one compactor, --flush-age 5s, and each PUT runs at 300 KB/s at any concurrency. Two collections get
-12 MB each, and 25 others get 300 KB each. --control omits the two large writes. See FINDS.md for the cause.
+Trigger: one compactor, --flush-age 5s, and each PUT runs at 300 KB/s at any concurrency. Two collections get
+12 MB each, and 25 others get 300 KB each. --control omits the two large writes.
 """
 
+import argparse
 import time
 
 import numpy
-from network_support import *
+from harness.client import Client, RetryPolicy, encode_vectors
+from harness.proxied_cluster import ProxiedCluster
+from harness.runner import run_scenario
+from harness.store_proxy import StoreRequest, StoreResponse, start_store_proxy
+from harness.tcp_proxy import Link
 
 
-def run_test(directory, options):
-    cluster = Cluster(
+def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
+    cluster = ProxiedCluster(
         directory,
         options.port,
-        shards=8,
-        flush_age="5s",
-        backup_interval="0",
-        processors=4,
+        lambda *_: (Link(), Link()),
+        LOGVEC_SHARDS="8",
+        LOGVEC_FLUSH_AGE="5s",
+        LOGVEC_BACKUP_INTERVAL="0",
+        LOGVEC_PROCESSORS="4",
     )
     start_time = time.monotonic()
 
-    def intercept_request(request, forward):
+    def intercept_request(request: StoreRequest) -> StoreResponse:
         if request.command == "PUT" and "/segments/" in request.path:
             if options.verbose:
                 print(
                     f"elapsed={time.monotonic() - start_time:.1f} PUT {request.path} bytes={len(request.body)}"
                 )
             time.sleep(len(request.body) / options.rate)
-        return forward()
+        return request.forward_to_store()
 
-    cluster.add_nodes("log", "log", 3)
-    gateway = cluster.add_nodes("query", "query", 1)[0]
-    start_store_proxy(options.port + 90, cluster.store_port, intercept_request)
-    cluster.store_port = options.port + 90
-    (compactor,) = cluster.add_nodes("compactor", "compactor", 1)
+    cluster.add_log_nodes(3)
+    gateway = Client(cluster.add_node("query").http_port)
+    retrying_client = gateway.with_options(retry_policy=RetryPolicy(attempt_count=10))
+    start_store_proxy(options.port + 2, cluster.store_port, intercept_request)
+    cluster.store_port = options.port + 2
+    compactor = cluster.add_node("compactor")
     generator = numpy.random.default_rng(1)
 
     def write_collection(name, row_count):
-        collection_id = gateway.create_collection(name)
-        gateway.require_success(
-            collection_id,
-            "add",
+        path = gateway.create_collection(name)
+        retrying_client.require_success(
+            "POST",
+            path + "/add",
             {
                 "ids": [str(row) for row in range(row_count)],
                 "embeddings": encode_vectors(
@@ -49,7 +56,7 @@ def run_test(directory, options):
                 ),
             },
         )
-        return collection_id
+        return path
 
     pending, delays = {}, {}
     if not options.control:
@@ -65,27 +72,25 @@ def run_test(directory, options):
                 time.monotonic(),
             )
         time.sleep(2)
-        for name, (collection_id, write_time) in list(pending.items()):
-            if (
-                gateway.require_success(collection_id, "indexing_status")[
-                    "num_unindexed_ops"
-                ]
-                == 0
-            ):
+        for name, (path, write_time) in list(pending.items()):
+            if retrying_client.require_backlog(path) == 0:
                 delays[name] = round(time.monotonic() - pending.pop(name)[1])
     unflushed_names = [name for name in pending if name.startswith("small")]
     small_delays = sorted(
         delay for name, delay in delays.items() if name.startswith("small")
     )
-    print(
-        [line for line in compactor.read_log().splitlines() if "job failed" in line][
-            -2:
-        ]
-    )
+    print(compactor.find_log_lines("job failed")[-2:])
     return (
         unflushed_names or small_delays[-1] > 30,
         f"expected every small collection flushed within 30 s, got delays={small_delays} unflushed_names={unflushed_names}",
     )
 
 
-run_scenario(run_test, rate=300e3, verbose=0, poll_count=45)
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--rate", type=float, default=300e3)
+    parser.add_argument("--verbose", type=int, default=0)
+    parser.add_argument("--poll-count", type=int, default=45)
+
+
+if __name__ == "__main__":
+    run_scenario(run_test, add_arguments)

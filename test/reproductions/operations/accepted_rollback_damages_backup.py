@@ -12,28 +12,27 @@ import shutil
 import signal
 import time
 
-from operations_support import (
-    Cluster,
-    get_binary,
-    require,
-    run_scenario,
-    start_nodes,
-    wait_until,
-)
+from harness.client import DATABASE_PATH, PERMANENT_HEADERS
+from harness.conditions import require, wait_until
+from harness.manual_cluster import ManualCluster
+from harness.node import start_nodes
+from harness.runner import run_scenario
 
 
 def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
-    cluster = Cluster(directory, options.port, get_binary())
+    cluster = ManualCluster(directory, options.port)
     flags = ["--shards=1", "--flush-age=1s", "--deletion-delay=1s"]
     log_nodes = cluster.define_founders("log", ["log-0", "log-1", "log-2"], *flags)
     cluster.set_seeds(log_nodes)
     query_node = cluster.define_node("query", "query-0")
     nodes = [cluster.define_node("compactor", "compactor-0"), query_node, *log_nodes]
-    api = cluster.get_api(query_node)
+    client = cluster.create_client(query_node)
 
     def flush_record(record_id: str) -> None:
-        api.call("POST", path + "/add", {"ids": [record_id], "embeddings": [[1, 2]]})
-        api.wait_until_indexed(path)
+        client.require_success(
+            "POST", path + "/add", {"ids": [record_id], "embeddings": [[1, 2]]}
+        )
+        client.wait_until_indexed(path)
 
     def kill_nodes() -> None:
         for node in nodes:
@@ -50,7 +49,7 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
         return "" if status == 0 else f"status={status} output={output!r}"
 
     start_nodes(nodes)
-    path = api.create_collection("memories")
+    path = client.create_collection("memories")
     if options.case == "deletion":
         flush_record("before-copy")
     kill_nodes()
@@ -79,7 +78,9 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
     if options.case == "overwrite":
         flush_record("after-the-last-restart")
     elif options.case == "deletion":
-        api.call("DELETE", "/collections/memories", is_permanent=True)
+        client.require_success(
+            "DELETE", f"{DATABASE_PATH}/collections/memories", headers=PERMANENT_HEADERS
+        )
     else:
         require(cluster.run_command("backup", "create")[0] == 0, "a second backup")
     damage = wait_until(find_backup_damage, 10, interval=0.5)

@@ -4,25 +4,22 @@ Trigger: two collections share a pack. One byte of the first one's segment is ov
 the second collection is deleted. --control leaves the pack intact.
 """
 
+import argparse
 import secrets
 
-from operations_support import (
-    Cluster,
-    get_binary,
-    require,
-    run_scenario,
-    start_nodes,
-    wait_until,
-)
+from harness.client import DATABASE_PATH
+from harness.conditions import require, wait_until
+from harness.manual_cluster import ManualCluster
+from harness.node import start_nodes
+from harness.runner import run_scenario
 
 TIMEOUT_SECONDS = 30
 
 
-def run_test(directory, options):
-    cluster = Cluster(
+def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
+    cluster = ManualCluster(
         directory,
         options.port,
-        get_binary(),
         LOGVEC_FLUSH_AGE="4s",
         LOGVEC_PURGE_AGE="15s",
         LOGVEC_DELETION_DELAY="1s",
@@ -34,21 +31,21 @@ def run_test(directory, options):
     query_node, compactor = start_nodes(
         [cluster.define_node(role, f"{role}-0") for role in ("query", "compactor")]
     )
-    api = cluster.get_api(query_node)
+    client = cluster.create_client(query_node)
     for attempt in range(5):
         documents = [secrets.token_hex(16) for _ in range(2)]
         paths = [
-            api.create_collection(f"{name}-{attempt}")
+            client.create_collection(f"{name}-{attempt}")
             for name in ("damaged", "deleted")
         ]
         for path, document in zip(paths, documents):
-            api.call(
+            client.require_success(
                 "POST",
                 path + "/add",
                 {"ids": ["a"], "embeddings": [[1, 2]], "documents": [document]},
             )
         for path in paths:
-            api.wait_until_indexed(path)
+            client.wait_until_indexed(path)
         if pack_paths := set.intersection(*map(cluster.find_objects, documents)):
             break
     require(pack_paths, "the collections share a pack")
@@ -58,7 +55,7 @@ def run_test(directory, options):
         with open(pack_paths.pop(), "r+b") as pack_file:
             pack_file.seek(pack_file.read().index(documents[0].encode()))
             pack_file.write(b"!")
-    api.call("DELETE", f"/collections/deleted-{attempt}")
+    client.require_success("DELETE", f"{DATABASE_PATH}/collections/deleted-{attempt}")
     is_purged = bool(
         wait_until(lambda: not cluster.find_objects(documents[1]), TIMEOUT_SECONDS, 0.5)
     )

@@ -4,28 +4,21 @@ Trigger: one of four log nodes is down, so the drain of another cannot end. The 
 """
 
 import argparse
-import re
 
-from operations_support import (
-    Cluster,
-    Node,
-    get_binary,
-    require,
-    run_scenario,
-    start_nodes,
-    wait_until,
-)
+from harness.conditions import require, wait_until
+from harness.manual_cluster import ManualCluster
+from harness.node import Node, start_nodes
+from harness.runner import run_scenario
 
 OBSERVATION_SECONDS = 12
 
 
-def count_unconfirmed_replicas(cluster: Cluster, node: Node) -> int:
-    pattern = r"^logvec_raft_unconfirmed_replicas.* (\d+)$"
-    return sum(map(int, re.findall(pattern, cluster.read_metrics(node), re.MULTILINE)))
+def count_unconfirmed_replicas(node: Node) -> int:
+    return int(sum(node.read_metrics("logvec_raft_unconfirmed_replicas")))
 
 
 def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
-    cluster = Cluster(directory, options.port, get_binary())
+    cluster = ManualCluster(directory, options.port)
     # A replacement of the stopped node would confirm the replicas.
     nodes = cluster.define_founders(
         "log", [f"log-{i}" for i in range(4)], "--shards=12", "--replacement-delay=5m"
@@ -48,7 +41,7 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
     restarted.start()
     was_ready = bool(wait_until(restarted.is_ready, OBSERVATION_SECONDS))
     unconfirmed_count = wait_until(
-        lambda: count_unconfirmed_replicas(cluster, restarted), OBSERVATION_SECONDS
+        lambda: count_unconfirmed_replicas(restarted), OBSERVATION_SECONDS
     )
     require(unconfirmed_count, f"{restarted.name} has an unconfirmed replica")
     return was_ready, (

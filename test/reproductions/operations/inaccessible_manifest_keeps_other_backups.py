@@ -5,33 +5,31 @@ request for it. Only a second backup has the collection. The collection and both
 deleted. --control refuses only the DELETE.
 """
 
+import argparse
 import threading
 import urllib.parse
 
-from operations_support import (
-    Cluster,
-    get_binary,
-    require,
-    run_scenario,
-    start_store_proxy,
-    wait_until,
-)
+from harness.client import DATABASE_PATH
+from harness.conditions import require, wait_until
+from harness.manual_cluster import ManualCluster
+from harness.runner import run_scenario
+from harness.store_proxy import StoreRequest, StoreResponse, start_store_proxy
 
 DOCUMENT, TIMEOUT_SECONDS = "the deleted document", 30
 ACCESS_DENIED = 403, [], b"<Error><Code>AccessDenied</Code></Error>"
 
 
-def run_test(directory, options):
+def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
     denied_keys, deletion_refused = [], threading.Event()
 
-    def deny_manifest(request, forward):
+    def deny_manifest(request: StoreRequest) -> StoreResponse:
         if any(key in request.path.partition("?")[0] for key in denied_keys):
             if request.command == "DELETE":
                 deletion_refused.set()
                 return ACCESS_DENIED
             if deletion_refused.is_set() and not options.control:
                 return ACCESS_DENIED
-        return forward()
+        return request.forward_to_store()
 
     def create_backup():
         """Returns the key of the new manifest."""
@@ -41,26 +39,25 @@ def run_test(directory, options):
             max(cluster.objects_directory.glob("*backups*manifests*")).name[1:]
         )
 
-    cluster = Cluster(
+    cluster = ManualCluster(
         directory,
         options.port,
-        get_binary(),
         LOGVEC_S3_ENDPOINTS=f"http://127.0.0.1:{options.port + 2}",
     )
     start_store_proxy(options.port + 2, options.port, deny_manifest)
-    api = cluster.start_server(
+    client = cluster.start_server(
         "--flush-age=1s", "--purge-age=10s", "--deletion-delay=1s"
     )
     denied_keys.append(create_backup())
-    path = api.create_collection("memories")
-    api.call(
+    path = client.create_collection("memories")
+    client.require_success(
         "POST",
         path + "/add",
         {"ids": ["a"], "embeddings": [[1, 2]], "documents": [DOCUMENT]},
     )
-    api.wait_until_indexed(path)
+    client.wait_until_indexed(path)
     second_key = create_backup()
-    api.call("DELETE", "/collections/memories")
+    client.require_success("DELETE", f"{DATABASE_PATH}/collections/memories")
     require(cluster.find_objects(DOCUMENT), "an object has the document")
     for key in (*denied_keys, second_key):
         backup_id = int(key.rsplit("/", 1)[1][:16], 16)

@@ -4,45 +4,43 @@ Trigger: a proxy delays the export's GETs of segments, and the export gets SIGKI
 --control sends SIGTERM.
 """
 
+import argparse
 import signal
 import threading
 import time
 
-from operations_support import (
-    Cluster,
-    Process,
-    get_binary,
-    require,
-    run_scenario,
-    start_store_proxy,
-    wait_until,
-)
+from harness.client import DATABASE_PATH
+from harness.conditions import require, wait_until
+from harness.manual_cluster import ManualCluster
+from harness.processes import Process
+from harness.runner import run_scenario
+from harness.store_proxy import StoreRequest, StoreResponse, start_store_proxy
 
 DOCUMENT, TIMEOUT_SECONDS = "the deleted document", 25
 
 
-def run_test(directory, options):
+def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
     download_started = threading.Event()
 
-    def delay_download(request, forward):
+    def delay_download(request: StoreRequest) -> StoreResponse:
         if "/segments/" in request.path:
             download_started.set()
             time.sleep(60)
-        return forward()
+        return request.forward_to_store()
 
-    cluster = Cluster(directory, options.port, get_binary(), TMPDIR=directory)
+    cluster = ManualCluster(directory, options.port, TMPDIR=directory)
     start_store_proxy(options.port + 2, options.port, delay_download)
-    api = cluster.start_server(
+    client = cluster.start_server(
         "--flush-age=1s", "--purge-age=10s", "--deletion-delay=1s"
     )
     for name, document in (("deleted", DOCUMENT), ("exported", "another document")):
-        path = api.create_collection(name)
-        api.call(
+        path = client.create_collection(name)
+        client.require_success(
             "POST",
             path + "/add",
             {"ids": ["a"], "embeddings": [[1]], "documents": [document]},
         )
-        api.wait_until_indexed(path)
+        client.wait_until_indexed(path)
     require(cluster.find_objects(DOCUMENT), "an object has the document")
     arguments = [
         cluster.binary,
@@ -56,7 +54,7 @@ def run_test(directory, options):
     ).start()
     require(download_started.wait(60), "the download")
     export.stop(signal.SIGTERM if options.control else signal.SIGKILL)
-    api.call("DELETE", "/collections/deleted")
+    client.require_success("DELETE", f"{DATABASE_PATH}/collections/deleted")
     is_purged = bool(
         wait_until(lambda: not cluster.find_objects(DOCUMENT), TIMEOUT_SECONDS, 0.5)
     )

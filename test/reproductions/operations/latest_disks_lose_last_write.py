@@ -11,15 +11,10 @@ import signal
 import subprocess
 import time
 
-from operations_support import (
-    Cluster,
-    Node,
-    get_binary,
-    require,
-    run_scenario,
-    start_nodes,
-    wait_until,
-)
+from harness.conditions import require, wait_until
+from harness.manual_cluster import ManualCluster
+from harness.node import Node, start_nodes
+from harness.runner import run_scenario
 
 # The indexes of the nodes that return in each step. The cases "moved-*" first move the replicas of node 1, and "emptied" empties its disk.
 RETURN_STEPS = {
@@ -32,7 +27,7 @@ RETURN_STEPS = {
 }
 
 
-def move_replicas(cluster: Cluster, source: Node) -> None:
+def move_replicas(cluster: ManualCluster, source: Node) -> None:
     start_nodes([cluster.define_node("log", "log-3", "--zone=zone-1")])
     for arguments in (("add", "log-3"), ("drain", source.name)):
         require(cluster.run_command("cluster", *arguments)[0] == 0, arguments)
@@ -44,29 +39,30 @@ def move_replicas(cluster: Cluster, source: Node) -> None:
 
 
 def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
-    cluster = Cluster(directory, options.port, get_binary())
+    cluster = ManualCluster(directory, options.port)
     log_nodes = cluster.define_founders(
         "log", ["log-0", "log-1", "log-2"], "--shards=1"
     )
     cluster.set_seeds(log_nodes)
     query_node = cluster.define_node("query", "query-0")
     start_nodes([*log_nodes, query_node])
-    api, majority = cluster.get_api(query_node), log_nodes[:2]
-    path = api.create_collection("memories")
-    api.call("POST", path + "/add", {"ids": ["deleted"], "embeddings": [[1, 2]]})
+    client, majority = cluster.create_client(query_node), log_nodes[:2]
+    path = client.create_collection("memories")
+    client.require_success(
+        "POST", path + "/add", {"ids": ["deleted"], "embeddings": [[1, 2]]}
+    )
     log_nodes[2].stop()
     time.sleep(8)  # The leader transfers end, so the delete is the only lost entry.
     cluster.store.stop(signal.SIGKILL)
     for node in majority:
-        node.process.send_signal(signal.SIGSTOP)
-        os.waitpid(node.process.pid, os.WUNTRACED)
+        node.pause()
     for node in majority:
         subprocess.run(
             ["cp", "-a", node.directory, node.directory + ".copy"], check=True
         )
     for node in majority:
-        node.process.send_signal(signal.SIGCONT)
-    api.call("POST", path + "/delete", {"ids": ["deleted"]})
+        node.resume()
+    client.require_success("POST", path + "/delete", {"ids": ["deleted"]})
     for node in [*majority, query_node]:
         node.stop(signal.SIGKILL)
     shutil.rmtree(query_node.directory)
@@ -75,7 +71,10 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
         os.rename(node.directory + ".copy", node.directory)
     start_nodes([cluster.store])
     start_nodes([*log_nodes, query_node])
-    require(api.call("POST", path + "/get", {})["ids"], "an undetected rollback")
+    require(
+        client.require_success("POST", path + "/get", {})["ids"],
+        "an undetected rollback",
+    )
 
     if options.case == "emptied" and not options.control:
         majority[1].stop()
@@ -94,7 +93,7 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
             node.start()
         time.sleep(8)
 
-    status, reply = api.send("POST", path + "/get", {})
+    status, reply = client.send_request("POST", path + "/get", {})
     has_report = "reason rollback" in cluster.run_command("cluster", "status")[1]
     unready_nodes = [node.name for node in majority if not node.is_ready()]
     ids = reply["ids"] if status == 200 else None

@@ -10,22 +10,18 @@ import shutil
 import signal
 from pathlib import Path
 
-from operations_support import (
-    Cluster,
-    get_binary,
-    require,
-    run_scenario,
-    start_nodes,
-    wait_until,
-)
+from harness.conditions import require, wait_until
+from harness.manual_cluster import ManualCluster
+from harness.node import start_nodes
+from harness.runner import run_scenario
 
 
 def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
-    cluster = Cluster(directory, options.port, get_binary())
+    cluster = ManualCluster(directory, options.port)
     names = ["server-0", "server-1", "server-2"]
     servers = cluster.define_founders("server", names, "--shards=1")
     cluster.set_seeds(servers)
-    api = cluster.get_api(servers[0])
+    client = cluster.create_client(servers[0])
 
     def require_command(expected_status: int, text: str, *arguments: str) -> None:
         status, output = cluster.run_command("cluster", *arguments)
@@ -48,8 +44,10 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
         require(wait_until(is_reported, 60), f"a status with {reason=} and {remedy=}")
 
     start_nodes(servers)
-    path = api.create_collection("memories")
-    api.call("POST", path + "/add", {"ids": ["kept"], "embeddings": [[1, 2]]})
+    path = client.create_collection("memories")
+    client.require_success(
+        "POST", path + "/add", {"ids": ["kept"], "embeddings": [[1, 2]]}
+    )
     require_command(1, "no log node waits", "accept-loss")
     require_command(1, "is running", "accept-loss", "--offline")
     require_command(1, "no log node waits", "resume", "--without-records")
@@ -61,7 +59,9 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
     start_waiting_servers("store", "cluster resume --without-records")
     require_command(1, "--without-records is required", "resume")
     require_command(0, "resumes", "resume", "--without-records")
-    api.call("POST", path + "/add", {"ids": ["later"], "embeddings": [[3, 4]]})
+    client.require_success(
+        "POST", path + "/add", {"ids": ["later"], "embeddings": [[3, 4]]}
+    )
     earlier_records = list_records()
     start_nodes([cluster.store])
     require(wait_until(lambda: list_records() - earlier_records, 60), "a new record")
@@ -77,7 +77,7 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
         require_command(0, "Started history 1", "accept-loss", "--offline")
         start_nodes(servers)
     expected_ids = ["kept", "later"] if options.control else ["kept"]
-    ids = api.call("POST", path + "/get", {})["ids"]
+    ids = client.require_success("POST", path + "/get", {})["ids"]
     return ids != expected_ids, f"expected ids={expected_ids}; got {ids}"
 
 

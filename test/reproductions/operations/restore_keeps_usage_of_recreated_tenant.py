@@ -4,71 +4,74 @@ Trigger: tenants delete their collections. A proxy then delays the upload of a b
 checkpoint, while the tenants are deleted and created again. --control does that before the backup.
 """
 
+import argparse
 import concurrent.futures
 import threading
 import time
 
-from operations_support import (
-    Cluster,
-    get_binary,
-    require,
-    run_scenario,
-    start_nodes,
-    start_store_proxy,
-    wait_until,
-)
+from harness.conditions import require, wait_until
+from harness.manual_cluster import ManualCluster
+from harness.node import start_nodes
+from harness.runner import run_scenario
+from harness.store_proxy import StoreRequest, StoreResponse, start_store_proxy
 
 TENANT_NAMES = [f"tenant-{index}" for index in range(6)]
 
 
-def run_test(directory, options):
+def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
     upload_started, upload_allowed = threading.Event(), threading.Event()
 
-    def delay_checkpoint(request, forward):
+    def delay_checkpoint(request: StoreRequest) -> StoreResponse:
         if request.command == "PUT" and "/checkpoints/" in request.path:
             upload_started.set()
             upload_allowed.wait(60)
-        return forward()
+        return request.forward_to_store()
 
-    cluster = Cluster(
+    cluster = ManualCluster(
         directory,
         options.port,
-        get_binary(),
         LOGVEC_S3_ENDPOINTS=f"http://127.0.0.1:{options.port + 2}",
     )
     start_store_proxy(options.port + 2, options.port, delay_checkpoint)
     servers = start_nodes(cluster.define_founders("server", ["server-0"], "--shards=3"))
     cluster.set_seeds(servers)
-    api, executor = (
-        cluster.get_api(servers[0]),
+    client, executor = (
+        cluster.create_client(servers[0]),
         concurrent.futures.ThreadPoolExecutor(16),
     )
     for name in TENANT_NAMES:
-        api.call("POST", "/api/v2/tenants", {"name": name})
-        api.call("POST", f"/api/v2/tenants/{name}/databases", {"name": "main"})
+        client.require_success("POST", "/api/v2/tenants", {"name": name})
+        client.require_success(
+            "POST", f"/api/v2/tenants/{name}/databases", {"name": "main"}
+        )
         path = f"/api/v2/tenants/{name}/databases/main/collections"
         for index in range(6):
-            api.call(
+            client.require_success(
                 "POST",
-                f"{path}/{api.call('POST', path, {'name': f'notes-{index}'})['id']}/add",
+                f"{path}/{client.require_success('POST', path, {'name': f'notes-{index}'})['id']}/add",
                 {"ids": ["a"], "embeddings": [[1, 2]]},
             )
-            api.call("DELETE", f"{path}/notes-{index}")
+            client.require_success("DELETE", f"{path}/notes-{index}")
     time.sleep(3)  # The data shards drop the collections.
 
     def recreate_tenant(name):
         require(
             wait_until(
-                lambda: api.send("DELETE", f"/api/v2/tenants/{name}")[0] in (200, 404),
+                lambda: (
+                    client.send_request("DELETE", f"/api/v2/tenants/{name}")[0]
+                    in (200, 404)
+                ),
                 30,
             ),
             "the deletion",
         )
-        api.call("POST", "/api/v2/tenants", {"name": name})
+        client.require_success("POST", "/api/v2/tenants", {"name": name})
 
-    def get_counts(api):
+    def get_counts(client):
         return [
-            api.call("GET", f"/api/v2/tenants/{name}/usage")["records_written"]
+            client.require_success("GET", f"/api/v2/tenants/{name}/usage")[
+                "records_written"
+            ]
             for name in TENANT_NAMES
         ]
 
@@ -81,7 +84,7 @@ def run_test(directory, options):
     time.sleep(2)
     upload_allowed.set()
     require(backup.result()[0] == 0, f"backup create: {backup.result()}")
-    expected = get_counts(api)
+    expected = get_counts(client)
     result = cluster.run_command(
         "restore",
         "--backup=latest",
@@ -97,7 +100,7 @@ def run_test(directory, options):
         )
     )
     time.sleep(3)
-    actual = get_counts(cluster.get_api(restored))
+    actual = get_counts(cluster.create_client(restored))
     return any(
         actual
     ), f"expected records_written={expected} as in the source; got {actual}"

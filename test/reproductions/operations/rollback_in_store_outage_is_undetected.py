@@ -4,31 +4,31 @@ Trigger: one log node and the object store are down during two writes. The disks
 two log nodes return to copies from before them. --control keeps the object store running.
 """
 
+import argparse
 import shutil
 import signal
 import subprocess
 import time
 
-from operations_support import (
-    Cluster,
-    get_binary,
-    run_scenario,
-    start_nodes,
-    wait_until,
-)
+from harness.conditions import wait_until
+from harness.manual_cluster import ManualCluster
+from harness.node import start_nodes
+from harness.runner import run_scenario
 
 
-def run_test(directory, options):
-    cluster = Cluster(directory, options.port, get_binary())
+def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
+    cluster = ManualCluster(directory, options.port)
     log_nodes = cluster.define_founders(
         "log", ["log-0", "log-1", "log-2"], "--shards=3"
     )
     cluster.set_seeds(log_nodes)
     query_node = cluster.define_node("query", "query-0")
     start_nodes([*log_nodes, query_node])
-    api, majority = cluster.get_api(query_node), log_nodes[:2]
-    path = api.create_collection("memories")
-    api.call("POST", path + "/add", {"ids": ["deleted"], "embeddings": [[1, 2]]})
+    client, majority = cluster.create_client(query_node), log_nodes[:2]
+    path = client.create_collection("memories")
+    client.require_success(
+        "POST", path + "/add", {"ids": ["deleted"], "embeddings": [[1, 2]]}
+    )
     for node in log_nodes:
         node.stop()
     for node in majority:
@@ -37,15 +37,17 @@ def run_test(directory, options):
         )
     start_nodes(log_nodes)
     log_nodes[2].stop()
-    api.call("GET", path + "/count")
+    client.require_success("GET", path + "/count")
     time.sleep(4)  # A node uploads no commit record in its first 3 s.
     if not options.control:
         cluster.store.stop(signal.SIGKILL)
-    api.call("POST", path + "/add", {"ids": ["added"], "embeddings": [[3, 4]]})
-    api.call("POST", path + "/delete", {"ids": ["deleted"]})
+    client.require_success(
+        "POST", path + "/add", {"ids": ["added"], "embeddings": [[3, 4]]}
+    )
+    client.require_success("POST", path + "/delete", {"ids": ["deleted"]})
     time.sleep(3)  # Several upload intervals of commit records.
     for node in majority:
-        node.process.kill()
+        node.send_signal(signal.SIGKILL)
     for node in majority:
         node.stop()
         shutil.rmtree(node.directory)
@@ -54,8 +56,8 @@ def run_test(directory, options):
         start_nodes([cluster.store])
     for node in log_nodes:
         node.start()
-    wait_until(lambda: api.send("POST", path + "/get", {})[0] == 200, 25)
-    status, reply = api.send("POST", path + "/get", {})
+    wait_until(lambda: client.send_request("POST", path + "/get", {})[0] == 200, 25)
+    status, reply = client.send_request("POST", path + "/get", {})
     ids = reply["ids"] if status == 200 else None
     return ids not in (
         None,

@@ -5,22 +5,19 @@ return to copies from before them, and the query node restarts with an empty dir
 --commit-record-sync passes that flag. The outage then starts after the writes, because none is acknowledged during one.
 """
 
+import argparse
 import shutil
 import signal
 import subprocess
 
-from operations_support import (
-    Cluster,
-    get_binary,
-    require,
-    run_scenario,
-    start_nodes,
-    wait_until,
-)
+from harness.conditions import wait_until
+from harness.manual_cluster import ManualCluster
+from harness.node import start_nodes
+from harness.runner import run_scenario
 
 
-def run_test(directory, options):
-    cluster = Cluster(directory, options.port, get_binary())
+def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
+    cluster = ManualCluster(directory, options.port)
     log_nodes = cluster.define_founders(
         "log",
         ["log-0", "log-1", "log-2"],
@@ -30,14 +27,11 @@ def run_test(directory, options):
     cluster.set_seeds(log_nodes)
     query_node = cluster.define_node("query", "query-0")
     start_nodes([*log_nodes, query_node])
-    api, majority = cluster.get_api(query_node), log_nodes[:2]
-    path = api.create_collection("memories")
+    client, majority = cluster.create_client(query_node), log_nodes[:2]
+    path = client.create_collection("memories")
 
     def write_until_acknowledged(operation, body):
-        def is_acknowledged():
-            return api.send("POST", f"{path}/{operation}", body)[0] == 200
-
-        require(wait_until(is_acknowledged, 120), f"status=200 for {operation}")
+        client.post_until_accepted(f"{path}/{operation}", body, 120)
 
     write_until_acknowledged("upsert", {"ids": ["deleted"], "embeddings": [[1, 2]]})
     for node in log_nodes:
@@ -66,7 +60,7 @@ def run_test(directory, options):
         node.start()
 
     def read_records():
-        status, reply = api.send("POST", path + "/get", {})
+        status, reply = client.send_request("POST", path + "/get", {})
         return reply if status == 200 else None
 
     reply = wait_until(read_records, 30)

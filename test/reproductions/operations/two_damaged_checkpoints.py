@@ -9,27 +9,23 @@ import os
 import time
 from pathlib import Path
 
-from operations_support import (
-    Cluster,
-    get_binary,
-    require,
-    run_scenario,
-    start_nodes,
-    wait_until,
-)
+from harness.conditions import require, wait_until
+from harness.manual_cluster import ManualCluster
+from harness.node import start_nodes
+from harness.runner import run_scenario
 
 
 def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
-    cluster = Cluster(directory, options.port, get_binary())
+    cluster = ManualCluster(directory, options.port)
     flags = ["--shards=1", "--purge-age=20s", "--flush-age=2s"]
     log_nodes = cluster.define_founders("log", ["log-0", "log-1", "log-2"], *flags)
     cluster.set_seeds(log_nodes)
     query_node = cluster.define_node("query", "query-0")
     start_nodes([*log_nodes, query_node])
-    api = cluster.get_api(query_node)
-    path = api.create_collection("memories")
+    client = cluster.create_client(query_node)
+    path = client.create_collection("memories")
     record = {"ids": ["first"], "embeddings": [[1, 2]]}
-    api.call("POST", path + "/add", record)
+    client.require_success("POST", path + "/add", record)
     # The restart stores a checkpoint, and synchronizes the purges.
     for node in log_nodes:
         node.stop()
@@ -55,7 +51,9 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
     damage_tables()
     require(wait_until(is_damage_handled, 60), "a rebuilt or discarded state")
     time.sleep(3)
-    status = api.send("POST", path + "/upsert", {**record, "ids": ["second"]})[0]
+    status = client.send_request(
+        "POST", path + "/upsert", {**record, "ids": ["second"]}
+    )[0]
     if status != 200 or count_logs("discarding local"):
         return (
             True,
@@ -65,7 +63,7 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
         node.stop()
     damage_tables()
     start_nodes(damaged_nodes)
-    row_count = api.call("GET", path + "/count")
+    row_count = client.require_success("GET", path + "/count")
     replaced_count = count_logs("replaced the damaged")
     return row_count != 2 or replaced_count != len(
         damaged_nodes

@@ -1,4 +1,4 @@
-"""API-24, API-25, REC-8 (regression from the fix of A21): a filter on eight large records uses 10 s of CPU and gets 429. e462288 needs about 0.1 s.
+"""A filter on eight large records uses 10 s of CPU and gets 429.
 
 Trigger: eight indexed records with 15 MB of metadata each, and a get with an $and of 4,000 conditions. No fault. --control stores 15 KB each.
 
@@ -6,35 +6,43 @@ Cause before the fix: matchStoredValue (table/keycolumns.go) reads the metadata 
 unless that happened within verificationLifetime=1 ms (segment/reverify.go). One pass over the rows takes longer, so no verification is shared.
 """
 
+import argparse
+import signal
 import time
 
-from stress_support import Cluster, HarnessError, run_main, send_request, wait_until
+from harness.conditions import HarnessError, wait_until
+from harness.node import start_nodes
+from harness.runner import run_scenario
+from harness.supervised_cluster import start_supervised_cluster
 
 ROW_COUNT, CONDITION_COUNT = 8, 4000
 
 
-def run_scenario(arguments):
-    flags = "--log-nodes 1 --query-nodes 1 --compactors 1 --shards 1 --flush-age 2s --query-cache-bytes 1GiB --disk-cache-bytes 1GiB --wal-bytes 1GiB"
-    with Cluster(arguments.port, flags.split()) as cluster:
-        path = cluster.create_collection("records")
+def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
+    flags = "--no-restart --no-auth --log-nodes 1 --query-nodes 1 --compactors 1 --shards 1 --flush-age 2s --query-cache-bytes 1GiB --disk-cache-bytes 1GiB --wal-bytes 1GiB"
+    with start_supervised_cluster(
+        directory, options.port, flags, request_timeout=60
+    ) as cluster:
+        client = cluster.clients[0]
+        path = client.create_collection("records", space="l2")
         metadata = {
             "owner": "alice",
             **{
-                f"text-{index}": "x" * (1000 if arguments.control else 1_000_000)
+                f"text-{index}": "x" * (1000 if options.control else 1_000_000)
                 for index in range(15)
             },
         }
         for index in range(ROW_COUNT):
-            cluster.call_or_fail(
+            client.require_success(
                 "POST",
                 path + "/add",
                 {"ids": [str(index)], "embeddings": [[1.0]], "metadatas": [metadata]},
             )
-        if not wait_until(lambda: cluster.get_backlog(path) == 0, 120):
+        if not wait_until(lambda: client.is_indexed(path), 120, 0.25):
             raise HarnessError("num_unindexed_ops is not 0 after 120 s")
-        cluster.stop_node("query-0")
-        cluster.start_node("query-0")
-        cluster.call_or_fail(
+        cluster.nodes["query-0"].stop(signal.SIGKILL, 30)
+        start_nodes([cluster.nodes["query-0"]])
+        client.require_success(
             "POST", path + "/get", {"include": [], "where": {"owner": "alice"}}
         )
         body = {
@@ -46,7 +54,7 @@ def run_scenario(arguments):
             },
         }
         start_time = time.monotonic()
-        status, reply = send_request(cluster.endpoints[0], "POST", path + "/get", body)
+        status, reply = client.send_request("POST", path + "/get", body)
         if status not in (200, 429):
             raise HarnessError(f"status={status} body={reply}")
         return (
@@ -56,4 +64,4 @@ def run_scenario(arguments):
 
 
 if __name__ == "__main__":
-    run_main(run_scenario)
+    run_scenario(run_test)

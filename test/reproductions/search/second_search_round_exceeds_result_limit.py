@@ -1,4 +1,4 @@
-"""API-23, API-25, REC-3 (regression from the fix of A26): a query whose result has under 1 MB gets 413. e462288 answers it.
+"""A query whose result has under 1 MB gets 413.
 
 Trigger: a partitioned `ip` collection of 3,072 dimensions, and 250 query vectors with n_results=100 and only distances included.
 One of the query vectors is zero, so its last distance is 1. No fault. --control has no zero vector.
@@ -7,38 +7,29 @@ Cause before the fix: searchPartitions (internal/query/scattersearch.go) repeats
 its precision. Those vectors count against max_result_bytes and the tenant's memory reservation.
 """
 
+import argparse
 import time
 
 import numpy
-from stress_support import (
-    Cluster,
-    HarnessError,
-    encode_vectors,
-    run_main,
-    send_request,
-    wait_until,
-)
+from harness.client import encode_vectors
+from harness.conditions import HarnessError, wait_until
+from harness.runner import run_scenario
+from harness.supervised_cluster import start_supervised_cluster
 
 ROW_COUNT, DIMENSION, QUERY_COUNT, RESULT_COUNT = 1500, 3072, 250, 100
 
 
-def run_scenario(arguments):
-    flags = "--log-nodes 1 --query-nodes 1 --compactors 1 --shards 1 --flush-age 1s --query-cache-bytes 2GiB --disk-cache-bytes 1GiB --wal-bytes 512MiB"
-    with Cluster(
-        arguments.port,
-        [
-            *flags.split(),
-            "--partition-rows",
-            "1000",
-            "--large-collection-bytes",
-            "1MiB",
-        ],
+def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
+    flags = "--no-restart --no-auth --log-nodes 1 --query-nodes 1 --compactors 1 --shards 1 --flush-age 1s --query-cache-bytes 2GiB --disk-cache-bytes 1GiB --wal-bytes 512MiB --partition-rows 1000 --large-collection-bytes 1MiB"
+    with start_supervised_cluster(
+        directory, options.port, flags, request_timeout=60
     ) as cluster:
+        client = cluster.clients[0]
         path, vectors = (
-            cluster.create_collection("records", "ip"),
+            client.create_collection("records", space="ip"),
             numpy.random.default_rng(1).standard_normal((ROW_COUNT, DIMENSION), "f4"),
         )
-        cluster.call_or_fail(
+        client.require_success(
             "POST",
             path + "/add",
             {
@@ -48,25 +39,23 @@ def run_scenario(arguments):
         )
 
         def is_partitioned():
-            send_request(
-                cluster.endpoints[0],
+            client.send_request(
                 "POST",
                 path + "/query",
                 {"query_embeddings": vectors[:1].tolist()},
             )
             return (
-                cluster.get_backlog(path) == 0
+                client.is_indexed(path)
                 and cluster.sum_metric("query", "logvec_query_scatters_total") > 0
             )
 
         if not wait_until(is_partitioned, 90, 0.5):
             raise HarnessError("the collection is not partitioned after 90 s")
         queries = vectors[:QUERY_COUNT].round(2).tolist()
-        if not arguments.control:
+        if not options.control:
             queries[0] = [0.0] * DIMENSION
         for _ in range(3):
-            status, reply = send_request(
-                cluster.endpoints[0],
+            status, reply = client.send_request(
                 "POST",
                 path + "/query",
                 {
@@ -91,4 +80,4 @@ def run_scenario(arguments):
 
 
 if __name__ == "__main__":
-    run_main(run_scenario)
+    run_scenario(run_test)

@@ -4,52 +4,53 @@ Trigger: one request updates the metadata of 12,000 records with 4,096 dimension
 compactor has a disk cache of 32 MiB. --control updates 500 records.
 """
 
+import argparse
 import signal
+import time
 
 import numpy
-from stress_support import (
-    Cluster,
-    HarnessError,
-    MemoryMonitor,
-    encode_vectors,
-    run_main,
-    send_request,
-    wait_until,
-)
+from harness.client import encode_vectors
+from harness.conditions import HarnessError, wait_until
+from harness.node import Node
+from harness.processes import start_thread
+from harness.runner import run_scenario
+from harness.supervised_cluster import start_supervised_cluster
 
 RECORD_COUNT, DIMENSION, BATCH_SIZE = 12_000, 4096, 500
 
 
-def run_scenario(arguments):
-    flags = "--log-nodes 1 --query-nodes 1 --compactors 1 --shards 1 --flush-age 2s --query-cache-bytes 1GiB --disk-cache-bytes 1GiB --wal-bytes 1GiB"
-    with Cluster(
-        arguments.port,
-        [*flags.split(), "--deletion-delay", "1s", "--object-latency", "none"],
+def sample_memory(node: Node, sizes: list[int]) -> None:
+    """Appends the node's RssAnon to sizes. Like an OOM killer, it kills the node above 8 GiB."""
+    while True:
+        sizes.append(node.read_anonymous_bytes())
+        if sizes[-1] > 8 << 30:
+            node.send_signal(signal.SIGKILL)
+        time.sleep(0.05)
+
+
+def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
+    flags = "--no-restart --no-auth --log-nodes 1 --query-nodes 1 --compactors 1 --shards 1 --flush-age 2s --query-cache-bytes 1GiB --disk-cache-bytes 1GiB --wal-bytes 1GiB --deletion-delay 1s --object-latency none"
+    with start_supervised_cluster(
+        directory, options.port, flags, request_timeout=60
     ) as cluster:
+        client = cluster.clients[0]
         path, ids = (
-            cluster.create_collection("records"),
+            client.create_collection("records", space="l2"),
             list(map(str, range(RECORD_COUNT))),
         )
 
+        compactor = cluster.nodes["compactor-0"]
+
         def write_records(route, body):
-            if not wait_until(
-                lambda: (
-                    send_request(cluster.endpoints[0], "POST", path + route, body)[0]
-                    == 200
-                ),
-                60,
-            ):
-                raise HarnessError(f"route={route} failed for 60 s")
+            client.post_until_accepted(path + route, body, 60, 0.25)
 
         def flush_records(disk_cache_bytes):
-            cluster.start_node(
-                "compactor-0", [f"--disk-cache-bytes={disk_cache_bytes}"]
-            )
-            if not wait_until(lambda: cluster.get_backlog(path) == 0, 300):
+            compactor.start(f"--disk-cache-bytes={disk_cache_bytes}").wait_until_ready()
+            if not wait_until(lambda: client.is_indexed(path), 300, 0.25):
                 raise HarnessError("num_unindexed_ops is not 0 after 300 s")
-            cluster.stop_node("compactor-0", signal.SIGTERM)
+            compactor.stop(timeout=30)
 
-        cluster.stop_node("compactor-0", signal.SIGTERM)
+        compactor.stop(timeout=30)
         generator = numpy.random.default_rng(1)
         for start in range(0, RECORD_COUNT, BATCH_SIZE):
             vectors = generator.standard_normal((BATCH_SIZE, DIMENSION), "f4")
@@ -61,14 +62,15 @@ def run_scenario(arguments):
                 },
             )
         flush_records("1GiB")
-        updated_ids = ids[:BATCH_SIZE] if arguments.control else ids
+        updated_ids = ids[:BATCH_SIZE] if options.control else ids
         write_records(
             "/update",
             {"ids": updated_ids, "metadatas": [{"is_read": True}] * len(updated_ids)},
         )
-        monitor = MemoryMonitor(cluster)
+        sizes = [0]
+        start_thread(sample_memory, compactor, sizes)
         flush_records("32MiB")
-        peak, limit = monitor.get_peak("compactor"), RECORD_COUNT * DIMENSION * 4 >> 20
+        peak, limit = max(sizes) >> 20, RECORD_COUNT * DIMENSION * 4 >> 20
         return (
             peak > limit,
             f"expected the compactor's RssAnon below the {limit} MiB of all vectors; got {peak} MiB",
@@ -76,4 +78,4 @@ def run_scenario(arguments):
 
 
 if __name__ == "__main__":
-    run_main(run_scenario)
+    run_scenario(run_test)

@@ -1,33 +1,34 @@
-#!/usr/bin/env python3
 """A delete by filter that lists many IDs never commits beside a writer of an unrelated record, and gets 503 or 429 after 10 s.
 
-Promise: DEL-5, DEL-2. --control leaves the writer out.
+--control leaves the writer out.
 Cause before the fix: buildBatchOrRelease (internal/query/deletion/coordinator.go) ends the reservation whenever buildBatch takes over 20 ms,
 also if it only encodes IDs. Each attempt takes as long, so each is fenced by the next write.
-"""  # noqa: EXE001
+"""
 
+import argparse
 import os
-import sys
 import threading
 import time
 
-sys.dont_write_bytecode = True
-from cluster_support import Cluster, run_scenario
+from harness.runner import run_scenario
+from harness.supervised_cluster import start_supervised_cluster
 
 LIMIT = int(os.environ.get("DELETE_LIMIT", 900_000))  # noqa: PLW1508
 DELETE_COUNT = 1
 BATCH_SIZE = 5000
 
 
-def check_large_delete(port: int, is_control: bool) -> tuple[bool, str]:
-    with Cluster(
-        port,
-        "--query-cache-bytes 2GiB --wal-bytes 512MiB --disk-cache-bytes 512MiB --object-latency none",
+def check_large_delete(
+    directory: str, options: argparse.Namespace
+) -> tuple[object, str]:
+    with start_supervised_cluster(
+        directory,
+        options.port,
+        "--no-restart --query-cache-bytes 2GiB --wal-bytes 512MiB --disk-cache-bytes 512MiB --object-latency none",
     ) as cluster:
-        path = cluster.create_collection("memories")
+        path = cluster.clients[0].create_collection("memories")
         for start_index in range(0, DELETE_COUNT * LIMIT, BATCH_SIZE):
-            cluster.require_success(
-                0,
+            cluster.clients[0].require_success(
                 "POST",
                 path + "/add",
                 {
@@ -39,14 +40,15 @@ def check_large_delete(port: int, is_control: bool) -> tuple[bool, str]:
                     "metadatas": [{"expired": True}] * BATCH_SIZE,
                 },
             )
-        cluster.require_success(0, "POST", path + "/get", {"where": {"expired": False}})
+        cluster.clients[0].require_success(
+            "POST", path + "/get", {"where": {"expired": False}}
+        )
         is_finished, latencies = threading.Event(), [0.0]
 
         def write_records() -> None:
-            while not is_control and not is_finished.wait(0.05):
+            while not options.control and not is_finished.wait(0.05):
                 start_time = time.monotonic()
-                cluster.send_request(
-                    1,
+                cluster.clients[1].send_request(
                     "POST",
                     path + "/upsert",
                     {"ids": ["other"], "embeddings": [[1, 0]]},
@@ -57,8 +59,7 @@ def check_large_delete(port: int, is_control: bool) -> tuple[bool, str]:
         statuses = []
         for _ in range(DELETE_COUNT):
             start_time = time.monotonic()
-            status, response = cluster.send_request(
-                0,
+            status, response = cluster.clients[0].send_request(
                 "POST",
                 path + "/delete",
                 {"where": {"expired": True}, "limit": LIMIT},
@@ -75,4 +76,4 @@ def check_large_delete(port: int, is_control: bool) -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run_scenario(__doc__, check_large_delete)
+    run_scenario(check_large_delete)

@@ -4,54 +4,48 @@ Trigger: a proxy buffers an upsert. The client times out, closes its connection,
 record. The proxy then forwards the upsert. --control also forwards the close.
 """
 
+import argparse
 import contextlib
 import socket
-from urllib.parse import urlparse
 
-from cluster_support import Cluster, run_scenario, send_http_request
+from harness.runner import run_scenario
+from harness.supervised_cluster import start_supervised_cluster
 
 
-def check_late_request(port: int, is_control: bool) -> tuple[bool, str]:
-    flags = "--servers 1 --shards 1 --query-cache-bytes 256MiB --wal-bytes 256MiB --disk-cache-bytes 256MiB"
+def check_late_request(
+    directory: str, options: argparse.Namespace
+) -> tuple[object, str]:
+    flags = "--no-restart --servers 1 --shards 1 --query-cache-bytes 256MiB --wal-bytes 256MiB --disk-cache-bytes 256MiB"
     with (
-        Cluster(port, flags) as cluster,
-        socket.create_server(("127.0.0.1", port + 190)) as listener,
+        start_supervised_cluster(directory, options.port, flags) as cluster,
+        socket.create_server(("127.0.0.1", options.port + 190)) as listener,
     ):
         path, body = (
-            cluster.create_collection("memories"),
+            cluster.clients[0].create_collection("memories"),
             {"ids": ["a"], "embeddings": [[1, 0]]},
         )
-        cluster.require_success(0, "POST", path + "/upsert", body)
-        send_http_request(
-            f"http://127.0.0.1:{port + 190}",
-            "POST",
-            path + "/upsert",
-            body,
-            {"x-chroma-token": cluster.admin_key},
-            1,
-        )
+        cluster.clients[0].require_success("POST", path + "/upsert", body)
+        cluster.clients[0].with_options(
+            port=options.port + 190, timeout=1
+        ).send_request("POST", path + "/upsert", body)
         with listener.accept()[0] as client, client.makefile("rb") as stream:
             request = stream.read()
-        cluster.require_success(0, "POST", path + "/delete", {"ids": ["a"]})
-        server_name = next(
-            name
-            for name, node in cluster.nodes.items()
-            if "http-listen" in node["options"]
-        )
+        cluster.clients[0].require_success("POST", path + "/delete", {"ids": ["a"]})
+        (server,) = cluster.list_nodes("server")
         with socket.create_connection(
-            ("127.0.0.1", urlparse(cluster.endpoints[0]).port), 30
+            ("127.0.0.1", cluster.clients[0].port), 30
         ) as upstream:
             # The pause lets the request and the control's close arrive together.
-            cluster.pause_node(server_name)
+            server.pause()
             upstream.sendall(request)
-            if is_control:
+            if options.control:
                 upstream.shutdown(socket.SHUT_WR)
-            cluster.resume_node(server_name)
+            server.resume()
             with contextlib.suppress(OSError):
                 upstream.recv(4096)
-        ids = cluster.require_success(0, "POST", path + "/get", {})["ids"]
+        ids = cluster.clients[0].require_success("POST", path + "/get", {})["ids"]
         return bool(ids), f"expected ids=[] after the delete; got ids={ids}"
 
 
 if __name__ == "__main__":
-    run_scenario(__doc__, check_late_request)
+    run_scenario(check_late_request)

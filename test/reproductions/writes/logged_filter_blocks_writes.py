@@ -7,36 +7,39 @@ Patterns: DELETER_COUNT clients each delete one record per request by a $regex w
 a load of RECORD_RATE records per second. --control omits the flag, so the deletes share one lookup.
 """
 
+import argparse
 import collections
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster_support import Cluster, run_scenario, wait_until
+from harness.conditions import require, wait_until
+from harness.runner import run_scenario
+from harness.supervised_cluster import start_supervised_cluster
 
 ROW_COUNT, CONTROL_MATCH_COUNT, BATCH_SIZE = 1_100_000, 60_000, 5000
 DELETER_COUNT, DELETES_PER_CLIENT, RECORD_RATE = 128, 200, 30_000
 DURATION_SECONDS, MAX_WRITE_SECONDS = 15, 2
 
 
-def check_logged_filter(port: int, is_control: bool) -> tuple[bool, str]:
-    with Cluster(
-        port,
-        "--query-cache-bytes 1GiB --wal-bytes 512MiB --disk-cache-bytes 512MiB --object-latency none --log-nodes 1 --compactors 1 --shards 1 --flush-age 2s",
+def check_logged_filter(
+    directory: str, options: argparse.Namespace
+) -> tuple[object, str]:
+    with start_supervised_cluster(
+        directory,
+        options.port,
+        "--no-restart --query-cache-bytes 1GiB --wal-bytes 512MiB --disk-cache-bytes 512MiB --object-latency none --log-nodes 1 --compactors 1 --shards 1 --flush-age 2s",
     ) as cluster:
-        path = cluster.create_collection("memories")
+        path = cluster.clients[0].create_collection("memories")
 
         def upsert_records(body: dict) -> None:
-            wait_until(
-                lambda: (
-                    cluster.send_request(0, "POST", path + "/upsert", body)[0] == 200
-                ),
-                "the upsert succeeds",
-            )
+            cluster.clients[0].post_until_accepted(path + "/upsert", body, 90, 0.02)
 
         for start_index in range(0, ROW_COUNT, BATCH_SIZE):
             suffix = (
-                "c00ab" if is_control and start_index >= CONTROL_MATCH_COUNT else ""
+                "c00ab"
+                if options.control and start_index >= CONTROL_MATCH_COUNT
+                else ""
             )
             upsert_records(
                 {
@@ -47,10 +50,6 @@ def check_logged_filter(port: int, is_control: bool) -> tuple[bool, str]:
             )
         terms = [{"$not_contains": f"abababc{index:02d}ab"} for index in range(6)]
 
-        def is_indexed() -> bool:
-            status, reply = cluster.send_request(0, "GET", path + "/indexing_status")
-            return status == 200 and reply["num_unindexed_ops"] == 0
-
         def measure_scan() -> float:
             start_time = time.monotonic()
             body = {
@@ -58,18 +57,20 @@ def check_logged_filter(port: int, is_control: bool) -> tuple[bool, str]:
                 "offset": ROW_COUNT - 1,
                 "include": [],
             }
-            cluster.send_request(0, "POST", path + "/get", body)
+            cluster.clients[0].send_request("POST", path + "/get", body)
             return time.monotonic() - start_time
 
-        wait_until(is_indexed, "num_unindexed_ops is 0", 300)
+        require(
+            wait_until(lambda: cluster.clients[0].is_indexed(path), 300, 0.02),
+            "num_unindexed_ops is 0",
+        )
         scan_seconds = min(measure_scan() for _ in range(3))
         is_finished, latencies = threading.Event(), []
 
         def write_records() -> None:
             while not is_finished.wait(0.005):
                 start_time = time.monotonic()
-                cluster.send_request(
-                    1,
+                cluster.clients[1].send_request(
                     "POST",
                     path + "/upsert",
                     {
@@ -82,8 +83,8 @@ def check_logged_filter(port: int, is_control: bool) -> tuple[bool, str]:
 
         writer = threading.Thread(target=write_records, daemon=True)
         writer.start()
-        result = cluster.send_request(
-            0, "POST", path + "/delete", {"where_document": {"$and": terms}}
+        result = cluster.clients[0].send_request(
+            "POST", path + "/delete", {"where_document": {"$and": terms}}
         )
         is_finished.set()
         writer.join()
@@ -93,21 +94,25 @@ def check_logged_filter(port: int, is_control: bool) -> tuple[bool, str]:
         )
 
 
-def check_patterns(port: int, is_control: bool) -> tuple[bool, str]:
-    with Cluster(
-        port,
-        "--query-cache-bytes 1GiB --wal-bytes 512MiB --disk-cache-bytes 512MiB --log-nodes 1 --compactors 1 --shards 1 --query-nodes 1",
+def check_patterns(directory: str, options: argparse.Namespace) -> tuple[object, str]:
+    with start_supervised_cluster(
+        directory,
+        options.port + 100,
+        "--no-restart --query-cache-bytes 1GiB --wal-bytes 512MiB --disk-cache-bytes 512MiB --log-nodes 1 --compactors 1 --shards 1 --query-nodes 1",
     ) as cluster:
-        path = cluster.create_collection("memories")
+        path = cluster.clients[0].create_collection("memories")
 
         def upsert_records(ids: list[str]) -> int:
             body = {"ids": ids, "embeddings": [[1, 0]] * len(ids), "documents": ids}
-            return cluster.send_request(0, "POST", path + "/upsert", body)[0]
+            return cluster.clients[0].send_request("POST", path + "/upsert", body)[0]
 
         job_ids = [
             f"job-{index:05d}" for index in range(DELETER_COUNT * DELETES_PER_CLIENT)
         ]
-        wait_until(lambda: upsert_records(job_ids) == 200, "the upsert succeeds")
+        require(
+            wait_until(lambda: upsert_records(job_ids) == 200, 90, 0.02),
+            "the upsert succeeds",
+        )
         end_time = time.monotonic() + DURATION_SECONDS
         statuses: list[int] = []
         latencies: list[float] = []
@@ -116,10 +121,10 @@ def check_patterns(port: int, is_control: bool) -> tuple[bool, str]:
             for job_id in job_ids[client_index::DELETER_COUNT]:
                 if time.monotonic() > end_time:
                     return
-                pattern = f"{job_id}$" if is_control else f"(?i){job_id}$"
+                pattern = f"{job_id}$" if options.control else f"(?i){job_id}$"
                 body = {"where_document": {"$regex": pattern}}
                 statuses.append(
-                    cluster.send_request(0, "POST", path + "/delete", body)[0]
+                    cluster.clients[0].send_request("POST", path + "/delete", body)[0]
                 )
 
         with ThreadPoolExecutor(DELETER_COUNT) as executor:
@@ -136,10 +141,10 @@ def check_patterns(port: int, is_control: bool) -> tuple[bool, str]:
         )
 
 
-def check_both_cases(port: int, is_control: bool) -> tuple[bool, str]:
+def check_both_cases(directory: str, options: argparse.Namespace) -> tuple[object, str]:
     results = [
-        check_logged_filter(port, is_control),
-        check_patterns(port + 100, is_control),
+        check_logged_filter(directory, options),
+        check_patterns(directory, options),
     ]
     return (
         any(has_bug for has_bug, _ in results),
@@ -148,4 +153,4 @@ def check_both_cases(port: int, is_control: bool) -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run_scenario(__doc__, check_both_cases)
+    run_scenario(check_both_cases)

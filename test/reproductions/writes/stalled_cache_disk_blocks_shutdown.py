@@ -3,49 +3,42 @@
 It needs root, for a loop device in a private mount namespace. --control omits the freeze.
 """
 
+import argparse
 import os
 import signal
 import subprocess
-import sys
 import time
 
-from cluster_support import Cluster, run_scenario, wait_until
+from harness.conditions import wait_until
+from harness.disks import enter_mount_namespace, mount_image, run_or_skip
+from harness.runner import run_scenario
+from harness.supervised_cluster import start_supervised_cluster
 
 # The documented shutdown takes at most 12 s.
 EXIT_TIMEOUT_SECONDS = 20
 
 
-def run_or_skip(*command):
-    try:
-        subprocess.run(command, check=True, capture_output=True)
-    except (OSError, subprocess.CalledProcessError) as error:
-        print(f"a file system cannot be frozen here: {error}")
-        sys.exit(os.EX_UNAVAILABLE)
-
-
-def check_shutdown(port, is_control):
-    name = "query-0"
-    with Cluster(port, "--log-nodes 1 --query-nodes 1 --shards 1") as cluster:
-        path = cluster.create_collection("notes")
-        cluster.kill_node(name)
-        image, mount_point = cluster.directory / "disk", cluster.nodes[name]["data_dir"]
+def check_shutdown(directory: str, options: argparse.Namespace) -> tuple[object, str]:
+    with start_supervised_cluster(
+        directory, options.port, "--no-restart --log-nodes 1 --query-nodes 1 --shards 1"
+    ) as cluster:
+        path = cluster.clients[0].create_collection("notes")
+        node = cluster.nodes["query-0"]
+        node.stop(signal.SIGKILL)
+        image, mount_point = os.path.join(directory, "disk"), node.directory
         run_or_skip("mkfs.ext4", "-q", image, "100m")
-        run_or_skip("mount", "-o", "loop", image, mount_point)
-        cluster.mount_paths.append(mount_point)
-        cluster.start_node(name)
-        wait_until(lambda: cluster.is_ready(name), f"{name} is ready")
+        mount_image(image, mount_point)
+        node.start().wait_until_ready(90)
         time.sleep(3)
         try:
-            if not is_control:
+            if not options.control:
                 run_or_skip("fsfreeze", "--freeze", mount_point)
             body = {"ids": ["record"], "embeddings": [[1, 2]]}
-            cluster.require_success(0, "POST", path + "/add", body)
+            cluster.clients[0].require_success("POST", path + "/add", body)
             time.sleep(1)
-            os.kill(cluster.nodes[name]["pid"], signal.SIGTERM)
-            deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
-            while cluster.is_running(name) and time.monotonic() < deadline:
-                time.sleep(0.1)
-            is_running = cluster.is_running(name)
+            node.send_signal(signal.SIGTERM)
+            wait_until(lambda: not node.is_running(), EXIT_TIMEOUT_SECONDS, 0.1)
+            is_running = node.is_running()
         finally:
             command = ["fsfreeze", "--unfreeze", mount_point]
             subprocess.run(command, check=False, capture_output=True)
@@ -53,9 +46,6 @@ def check_shutdown(port, is_control):
 
 
 if __name__ == "__main__":
-    if "HAS_PRIVATE_MOUNT_NAMESPACE" not in os.environ:
-        os.environ["PATH"] += ":/usr/sbin"
-        run_or_skip("unshare", "--mount", "fsfreeze", "--version")
-        os.environ["HAS_PRIVATE_MOUNT_NAMESPACE"] = "1"
-        os.execvp("unshare", ["unshare", "--mount", sys.executable, *sys.argv])
-    run_scenario(__doc__, check_shutdown)
+    os.environ["PATH"] += ":/usr/sbin"
+    enter_mount_namespace("--mount", "fsfreeze", "--version")
+    run_scenario(check_shutdown)
