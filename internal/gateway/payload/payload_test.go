@@ -32,6 +32,18 @@ func parseByRoute(p *Parser, routeName, body string) (err error) {
 		_, err = p.ParseCreateCollection(data)
 	case "modify":
 		_, err = p.ParseUpdateCollection(data)
+	case "count":
+		_, err = p.ParseCount(data)
+	case "snapshot_get":
+		_, err = p.ParseSnapshotGet(data)
+	case "fork":
+		_, err = p.ParseForkName(data)
+	case "swap":
+		_, err = p.ParseSwapNames(data)
+	case "restore":
+		_, err = p.ParseRestoreName(data)
+	case "restore_tenant":
+		_, err = p.ParseRestoreTenant(data)
 	case "tenant":
 		_, err = p.ParseTenantName(data)
 	case "quota":
@@ -296,6 +308,11 @@ func FuzzParser(f *testing.F) {
 	f.Add(`{"name":"abc",` + sampleSchema + `,"new_metadata":{"a":null},"new_configuration":{"hnsw":{"ef_search":1}}}`)
 	f.Add(`{"order_by":[{"key":"#id"},{"key":"a","direction":"desc"}],"cursor":"AAAA","limit":1,"where":{"a":{"$lt":"b"}}}`)
 	f.Add(`{"query_embeddings":[[0.5]],"ids":["a"],"where":{"$or":[{"a":{"$in":[1,2.5]}},{"b":{"$lt":1}}]},"where_document":{"$regex":"\\bx"}}`)
+	f.Add(`{"collections":["5c1d0f0e-8a4e-4c43-9a55-1f0f6f6a2b11"],"query_embeddings":[[1]],"n_results":2}`)
+	f.Add(`{"where":{"a":1},"group_by":"b"}`)
+	f.Add(`{"new_name":"abc"}`)
+	f.Add(`{"names":["abc","def"]}`)
+	f.Add(`{"name":"abc","restore_keys":true}`)
 	for _, request := range invalidRequests {
 		f.Add(request[1])
 	}
@@ -306,7 +323,10 @@ func FuzzParser(f *testing.F) {
 				t.Fatalf("body=%q produced the invalid JSON %q", body, text)
 			}
 		}
-		for _, routeName := range []string{"add", "update", "get", "query", "query_collections", "delete", "create", "modify", "tenant", "quota"} {
+		for _, routeName := range []string{
+			"add", "update", "get", "query", "query_collections", "delete", "create", "modify", "tenant", "quota",
+			"count", "snapshot_get", "fork", "swap", "restore", "restore_tenant",
+		} {
 			if err := parseByRoute(&parser, routeName, body); err == nil {
 				requireJSON([]byte(body))
 			} else if code := errcode.GetCode(err); code != errcode.InvalidArgument && code != errcode.TooLarge {
@@ -318,6 +338,11 @@ func FuzzParser(f *testing.F) {
 		}
 		if batch, _ := parser.ParseWrite([]byte(body), record.OperationUpdate, 0); batch != nil {
 			requireJSON(AppendQueryResponse(nil, [][]query.Row{decodeRows(t, batch), nil}, 1<<len(includeNames)-1, RenderOptions{}))
+		}
+		if selection, err := parser.ParseGet([]byte(body)); err == nil && selection.OrderKeys != nil && len(selection.Cursor) > 0 {
+			if order, err := selection.DecodeOrder(collection.ID{1}); err == nil {
+				t.Fatalf("body=%q: a cursor without the digest gave order=%+v", body, order)
+			}
 		}
 		if selection, err := parser.ParseDelete([]byte(body)); err == nil {
 			if _, err := filter.Decode(selection.Filter); err != nil {

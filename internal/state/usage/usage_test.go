@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
@@ -164,6 +165,8 @@ func FuzzLedger(f *testing.F) {
 			t.Errorf("a command changed the ledger, and failed with err=%v", err)
 		}
 		_ = applied.LoadKey(AppendKey([]byte{recordKeyPrefix}, Key{}), body)
+		_ = applied.LoadKey(wire.AppendUint64([]byte{reporterKeyPrefix}, 1), body)
+		_ = applied.LoadKey(body, nil)
 	})
 }
 

@@ -103,7 +103,7 @@ func parseEvent(text string) (event, error) {
 		}
 	case serverActions[action] != nil:
 		parsed.serverIndex, err = strconv.Atoi(value)
-		if err != nil {
+		if err != nil || parsed.serverIndex < 0 {
 			return event{}, fmt.Errorf("value=%q is not a server's index", value)
 		}
 	case hasValue || !slices.Contains([]string{actionMark, actionRolling, actionEnd}, action):

@@ -82,3 +82,24 @@ func TestCapacityIsTheHighestRateThatMeetsTheTarget(t *testing.T) {
 		}
 	})
 }
+
+func FuzzParseScenario(f *testing.F) {
+	for _, events := range namedScenarios {
+		f.Add(events)
+	}
+	f.Add("1:kill=-1,2:end")
+	f.Fuzz(func(t *testing.T, text string) {
+		scenario, err := ParseScenario(text)
+		if err != nil {
+			return
+		}
+		second := 0
+		for index, parsed := range scenario.events {
+			isLoadValid, isLast := parsed.load >= 0 && parsed.load <= maxLoad, index == len(scenario.events)-1
+			if parsed.second < second || !isLoadValid || parsed.serverIndex < 0 || (parsed.action == actionEnd) != isLast {
+				t.Errorf("event=%+v was accepted after second=%d", parsed, second)
+			}
+			second = parsed.second
+		}
+	})
+}

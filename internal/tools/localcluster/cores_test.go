@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 )
 
@@ -15,4 +16,16 @@ func TestParseCoreSets(t *testing.T) {
 			t.Errorf("text=%q was accepted", text)
 		}
 	}
+}
+
+func FuzzParseCoreSets(f *testing.F) {
+	f.Add("0-1/2,4-5/7")
+	f.Fuzz(func(t *testing.T, text string) {
+		sets, _ := ParseCoreSets(text)
+		for _, cores := range sets {
+			if len(cores) == 0 || slices.Min(cores) < 0 || slices.Max(cores) > maxCoreIndex {
+				t.Errorf("cores=%v, expected at least one, from 0 to %d", cores, maxCoreIndex)
+			}
+		}
+	})
 }

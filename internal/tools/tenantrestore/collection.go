@@ -138,9 +138,7 @@ func (c *collectionCopy) openStaging(ctx context.Context) (progress stagingMetad
 		if err := c.checkMarker(ctx); err != nil {
 			return err
 		}
-		if json.Unmarshal(staging.Metadata, &progress) != nil {
-			progress = stagingMetadata{} // A client has replaced the metadata.
-		}
+		progress = decodeStagingMetadata(staging.Metadata)
 		// A data shard follows the system shard's version after a delay.
 		if err = c.shards.RequireVersion(ctx, c.staging, version.Binary, featureName); errcode.GetCode(err) == errcode.VersionNotActive {
 			return errcode.Errorf(errcode.Unavailable, "%v", err)
@@ -148,6 +146,14 @@ func (c *collectionCopy) openStaging(ctx context.Context) (progress stagingMetad
 		return err
 	})
 	return progress, err
+}
+
+// decodeStagingMetadata returns no progress if a client has replaced the metadata.
+func decodeStagingMetadata(text []byte) (progress stagingMetadata) {
+	if json.Unmarshal(text, &progress) != nil || progress.CopiedCount < 0 {
+		return stagingMetadata{}
+	}
+	return progress
 }
 
 func (m stagingMetadata) encodeJSON() []byte {

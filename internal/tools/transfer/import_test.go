@@ -256,6 +256,7 @@ func TestDamagedParquetIsAnErrorOrValidRecords(t *testing.T) {
 func FuzzJSONLines(f *testing.F) {
 	f.Add(readSample(f, "records.jsonl"))
 	f.Add(readSample(f, "pandas-columns.jsonl"))
+	f.Add([]byte(` [{"id":"a","embedding":"[0.5,1]","metadata":"{\"b\":1}"},{"id":2,"embedding":[1,2],"c":NaN}]`))
 	f.Add([]byte(`{"id":-1,"embedding":"AACAPw==","a":[1,2.5],"metadata":{"b":null,"c":1e300}}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second lineRecorder

@@ -3,6 +3,8 @@ package transfer
 import (
 	"bytes"
 	"fmt"
+	"math/big"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -127,4 +129,54 @@ func FuzzImportText(f *testing.F) {
 		f.Add(string(readSample(f, name)))
 	}
 	f.Fuzz(func(t *testing.T, text string) { _, _ = importText(t, text, ImportOptions{}) })
+}
+
+// FuzzTextCells puts one value into a column of each type.
+func FuzzTextCells(f *testing.F) {
+	for _, cell := range []string{"1", "-1.10", "NaN", "t", `{a,"b \\"c",NULL}`, `["a"]`, "[1. 2.]", "0x1p-2", "9223372036854775808"} {
+		f.Add(cell)
+	}
+	f.Fuzz(func(t *testing.T, cell string) {
+		requireStableImport := func(text string, options ImportOptions) {
+			lines, err := importText(t, text, options)
+			if text == formatDump("bigint", "1") && lines == "" {
+				t.Errorf("a valid dump gave no record, err=%v", err)
+			}
+			var second lineRecorder
+			if err := importBytes(t.Context(), FormatJSONLines, []byte(lines), &second, ImportOptions{}); err != nil || string(second.lines) != lines {
+				t.Errorf("text=%q gave lines=%q, whose import gave %q and err=%v", text, lines, second.lines, err)
+			}
+		}
+		quoted := `"` + strings.ReplaceAll(cell, `"`, `""`) + `"`
+		requireStableImport("id,embedding\na,"+quoted+"\n", ImportOptions{})
+		for _, columnType := range []string{"string", "int", "float", "bool", "json"} {
+			requireStableImport("id,embedding,value\na,[1],"+quoted+"\n", ImportOptions{ColumnTypes: map[string]string{"value": columnType}})
+		}
+		for _, sqlType := range []string{"text", "bigint", "numeric", "real", "boolean", "jsonb", "text[]", "numeric[]", "boolean[]"} {
+			requireStableImport(formatDump(sqlType, cell), ImportOptions{})
+		}
+	})
+}
+
+func formatDump(sqlType, cell string) string {
+	return "--\nCREATE TABLE public.notes (\n    id text,\n    embedding public.vector(1),\n    value " + sqlType + "\n);\n" +
+		"COPY public.notes (id, embedding, value) FROM stdin;\na\t[1]\t" + cell + "\n\\.\n"
+}
+
+// A decimal is imported exactly or refused.
+func FuzzDecimalCell(f *testing.F) {
+	for _, cell := range []string{"-1.10", "9007199254740993", "9007199254740993.0", "0.1000000000000000001", "1e3"} {
+		f.Add(cell)
+	}
+	isPlainDecimal := regexp.MustCompile(`^-?(0|[1-9]\d*)(\.\d+)?$`).MatchString
+	f.Fuzz(func(t *testing.T, cell string) {
+		printed, err := appendDecimalCell(nil, []byte(cell))
+		if err != nil || !isPlainDecimal(cell) {
+			return
+		}
+		expected, _ := new(big.Rat).SetString(cell)
+		if actual, isValid := new(big.Rat).SetString(string(printed)); !isValid || actual.Cmp(expected) != 0 {
+			t.Errorf("cell=%s became %s", cell, printed)
+		}
+	})
 }
