@@ -88,7 +88,7 @@ cores were shared with other guests: a `VPERMB` and an add took 0.18 ns at best 
   as many rows. Refining only after the scan saves a tenth of them at equal recall.
 - The kernel mapped ext4 files with 2 MiB pages without advice, and `MADV_HUGEPAGE` changed nothing. A cache on tmpfs gets 4 KiB pages.
 
-All changes of this round together, with `tools/large/measure.sh`, old and new query nodes alternately on the same data
+All these changes together, with `tools/large/measure.sh`, old and new query nodes alternately on the same data
 ([machines](../measurements/large-collection-baseline.md#queries)):
 
 | Case | Figure | Before | After |
