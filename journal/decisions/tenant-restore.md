@@ -19,6 +19,10 @@ A rename of the staging collection would keep its ID. A restore that is paused w
 deleted. Idempotency keys do not prevent that: they expire, and the paused process would get a new issue time. A fork has a new ID, and the staging
 collection is deleted permanently. `TestPausedRestoreReturnsNoRecordAfterAnotherHasFinished` pauses the restore before each of its commands.
 
+A read of the marker before each creation was not enough: a run that was paused between the two recreated a deleted database, or the marker itself.
+Creations now carry the tenant's deletion epoch of that read, and the deletion of the marker raises it. A condition on the marker's existence could not
+fence the marker's own creation. The restore of one collection does not raise the epoch, because parallel restores into one tenant would fence each other.
+
 ## The resume position
 
 - The staging collection's head offset is too high: a repeated batch and each expiry take offsets too.

@@ -57,6 +57,8 @@ const (
 	Usage
 	// PartialStandbys adds standbys of large collections that keep only the indexes of their slices.
 	PartialStandbys
+	// CreationFences makes creations in the catalog conditional on the tenant's deletion epoch.
+	CreationFences
 
 	endOfList
 )

@@ -106,6 +106,7 @@ func (m *machine) applyCommand(command *statemachine.Command, execute commandFun
 		arguments.DeletedAt = 0
 	}
 	arguments.IsQuotaCached = arguments.IsQuotaCached && command.Version >= version.QuotaCopies
+	arguments.dropInactiveFence(command)
 	result := reply{Count: m.finishIntents(arguments.FinishedIntents)}
 	if result.IsDeferred = m.isDeferred(&arguments, command); result.IsDeferred {
 		result.setError(errcode.Errorf(errcode.Fenced, "the command depends on an unfinished deletion or fork"))
@@ -141,7 +142,7 @@ func (m *machine) createDatabase(arguments *request, _ *reply, _ *statemachine.C
 	if err != nil {
 		return err
 	}
-	if err := m.checkDatabaseName(state, arguments); err != nil {
+	if err := cmp.Or(m.checkFence(arguments), m.checkDatabaseName(state, arguments)); err != nil {
 		return err
 	}
 	m.insertDatabase(&databaseState{
@@ -175,6 +176,9 @@ func (m *machine) deleteDatabase(arguments *request, _ *reply, command *statemac
 	database, err := m.findDatabase(arguments)
 	if err == nil {
 		err = m.checkLock(arguments, database.ID)
+	}
+	if err == nil && arguments.RaisesEpoch {
+		err = m.abortDeletions(arguments, nil, command)
 	}
 	switch {
 	case err != nil:
@@ -235,7 +239,7 @@ func (m *machine) refuseTenant(incarnation uint64, isPermanent bool) {
 
 func (m *machine) createCollection(arguments *request, result *reply, _ *statemachine.Command) error {
 	database, err := m.findDatabase(arguments)
-	if err != nil {
+	if err := cmp.Or(err, m.checkFence(arguments)); err != nil {
 		return err
 	}
 	result.DatabaseID = database.ID

@@ -69,6 +69,8 @@ type CreateRequest struct {
 	GetOrCreate bool
 	// SkipsLookup omits the read that precedes the command of GetOrCreate, for a caller that has just found no such name.
 	SkipsLookup bool
+	// Fence, if not nil, is the condition of the creation.
+	Fence *Fence
 }
 
 // UpdateRequest changes a collection atomically. Zero fields change nothing.

@@ -42,8 +42,13 @@ func newIntentClient(log statemachine.Client) *Client {
 
 // CreateDatabase creates an empty database.
 func (c *Client) CreateDatabase(ctx context.Context, owner *tenant.Tenant, name string) error {
+	return c.CreateFencedDatabase(ctx, owner, name, nil)
+}
+
+// CreateFencedDatabase is CreateDatabase on the condition of fence, unless that is nil.
+func (c *Client) CreateFencedDatabase(ctx context.Context, owner *tenant.Tenant, name string, fence *Fence) error {
 	arguments := newRequest(owner, name)
-	arguments.DatabaseID = collection.DatabaseID(uuid.New())
+	arguments.DatabaseID, arguments.Fence = collection.DatabaseID(uuid.New()), fence
 	_, err := c.proposeCommand(ctx, commandCreateDatabase, arguments)
 	return err
 }
@@ -76,7 +81,7 @@ func (c *Client) createCollection(
 	}
 	arguments := newRequest(owner, database)
 	arguments.Collection, arguments.GetOrCreate, arguments.MaxCollections = created, create.GetOrCreate, owner.Quota.MaxCollections
-	arguments.RereadsLargeAttributes, arguments.IsQuotaCached = create.GetOrCreate, isQuotaCached
+	arguments.RereadsLargeAttributes, arguments.IsQuotaCached, arguments.Fence = create.GetOrCreate, isQuotaCached, create.Fence
 	if HasTTL(create.Metadata) {
 		if err := c.requireTTLSupport(ctx, owner.Name, created.ID); err != nil {
 			return Collection{}, err

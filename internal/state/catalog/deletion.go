@@ -50,18 +50,19 @@ func (c *Client) deleteCollection(
 
 // DeleteDatabase deletes a database and its collections permanently, also those in its recycle bin.
 func (c *Client) DeleteDatabase(ctx context.Context, owner *tenant.Tenant, name string) error {
-	return c.deleteDatabase(ctx, owner, name, 0)
+	return c.deleteDatabase(ctx, *newRequest(owner, name))
 }
 
 // RecycleDatabase moves a database to the recycle bin.
 func (c *Client) RecycleDatabase(ctx context.Context, owner *tenant.Tenant, name string) error {
-	return c.deleteDatabase(ctx, owner, name, time.Now().Unix())
+	arguments := newRequest(owner, name)
+	arguments.DeletedAt = time.Now().Unix()
+	return c.deleteDatabase(ctx, *arguments)
 }
 
-func (c *Client) deleteDatabase(ctx context.Context, owner *tenant.Tenant, name string, deletedAt int64) error {
+func (c *Client) deleteDatabase(ctx context.Context, deletion request) error {
 	return deletelock.RunDeletion(ctx, func(ctx context.Context, lockTimeout time.Duration) error {
-		arguments := newRequest(owner, name)
-		arguments.DeletedAt = deletedAt
+		arguments := new(deletion)
 		found, err := c.sendRead(ctx, readDatabase, arguments)
 		if err == nil {
 			arguments.LockedID, arguments.Epoch = found.DatabaseID, found.Epoch

@@ -145,6 +145,9 @@ type request struct {
 	IsQuotaCached bool `cbor:"32,keyasint,omitempty"`
 	// QuotaCopy belongs to commandCopyQuota.
 	QuotaCopy quotaCopy `cbor:"33,keyasint,omitzero"`
+	// Fence belongs to creations, and RaisesEpoch to commandDeleteDatabase. Below version.CreationFences they are ignored.
+	Fence       *Fence `cbor:"34,keyasint,omitempty"`
+	RaisesEpoch bool   `cbor:"35,keyasint,omitempty"`
 }
 
 // reply holds the results of every command and read. An error is part of it, because an answer such as

@@ -23,7 +23,7 @@ type machine struct {
 	tenants map[uint64]*tenantState
 	// deletedTenants is true for a permanent deletion or a purge, and false for a tenant in the recycle bin.
 	deletedTenants map[uint64]bool
-	// deletionEpochs is keyed by incarnation. An entry is created by the tenant's first aborted deletion.
+	// deletionEpochs is keyed by incarnation. An entry is created by the tenant's first aborted or fencing deletion.
 	deletionEpochs map[uint64]deletelock.Epoch
 	// quotaCopies is keyed by incarnation.
 	quotaCopies map[uint64]quotaCopy

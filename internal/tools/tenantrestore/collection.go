@@ -55,12 +55,7 @@ func (r *restorer) newCollectionCopy(source *backup.CollectionImage) *collection
 }
 
 func (c *collectionCopy) restoreCollection(ctx context.Context) error {
-	err := c.callCluster(ctx, errcode.NotFound, func(ctx context.Context) error {
-		if _, err := c.names.GetCollection(ctx, c.owner, c.staging.Database, c.targetName); err != nil {
-			return err
-		}
-		return errcode.Errorf(errcode.AlreadyExists, "the name exists")
-	})
+	err := c.callCluster(ctx, errcode.OK, c.checkTargetAbsent)
 	if err == nil {
 		err = transfer.RunWithFetcher(c.Source, temporaryPrefix, func(fetcher table.Fetcher) error { return c.fillStaging(ctx, fetcher) })
 	}
@@ -87,6 +82,17 @@ func (c *collectionCopy) restoreCollection(ctx context.Context) error {
 	c.reportShare(0, 1)
 	c.addOutcome(c.source, damage.error)
 	return nil
+}
+
+func (c *collectionCopy) checkTargetAbsent(ctx context.Context) error {
+	switch _, err := c.names.GetCollection(ctx, c.owner, c.staging.Database, c.targetName); errcode.GetCode(err) {
+	case errcode.OK:
+		return errcode.Errorf(errcode.AlreadyExists, "the name exists")
+	case errcode.NotFound:
+		return nil
+	default:
+		return err
+	}
 }
 
 // checkExistingTarget returns nil if the collection with the target name is the result of this restore.
@@ -130,20 +136,20 @@ func (c *collectionCopy) openStaging(ctx context.Context) (progress stagingMetad
 		Name: c.stagingName, Space: c.source.Space, Metadata: progress.encodeJSON(), Configuration: c.source.Configuration,
 		RestrictsFilters: catalog.MayRestrictFilters(c.source.ID), GetOrCreate: true,
 	}
-	err := c.callCluster(ctx, errcode.OK, func(ctx context.Context) error {
+	err := c.callCluster(ctx, errcode.OK, func(ctx context.Context) (err error) {
+		if create.Fence, err = c.readMarkerFence(ctx); err != nil {
+			return err
+		}
 		staging, err := c.names.CreateCollection(ctx, owner, c.staging.Database, create)
 		if c.staging.ID = staging.ID; err != nil {
 			return err
 		}
-		if err := c.checkMarker(ctx); err != nil {
+		// A run that creates the target after this check deletes this staging collection, which fences a delayed fork.
+		if err := c.checkTargetAbsent(ctx); err != nil {
 			return err
 		}
 		progress = decodeStagingMetadata(staging.Metadata)
-		// A data shard follows the system shard's version after a delay.
-		if err = c.shards.RequireVersion(ctx, c.staging, version.Binary, featureName); errcode.GetCode(err) == errcode.VersionNotActive {
-			return errcode.Errorf(errcode.Unavailable, "%v", err)
-		}
-		return err
+		return convertVersionError(c.shards.RequireVersion(ctx, c.staging, version.Binary, featureName))
 	})
 	return progress, err
 }

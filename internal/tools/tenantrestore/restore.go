@@ -78,6 +78,8 @@ type restorer struct {
 	image   *backup.TenantImage
 	// owner is the target tenant.
 	owner *tenant.Tenant
+	// claimFence is the condition for the creation of the marker.
+	claimFence *catalog.Fence
 
 	mutex                sync.Mutex // guards the fields below
 	result               Result

@@ -54,19 +54,22 @@ func (r *restorer) getMarkerName() string { return r.formatTemporaryName() }
 
 // prepareTarget sets owner, and creates the databases.
 func (r *restorer) prepareTarget(ctx context.Context) error {
-	prepareTenant := r.findExistingTenant
+	steps := []func(context.Context) error{r.findExistingTenant}
 	if r.isWholeTenant() {
-		prepareTenant = r.claimEmptyTenant
+		steps = []func(context.Context) error{r.findOrCreateTenant, r.readClaimFence, r.claimEmptyTenant}
 	}
-	if err := r.callCluster(ctx, errcode.OK, prepareTenant); err != nil {
-		return err
+	for _, step := range steps {
+		if err := r.callCluster(ctx, errcode.OK, step); err != nil {
+			return err
+		}
 	}
 	for _, name := range r.image.DatabaseNames {
 		if err := r.callCluster(ctx, errcode.AlreadyExists, func(ctx context.Context) error {
-			if err := r.checkMarker(ctx); err != nil {
+			fence, err := r.readMarkerFence(ctx)
+			if err != nil {
 				return err
 			}
-			return r.names.CreateDatabase(ctx, r.owner, name)
+			return r.names.CreateFencedDatabase(ctx, r.owner, name, fence)
 		}); err != nil {
 			return fmt.Errorf("create database %q: %w", name, err)
 		}
@@ -86,17 +89,29 @@ func (r *restorer) findExistingTenant(ctx context.Context) (err error) {
 	return err
 }
 
-// claimEmptyTenant creates the tenant and the marker unless they exist. An existing tenant must have no database, or the marker.
-func (r *restorer) claimEmptyTenant(ctx context.Context) (err error) {
+func (r *restorer) findOrCreateTenant(ctx context.Context) (err error) {
 	name := r.result.TargetTenant
 	if r.owner, err = r.tenants.ReadTenant(ctx, name); errcode.GetCode(err) == errcode.NotFound {
+		r.claimFence = new(catalog.Fence)
 		if err = r.names.CreateTenant(ctx, r.tenants, name); err == nil || errcode.GetCode(err) == errcode.AlreadyExists {
 			r.owner, err = r.tenants.ReadTenant(ctx, name)
 		}
 	}
-	if err != nil {
-		return err
+	return err
+}
+
+// readClaimFence is a step of its own, so that a retry of claimEmptyTenant keeps the fence.
+func (r *restorer) readClaimFence(ctx context.Context) error {
+	fence, _, err := r.readFence(ctx)
+	if err == nil && r.claimFence == nil {
+		r.claimFence = &fence
 	}
+	return err
+}
+
+// claimEmptyTenant creates the marker unless it exists. The tenant must have no database, or the marker.
+func (r *restorer) claimEmptyTenant(ctx context.Context) error {
+	name := r.owner.Name
 	databases, err := r.names.ListDatabases(ctx, r.owner, 0, -1)
 	isMarker := func(database catalog.Database) bool { return database.Name == r.getMarkerName() }
 	if len(databases) > 0 && !slices.ContainsFunc(databases, isMarker) {
@@ -110,10 +125,15 @@ func (r *restorer) claimEmptyTenant(ctx context.Context) (err error) {
 	if err != nil || len(databases) > 0 {
 		return err
 	}
-	if err := r.names.CreateDatabase(ctx, r.owner, r.getMarkerName()); errcode.GetCode(err) != errcode.AlreadyExists {
+	switch err := r.names.CreateFencedDatabase(ctx, r.owner, r.getMarkerName(), r.claimFence); errcode.GetCode(err) {
+	case errcode.AlreadyExists:
+		return nil
+	case errcode.Fenced:
+		return errcode.Errorf(errcode.AlreadyExists,
+			"since this run began, another has finished a restore of tenant %q, or a deletion in it was aborted; repeat the command to restore it again", name)
+	default:
 		return err
 	}
-	return nil
 }
 
 // getUnlimitedOwner returns owner without its quota, for a collection that replaces a temporary one or was already counted.
@@ -123,12 +143,32 @@ func (r *restorer) getUnlimitedOwner() *tenant.Tenant {
 
 // checkMarker fails once another run has finished the tenant, whose clients may then have deleted collections.
 func (r *restorer) checkMarker(ctx context.Context) error {
+	_, err := r.readMarkerFence(ctx)
+	return err
+}
+
+// readMarkerFence is checkMarker that returns the fence for a creation, which the deletion of the marker invalidates.
+// The fence is nil in the restore of a collection.
+func (r *restorer) readMarkerFence(ctx context.Context) (*catalog.Fence, error) {
 	if !r.isWholeTenant() {
-		return nil
+		return nil, nil
 	}
-	_, err := r.names.GetDatabase(ctx, r.owner, r.getMarkerName())
-	if errcode.GetCode(err) == errcode.NotFound {
-		return errMarkerDeleted
+	fence, hasMarker, err := r.readFence(ctx)
+	if err == nil && !hasMarker {
+		err = errMarkerDeleted
+	}
+	return &fence, err
+}
+
+func (r *restorer) readFence(ctx context.Context) (_ catalog.Fence, hasMarker bool, _ error) {
+	fence, hasMarker, err := r.names.ReadFence(ctx, r.owner, r.getMarkerName())
+	return fence, hasMarker, convertVersionError(err)
+}
+
+// convertVersionError makes errcode.VersionNotActive retryable: a data shard follows the system shard's version after a delay.
+func convertVersionError(err error) error {
+	if errcode.GetCode(err) == errcode.VersionNotActive {
+		return errcode.Errorf(errcode.Unavailable, "%v", err)
 	}
 	return err
 }
@@ -151,6 +191,6 @@ func (r *restorer) finishTarget(ctx context.Context) error {
 		return fmt.Errorf("set the quota: %w", err)
 	}
 	return r.callCluster(ctx, errcode.NotFound, func(ctx context.Context) error {
-		return r.names.DeleteDatabase(ctx, r.owner, r.getMarkerName())
+		return r.names.DeleteDatabaseAndFence(ctx, r.owner, r.getMarkerName())
 	})
 }
