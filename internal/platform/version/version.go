@@ -57,7 +57,7 @@ const (
 	Usage
 	// PartialStandbys adds standbys of large collections that keep only the indexes of their slices.
 	PartialStandbys
-	// CreationFences makes creations in the catalog conditional on the tenant's deletion epoch.
+	// CreationFences makes creations in the catalog conditional on the tenant's deletion epoch, and a quota on the absence of one.
 	CreationFences
 
 	endOfList

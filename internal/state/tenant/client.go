@@ -220,6 +220,12 @@ func (c *Client) SetQuota(ctx context.Context, target *Tenant, quota Quota) erro
 	return err
 }
 
+// InitializeQuota sets the quotas of a tenant unless it has one. The caller requires version.CreationFences.
+func (c *Client) InitializeQuota(ctx context.Context, target *Tenant, quota Quota) error {
+	_, err := c.proposeAndRefresh(ctx, commandSetQuota, request{Name: target.Name, Incarnation: target.Incarnation, Quota: quota, KeepsQuota: true})
+	return err
+}
+
 func (c *Client) proposeCommand(ctx context.Context, kind statemachine.Kind, arguments request) ([]byte, error) {
 	address := getAddress(kind)
 	address.OrderKey = statemachine.HashOrderKey([]byte(arguments.Name))

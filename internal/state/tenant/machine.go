@@ -108,6 +108,7 @@ func (m *machine) applyCommand(command *statemachine.Command) ([]byte, error) {
 		m.expireBinEntries(arguments.RecycleAge, command.Time)
 		return nil, nil
 	default:
+		arguments.KeepsQuota = arguments.KeepsQuota && command.Version >= version.CreationFences
 		return m.updateTenant(command.Kind, &arguments)
 	}
 }
@@ -191,7 +192,9 @@ func (m *machine) updateTenant(kind statemachine.Kind, arguments *request) (resu
 	case commandSetResourceName:
 		updated.ResourceName = arguments.ResourceName
 	case commandSetQuota:
-		updated.Quota = arguments.Quota
+		if !arguments.KeepsQuota || current.Quota == (Quota{}) {
+			updated.Quota = arguments.Quota
+		}
 	case commandUpdateQuota:
 		updated.Quota = current.Quota.applyChanges(arguments.Quota)
 		result = wire.Marshal(updated.Quota)

@@ -84,6 +84,8 @@ type request struct {
 	// EarlierDebts has, for each of Charges, the debt that the node knows without that charge.
 	EarlierDebts []time.Duration `cbor:"18,keyasint,omitempty"`
 	IsSuspended  bool            `cbor:"19,keyasint,omitempty"`
+	// KeepsQuota makes commandSetQuota skip a tenant that has a limit. Below version.CreationFences it is ignored.
+	KeepsQuota bool `cbor:"20,keyasint,omitempty"`
 }
 
 // changeSet brings a cache from the requested version to Version.

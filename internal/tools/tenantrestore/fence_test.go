@@ -2,9 +2,11 @@ package tenantrestore
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
@@ -76,5 +78,26 @@ func TestPausedRestoreForksNoSecondStagingCollection(t *testing.T) {
 		if !isFinished || countCollections() != 0 {
 			t.Errorf("is_finished=%v, and the tenant has %.40v", isFinished, c.readTenant(request.TargetTenant))
 		}
+	})
+}
+
+func TestPausedRestoreKeepsALaterQuota(t *testing.T) {
+	runAtEveryCommand(t, func(c *testCluster, pausedNumber int64, request Request, _ func() string) bool {
+		path, isChanged := "/tenants/"+request.TargetTenant+"/quota", false
+		log := &interceptedLog{Client: c.backups.Log, intercept: func(commandNumber int64, propose func() ([]byte, error)) ([]byte, error) {
+			if commandNumber == pausedNumber {
+				_, _ = c.runRestore(c.t.Context(), nil, request)
+				c.api.RequireSuccess(c.t, http.MethodPut, path, object{"max_collections": 9}, nil)
+				isChanged = true
+			}
+			return propose()
+		}}
+		_, _ = c.runRestore(c.t.Context(), log, request)
+		time.Sleep(2 * time.Second)
+		var quota object
+		if c.api.RequireSuccess(c.t, http.MethodGet, path, nil, &quota); isChanged && fmt.Sprint(quota["max_collections"]) != "9" {
+			c.t.Fatalf("after a pause before command %d: quota=%v, expected max_collections=9", pausedNumber, quota)
+		}
+		return isChanged
 	})
 }

@@ -179,14 +179,10 @@ func (r *restorer) finishTarget(ctx context.Context) error {
 		return nil
 	}
 	if err := r.callCluster(ctx, errcode.OK, func(ctx context.Context) error {
-		current, err := r.tenants.ReadLatestVersion(ctx, r.owner)
-		if err == nil && current.Quota == (tenant.Quota{}) {
-			err = r.tenants.SetQuota(ctx, current, r.image.Owner.Quota)
-		}
-		if err != nil {
+		if err := r.tenants.InitializeQuota(ctx, r.owner, r.image.Owner.Quota); err != nil {
 			return err
 		}
-		return r.names.PublishQuota(ctx, r.tenants, current)
+		return r.names.PublishQuota(ctx, r.tenants, r.owner)
 	}); err != nil {
 		return fmt.Errorf("set the quota: %w", err)
 	}
