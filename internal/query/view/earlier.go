@@ -15,10 +15,15 @@ import (
 const maxExcerptCount = 4
 
 // LoadEarlierTable returns a new table with the view's rows before offset, for lookups, filters and changes. The caller closes it.
-// It returns errcode.StaleRead once an indexed or delta segment has a later write.
+// It returns errcode.StaleRead once an indexed or delta segment has a later write. If the view's segments were split,
+// it returns errcode.Fenced and retires the view, so that the partitions answer after the next barrier.
 func (v *View) LoadEarlierTable(ctx context.Context, offset collection.Offset) (*table.Table, error) {
 	var rows *table.Table
 	err := v.visitLogPages(ctx, offset, func(tail *shardproto.Tail) (err error) {
+		if tail.IsReset && tail.PartitionBits > v.key.Hashes.Bits {
+			v.retireView()
+			return v.NewSplitError(&State{PartitionBits: tail.PartitionBits})
+		}
 		if rows == nil {
 			config := v.makeTemporaryConfig(tail)
 			config.IsLookupOnly, config.KeepsDeletions = true, true

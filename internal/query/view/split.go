@@ -93,10 +93,15 @@ func (v *View) startSplit() {
 		if err := v.loadSplitPartitions(ctx); err != nil && ctx.Err() == nil {
 			v.cache.config.Logger.Warn("switching to partitions that are not loaded", "collection_id", v.key.Collection.ID, "error", err)
 		}
-		if v.isRetired.Store(true); v.key.Hashes.Bits > 0 {
-			v.cache.discardView(v)
-		}
+		v.retireView()
 	})
+}
+
+// retireView makes the view's partitions answer instead of its table.
+func (v *View) retireView() {
+	if v.isRetired.Store(true); v.key.Hashes.Bits > 0 {
+		v.cache.discardView(v)
+	}
 }
 
 // loadSplitPartitions repeats a load that fails before splitTimeout, or while the object store is stalled. The parent still
