@@ -4,7 +4,7 @@
 
 After [rounds](rounds.md), a step still took 88% of the CPU time of `52382ff`, 117 allocations and 40 KB of disk writes. The targets are 55%, 40 and 27 KB.
 
-**All three are still missed:** a step takes 74% of that CPU time, 52 allocations and 30 KB. A [second pass](#second-pass) reached 48 allocations, and saved no CPU time.
+**The first pass missed all three:** a step took 74% of that CPU time, 52 allocations and 30 KB. A [second pass](#second-pass) reached 48 allocations, and saved no CPU time. The [third](#third-pass) has the current figures.
 
 ## Result
 
@@ -195,3 +195,65 @@ A millisecond costs 40 to 50% more frames, and that cluster already exceeded its
 
 A scrub evicted a whole WAL file and read it back at 4 MB/s. A busy log recycles its oldest file sooner, so by the code each file was evicted shortly before
 flushes read it. It now evicts 2 MiB at a time. A test shows the reads from the disk; the effect on a cluster was not measured.
+
+## Third pass
+
+### Simultaneous pairs
+
+Alternating runs differ by up to 20% on these VMs, which had hidden every change below 5%. Two clusters that run **at the same time**, on cores 0-7 and 8-15, see the same
+host: the six pairs of the second row below agree within 1.5%. The sides swap between runs. Each has 10,000 steps/s on 1,000 collections, with `--flush-age 5s --warmup-seconds 6 --seconds 6`.
+Two trials of the full 4,000 collections saturate one disk, so such a pair needs tmpfs.
+
+| Variant | CPU µs of the variant / of its partner | Difference | Other effect | Kept |
+|---|---|---|---|---|
+| Large buffers survive garbage collections, and five fewer allocations | 372/376, 383/386, 388/389 | -1% | 41 or 42 allocations instead of 46; 54 KB instead of 60 | Yes |
+| Profile-guided optimization | 381/383, 445/441, 418/424, 439/440, 415/415, 426/420 | 0% | A cold build takes 3.5 more CPU minutes | No |
+| Three processors per server instead of five | 369/375, 429/425, 365/375 | -1% | 1.1 switches instead of 1.3 | No |
+| Two processors | 406/417, 398/423, 340/353 | -4% | Query p50 14 to 17 ms instead of 10 | No |
+| `--batch-interval 5ms` | 445/410, 372/366, 406/372 | +6% | Query p50 8.5 to 9.6 ms instead of 9.7 to 10.5; write p50 3 ms less | No |
+| **Read rounds are answered before a slow sync** | 457/458, 438/429, 418/405 | +2% | **Query p50 9.0, 7.5 and 7.4 ms instead of 11.7, 9.8 and 9.4.** Query p99 33, 22 and 25 ms instead of 37, 63 and 28 | Yes |
+
+The wrong guesses were two. Unpaired runs on a busy machine had suggested 7% for profile-guided optimization. And the [second pass](#second-pass) had seen 11% for two processors in one unpaired run.
+Fewer threads and fewer calls both gain almost nothing, so the cost is neither in cache lines that move between cores nor in instructions. By elimination it is in misses of the data caches and the TLB:
+a first access to an object takes 0.25 to 0.45 µs in `perf`'s samples. The VMs have no counters that could confirm that.
+
+Three changes were not timed singly:
+
+- **Checkpoints.** At 66 MB/s and a flush age of 20 s, a WAL of 2 GiB stays at the half from which entries are reclaimed. That caused two checkpoints per second, 2.5% of the profile. Up to 62.5% of the budget they now follow
+  each sixteenth of it, or 2 s.
+- **The poll before a batch** was timed from the previous batch. Both batches start about 0.5 ms late, so a trace showed it 1.9 ms before its batch. Each batch now sets the timer, and the trace shows 1.6 ms.
+- **Two closures** are pooled, which leaves 40 allocations.
+
+### Answers before the sync
+
+A trace of one server showed its queries ending with its writes, 3 to 5 ms into a batch. A follower kept its answer to a read round for the frame after its sync, which waits for all peers and takes 1 to 3 ms for 600 KB.
+
+| Who answers at once | Frames per step at 8,400 steps/s, with a round trip of 2 ms and syncs of 1 ms | Read p50 there, ms |
+|---|---|---|
+| Nobody | 0.21 | 8.8 |
+| One follower per leader, always | 0.25, above the limit of `TestRaftFramesPerStepOnASlowNetwork` | 7.9 |
+| **That follower, while the wait exceeds 1.5 ms and a round trip** | 0.21 | 8.8 |
+
+The follower is the leader's successor in the order of names, so all groups of a leader share one frame. If it is slow, the other one still answers after its sync.
+
+### Profile beside the roofline
+
+One profile of `8690f083` on 3,000 collections, with `--flush-age 20s`. The shares are scaled to 380 µs.
+
+| µs per step | Roofline | Measured | Largest parts |
+|---|---|---|---|
+| Client sockets, HTTP, JSON, query routing | 59 | 100 | The kernel's sends 28 and receives 7; JSON 21, of which decimal vectors 3 and base64 3; the header parser 5 |
+| Raft and apply, RPC and TLS, barriers, log client | 25 | 110 | The kernel 15; TLS 12; three applies 14. No other part has 5 |
+| WAL and checkpoints | 27 | 36 | Syncs 8; checkpoints 10 |
+| Fold; search | 12; 16 | 24; 32 | The standbys' folds 6; the scan 8 |
+| Flush, object store, disk cache | 46, with a merge | 29 | New pages of the page cache 8 |
+| Scheduler; garbage collection; other | 0 | 35; 8; 7 | |
+
+| Not built | Bound from that profile | Why |
+|---|---|---|
+| A third replica without vectors | 5.5% and 6.6 KB of disk writes | It is the only way found to 27 KB that costs nothing later. It needs a fallback to full copies for DUR-1, and its own fault tests |
+| No copy of a flush in the disk cache | 2.3% and about 4.5 KB | Each merge would [download its inputs](cache-fill.md#a-server-caches-its-own-uploads) instead, after the end of a trial |
+| An own header parser | 1% | It would replace a maintained parser where errors allow request smuggling |
+| Parsing in buffers that stay in the cache; one copy less per entry and per frame; no `stat` per write of the receipts | 0.2% to 0.5% each | |
+
+Together these give about 10%, so **55% is out of reach of this design** on these machines.
