@@ -198,6 +198,18 @@ flushes read it. It now evicts 2 MiB at a time. A test shows the reads from the 
 
 ## Third pass
 
+The method of [the first result](#result), at `fc7ebd96`, which includes other work that was merged meanwhile. No run had an error or a wrong answer.
+
+| Version | CPU µs | Allocations | KB allocated | KB written | Query p50; p99 ms | Write p50; p99 ms | PSS, GiB |
+|---|---|---|---|---|---|---|---|
+| `52382ff` | 557, 494, 497 | 178, 180, 183 | 100 to 103 | 30 | 8.3, 8.1, 7.4; 55, 23, 24 | 7.1 to 8.4; 95, 44, 75 | 5.9 to 6.0 |
+| **With these changes** | **410, 391, 364** | 43, 43, 40 | 52 to 54 | 30 | 7.9, 8.1, 8.0; 35, 29, 21 | 10.9 to 11.7; 95, 86, 21 | 6.3 to 6.6 |
+| PostgreSQL 18 with pgvector, 5,000 steps/s for 10 s | 1,260, 1,131, 1,105 | | | | 1.2 to 1.6; 10, 6, 5 | p99 16, 10, 8 | |
+
+The medians give **79% and 2.9 times PostgreSQL, so there is again no gain in CPU time.** Consecutive runs give 74%, 79% and 73%. The second pass had 3.4 times from one run of PostgreSQL, at 14,000 steps/s for logvec.
+What the changes below save, the earlier answers cost. In return the median query is as fast as that of `52382ff` again; the median write is not. No rate was confirmed for 120 s.
+At 100 steps/s on tmpfs, in three simultaneous pairs, the median query took 1.4, 1.4 and 1.3 ms against 1.4 each, and the median write 1.7, 1.6 and 1.5 against 1.7, 1.8 and 1.7.
+
 ### Simultaneous pairs
 
 Alternating runs differ by up to 20% on these VMs, which had hidden every change below 5%. Two clusters that run **at the same time**, on cores 0-7 and 8-15, see the same
@@ -222,7 +234,7 @@ Three changes were not timed singly:
 - **Checkpoints.** At 66 MB/s and a flush age of 20 s, a WAL of 2 GiB stays at the half from which entries are reclaimed. That caused two checkpoints per second, 2.5% of the profile. Up to 62.5% of the budget they now follow
   each sixteenth of it, or 2 s.
 - **The poll before a batch** was timed from the previous batch. Both batches start about 0.5 ms late, so a trace showed it 1.9 ms before its batch. Each batch now sets the timer, and the trace shows 1.6 ms.
-- **Two closures** are pooled, which leaves 40 allocations.
+- **Two closures** are pooled, which leaves 40 allocations on 1,000 collections.
 
 ### Answers before the sync
 
