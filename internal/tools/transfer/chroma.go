@@ -126,9 +126,12 @@ func (m *Migration) runPass(ctx context.Context, result *MigrationResult) error 
 		_, exists := slices.BinarySearch(sortedIDs, id)
 		return exists
 	})
-	// The extra IDs are first, so that a collection that is already in use is refused before a write. They are looked
-	// up in Source too, because a concurrent deletion makes a listing skip IDs.
+	// The extra IDs are first, so that a collection that is already in use is refused before a write, or else last, so that
+	// their deletion follows every write. They are looked up in Source too, because a concurrent deletion makes a listing skip IDs.
 	allIDs, position := slices.Concat(extraIDs, sourceIDs), int64(0)
+	if m.DeletesMissing {
+		allIDs = slices.Concat(sourceIDs, extraIDs)
+	}
 	for ids := range slices.Chunk(allIDs, recordPageLength) {
 		if err := m.copyRecords(ctx, ids, result); err != nil {
 			return err
@@ -150,36 +153,73 @@ func (m *Migration) copyRecords(ctx context.Context, ids []string, result *Migra
 	if err != nil {
 		return err
 	}
-	// An upsert would keep the keys and the document that the source has removed, so a changed record is deleted first.
-	var staleIDs []string
-	var lines []byte
-	writtenCount, deletedCount := 0, 0
+	var writtenIDs, changedIDs, extraIDs []string
 	for _, id := range ids {
-		switch sourceLine := sourceLines[id]; {
-		case bytes.Equal(sourceLine, destinationLines[id]):
-			continue
+		switch sourceLine, destinationLine := sourceLines[id], destinationLines[id]; {
+		case bytes.Equal(sourceLine, destinationLine):
 		case sourceLine != nil:
-			lines, writtenCount = append(lines, sourceLine...), writtenCount+1
+			if writtenIDs = append(writtenIDs, id); destinationLine != nil {
+				changedIDs = append(changedIDs, id)
+			}
 		case m.DeletesMissing:
-			deletedCount++
+			extraIDs = append(extraIDs, id)
 		default:
 			return fmt.Errorf("the record %.80q is not in Chroma; set --delete-missing to delete such records", id)
 		}
-		if destinationLines[id] != nil {
-			staleIDs = append(staleIDs, id)
-		}
 	}
-	if len(staleIDs) > 0 {
-		body, _ := json.Marshal(map[string][]string{"ids": staleIDs}) // Strings always encode.
-		err = m.Destination.sendWrite(ctx, "delete", body)
+	writtenCount, err := m.upsertRecords(ctx, writtenIDs, sourceLines)
+	if result.WrittenCount += writtenCount; err != nil {
+		return err
 	}
-	if err == nil && len(lines) > 0 {
-		_, err = Import(ctx, OpenJSONLines(bytes.NewReader(lines), -1), m.Destination, &ImportOptions{Fields: payload.DefaultLineFields})
+	if err := m.replaceMergedRecords(ctx, changedIDs, sourceLines, result); err != nil {
+		return err
 	}
-	if err == nil {
-		result.WrittenCount, result.DeletedCount = result.WrittenCount+writtenCount, result.DeletedCount+deletedCount
+	return m.deleteRecords(ctx, extraIDs, result)
+}
+
+// replaceMergedRecords follows an upsert of ids, which keeps the keys and the document that Source has removed. It deletes
+// such records and writes them again. So a record is deleted only after Destination has accepted its replacement.
+func (m *Migration) replaceMergedRecords(ctx context.Context, ids []string, sourceLines map[string][]byte, result *MigrationResult) error {
+	if len(ids) == 0 {
+		return nil
 	}
+	mergedLines, err := m.Destination.getLines(ctx, ids)
+	if err != nil {
+		return err
+	}
+	ids = slices.DeleteFunc(ids, func(id string) bool { return bytes.Equal(sourceLines[id], mergedLines[id]) })
+	if err := m.deleteRecords(ctx, ids, result); err != nil {
+		return err
+	}
+	writtenCount, err := m.upsertRecords(ctx, ids, sourceLines)
+	// A record that was not written again counts as deleted instead of written.
+	result.DeletedCount, result.WrittenCount = result.DeletedCount-writtenCount, result.WrittenCount-len(ids)+writtenCount
 	return err
+}
+
+// upsertRecords returns the number of acknowledged records, also with an error.
+func (m *Migration) upsertRecords(ctx context.Context, ids []string, linesByID map[string][]byte) (int, error) {
+	if len(ids) == 0 {
+		return 0, nil
+	}
+	var lines []byte
+	for _, id := range ids {
+		lines = append(lines, linesByID[id]...)
+	}
+	writtenCount, err := Import(ctx, OpenJSONLines(bytes.NewReader(lines), -1), m.Destination, &ImportOptions{Fields: payload.DefaultLineFields})
+	return int(writtenCount), err
+}
+
+func (m *Migration) deleteRecords(ctx context.Context, ids []string, result *MigrationResult) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	body, _ := json.Marshal(map[string][]string{"ids": ids}) // Strings always encode.
+	if err := m.Destination.sendWrite(ctx, "delete", body); err != nil {
+		return fmt.Errorf("delete record_count=%d: %w", len(ids), err)
+	}
+	result.DeletedCount += len(ids)
+	return nil
 }
 
 // recordPage is the response to a get.
