@@ -19,6 +19,7 @@ var (
 	createTableLine = regexp.MustCompile(`^CREATE (?:UNLOGGED )?TABLE (.+) \($`)
 	columnLine      = regexp.MustCompile(`^    (` + identifierPattern + `) (.+?)(?: (?:DEFAULT|NOT NULL|COLLATE|GENERATED|CONSTRAINT)\b.*)?,?$`)
 	copyLine        = regexp.MustCompile(`^COPY ((?:"[^"]*"|[^" ])+) +(?:\((.*)\) )?FROM stdin;$`)
+	encodingLine    = regexp.MustCompile(`^SET client_encoding = '(.*)';$`)
 	identifier      = regexp.MustCompile(identifierPattern)
 	arrayElement    = regexp.MustCompile(`(?s)^(?:"((?:[^"\\]|\\.)*)"|([^,"{}]+))[,}]`)
 	escapedByte     = regexp.MustCompile(`(?s)\\(.)`)
@@ -27,6 +28,9 @@ var (
 )
 
 const endOfCopy = `\.`
+
+// utf8Encodings are read as UTF-8. SQL_ASCII declares no encoding, so its text is only validated.
+var utf8Encodings = []string{"UTF8", "SQL_ASCII"}
 
 var errTruncatedDump = errors.New(`the dump ends before the line \. of its COPY`)
 
@@ -88,6 +92,8 @@ func (r *lineReader) readDumpSchema() (tables map[string]*dumpTable, header [][]
 			tables[string(match[1])] = lastTable
 		} else if match := columnLine.FindSubmatch(line); match != nil && isInColumnList {
 			lastTable.types[unquoteIdentifier(string(match[1]))] = string(match[2])
+		} else if match := encodingLine.FindSubmatch(line); match != nil && !slices.Contains(utf8Encodings, string(match[1])) {
+			return nil, nil, fmt.Errorf("the dump has client_encoding=%.40q, expected UTF8; create it with pg_dump --encoding=UTF8", match[1])
 		} else if bytes.HasPrefix(line, []byte(")")) {
 			isInColumnList = false
 		} else if bytes.HasPrefix(line, []byte("PARTITION BY ")) && lastTable != nil {
