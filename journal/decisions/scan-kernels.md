@@ -66,7 +66,9 @@ One of them was sampled each second. It began with 500 more goroutines on nearly
 **What those first queries waited for was not found.** With 1 and 3 million rows, 24 starts after pauses of 3 to 22 s did not show it.
 
 Two things prolong such a backlog. The scan workers were already 80% busy. And a forwarded query that has waited 150 ms is hedged on a second coordinator, which repeats the scan on the same owners:
-the overloaded runs had 1,400 hedges in 5,600 queries.
+the overloaded runs had 1,400 hedges in 5,600 queries. Such hedges were refused afterwards, which these runs predate.
+
+With 1.1 million rows of 128 dimensions, `BenchmarkRecall` gave at least 0.995 for a top 10 and 0.990 for a top 1, over its ten distributions and three spaces.
 
 **A wrong step.** The narrower margin first narrowed the upper bounds too, to 1.2 deviations. Over 1% of the searches then repeated their scan, and the p99 rose from 19 to 34 ms.
 
