@@ -52,6 +52,9 @@ type gate struct {
 	arrivals        []*arrival
 	chargedAccounts []*account
 	monitor         QueueMonitor
+	// timeoutCount counts the waiters that left after at least targetDelay, the last of them at timeoutTime.
+	timeoutCount int
+	timeoutTime  time.Time
 }
 
 // arrival is a request that waits for admission.
@@ -184,6 +187,9 @@ func (g *gate) waitForAdmissionLocked(ctx context.Context, owner *account, timeo
 		return errTimeout
 	case waiting.isQueued:
 		g.removeWaiterLocked(owner, &waiting.waiter)
+		if now := time.Now(); now.Sub(waiting.startTime) >= targetDelay {
+			g.timeoutCount, g.timeoutTime = g.timeoutCount+1, now
+		}
 		return err
 	}
 	return nil
@@ -259,7 +265,7 @@ func (g *gate) startCycleLocked(now time.Time, pollDelay time.Duration, areProce
 
 	delay := g.getDelayLocked(now)
 	g.controller.ReportLatency(ResourceCPU, max(delay, pollDelay))
-	state := g.monitor.ObserveQueue(now, delay, g.waiterCount)
+	state := g.observeQueueLocked(now, delay)
 	g.isNewestFirst, g.minRankedUsage = state >= QueueGrowing, int64(g.cycleBudget/tenantShareDivisor)
 	if g.isNewestFirst {
 		g.minRankedUsage = 1 // Every usage is 0, so the order of the accounts stays valid.
@@ -267,6 +273,17 @@ func (g *gate) startCycleLocked(now time.Time, pollDelay time.Duration, areProce
 	if state == QueueStanding {
 		g.refuseOldWaitersLocked(now)
 	}
+}
+
+// observeQueueLocked includes the waiters that have timed out, while further ones do. Queue timeouts would otherwise
+// make an overload look like a queue that drains, whose order of arrival admits each request just before its timeout.
+func (g *gate) observeQueueLocked(now time.Time, delay time.Duration) QueueState {
+	if now.Sub(g.timeoutTime) < targetDelay {
+		delay = max(delay, targetDelay)
+	} else {
+		g.timeoutCount = 0
+	}
+	return g.monitor.ObserveQueue(now, delay, g.waiterCount+g.timeoutCount)
 }
 
 func (g *gate) refuseOldWaitersLocked(now time.Time) {

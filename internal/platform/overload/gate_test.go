@@ -380,3 +380,44 @@ func TestQueueGrowsUntilItShrinks(t *testing.T) {
 		t.Errorf("states=%v, expected %v", states, expected)
 	}
 }
+
+// A load balancer sets a queue timeout on the requests above a threshold, which a client that retries has at 0.
+func TestOverloadWithQueueTimeoutsAdmitsTheNewestRequests(t *testing.T) {
+	const requestsPerMillisecond, onsetMilliseconds, totalMilliseconds = 23, 300, 1300
+	for _, threshold := range []int64{0, 700, 2000} {
+		var inProgressCount, admittedCount, lateCount atomic.Int64
+		runWithScheduler(t, saturatedConfig, func(t *testing.T, s *Scheduler) {
+			var requests sync.WaitGroup
+			for index := range totalMilliseconds * requestsPerMillisecond {
+				if index%requestsPerMillisecond == 0 {
+					time.Sleep(time.Millisecond)
+				}
+				var queueTimeout time.Duration
+				if inProgressCount.Add(1) > threshold {
+					queueTimeout = targetDelay
+				}
+				requests.Go(func() {
+					defer inProgressCount.Add(-1)
+					startTime := time.Now()
+					request, err := s.AdmitRequestWithin(t.Context(), &Request{}, formatTenant(index%100), queueTimeout)
+					if err != nil {
+						return
+					}
+					request.Close()
+					// The last requests drain after the overload has ended.
+					if sendTime := index / requestsPerMillisecond; sendTime >= onsetMilliseconds && sendTime < totalMilliseconds-onsetMilliseconds {
+						admittedCount.Add(1)
+						if time.Since(startTime) > targetDelay/2 {
+							lateCount.Add(1)
+						}
+					}
+				})
+			}
+			requests.Wait()
+		})
+		if admittedCount.Load() < 6500 || lateCount.Load() > admittedCount.Load()/100 {
+			t.Errorf("threshold=%d: admitted_count=%d late_count=%d, expected the capacity and at most 1%% late",
+				threshold, admittedCount.Load(), lateCount.Load())
+		}
+	}
+}
