@@ -85,6 +85,25 @@ Three of 14 servers were slow at times: two lost 2 to 3.9 cores to the hyperviso
 
 The clients' figures of a last trial, with a stall and a kill beside whole standbys, were lost: the machines were released before the generators had finished.
 
+## On one machine
+
+An idle 32-vCPU AMD EPYC, with 600,000 rows on 6 pool servers and 1,000 queries/s. Three alternating runs of `8f7ad979` and `f7a5b07a`. The stall stops one server for 40 ms of every 80.
+
+```sh
+logvec bench --scale 0 --large-scale 0.01 --rate 1 --small-only=false --pool-servers 6 --warmup 24s --scenario 0:mark,10:stall=5,18:continue=5,20:kill=4,30:end \
+  --audit-share 0.02 --log-flag=--partition-rows=80000 --log-flag=--wal-bytes=1GiB --log-flag=--deletion-delay=5s \
+  --query-flag=--processors=4 --query-flag=--disk-cache-bytes=1GiB --query-flag=--query-cache-bytes=3GiB
+```
+
+| | Before | After |
+|---|---|---|
+| Runs with refusals in the warm-up; after the kill | 3; 1, of 125 queries | None |
+| Query p99 without a fault, ms | 11; 18; 10 | 12; 12; 11 |
+| Beside the stall | 397; 371; 438 | 416; 379; 424 |
+| In the 10 s after the kill | 113; 22; refused | 195; 42; 71 |
+
+Barriers are short there, so early searches gain nothing. **The stall costs as much as before, and ten times its own length.** Its cause was not isolated.
+
 ## Open
 
 - A server that is slow for less than 30 s, or by less than 100 ms, delays queries unless all its slices have whole standbys. The planner does not prefer such an arrangement.
