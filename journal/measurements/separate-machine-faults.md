@@ -76,3 +76,8 @@ cell servers, but only the pool's disk caches were emptied for it. The capacity 
 **A review found what no fault test had.** `962d7c3` reused a flush's log buffer, while a later flush that overwrote a whole batch still referred to it. A third
 flush, of any tenant, could then replace those bytes before they were folded. `TestRelatedRecordsDoNotAliasTheEarlierLog` reproduces the aliasing, and `d5f18d1` fixed it
 before any release.
+
+## After the redesign
+
+The rounds, the start gate, slot moves and the recycle bin have met power loss only in the simulation's model of a disk. Do they lose an acknowledged write when real
+machines drop their unsynced data, or are destroyed? Six cell servers, two pool servers and one store of 2 cores suffice for two cells.
