@@ -75,3 +75,27 @@ With disks of 24 GiB that takes 20 pool servers. Two questions need the cells' t
 
 1. What is the p99 of the full load over ten minutes, once no query reads a large collection from the object store?
 2. What does T3 cost with all its faults in one run? Earlier runs had them separately, and the pool had no standbys.
+
+The code was `ed32122`, and the cell servers that were inspected had only AVX2. [The manual](../../docs/operations/performance.md#separate-machines) has the tables.
+
+| Phase | Result |
+|---|---|
+| Load | 27,000 collections/s. The small and medium collections took 360 s, and the large ones 1,024 s |
+| Warm-up, 200 s | The large queries were refused for the first 35 s, while owners and standbys opened their views |
+| All traffic, 600 s | Query p99 170 ms. No interval of 5 s reached 50 ms |
+| All faults of T3, 200 s | Query p99 246 ms, and no failed query |
+| Audit | 3.2 million keys, no wrong answer |
+| All cell servers killed, and started with empty caches | Ready within 6 s. `wake` then met its targets, beside a tenth of the load |
+
+1. **It is worse than in both earlier runs,** where the guess was 50 to 80 ms. The pool's disks were no longer the cause: most owners sent no GET, and read in 16 to 17 ms.
+   - The small collections had 146 ms, after 94 and 73. The set of slow nodes changed 39 times. From 4 to 5.5 minutes, two servers of one cell were repeatedly slow together, and the p99 per 5 s reached 3.8 s.
+     At one moment 13 leaderships went from the one slow server to the healthy one, and within that second on to the other slow server, which had just reported itself healthy.
+   - The barrier of the large collections took 23 to 30 ms, against 9 ms without the cells' traffic. It exceeds the whole scan, so searching beside it no longer hides it.
+   - The cells used 0.77 ms per step, after 0.67 and 0.65. One profile showed no new large component. The cluster had activated a version that the earlier binary lacks, so the two could not alternate on these machines.
+     **Whether the code regressed is open.** On one machine the cost of a step was 79% of `52382ff`, after 78%.
+   - The pool used 46 cores, after 25 and 32. Each query now calls up to 19 servers instead of 9, and the standbys fold every write. Those costs were not separated.
+2. The loss of a pool server, which had refused 17% of the large queries, failed none. The intervals after the three faults had a p99 of up to 381, 868 and 348 ms.
+   Those are within the range of the run without injected faults, so these machines cannot show a smaller effect.
+
+The next step is the cell with two slow servers. Substitutes from other cells [were tried and reverted](../decisions/spreading-a-loss.md#two-of-these-were-reverted), because they copy replicas.
+Slot moves shift load without a snapshot, and are not yet driven by a cell's health.

@@ -12,11 +12,11 @@ import time
 from harness.runner import run_scenario
 from harness.supervised_cluster import start_supervised_cluster
 
-NODE_COUNT, LOADER_COUNT, BATCH_RECORD_COUNT, DURATION_SECONDS = 4, 4, 5_000, 35
+ENDPOINT_COUNT, LOADER_COUNT, BATCH_RECORD_COUNT, DURATION_SECONDS = 4, 4, 5_000, 35
 # A delete that waits for the paced writes takes 3 s.
 MAX_MEDIAN_DELETE_SECONDS = 1
 
-FLAGS = f"--shards 3 --query-nodes {NODE_COUNT} --compaction-rate 5000 --query-cache-bytes 1GiB --disk-cache-bytes 1GiB --wal-bytes 512MiB"
+FLAGS = f"--shards 3 --query-nodes {ENDPOINT_COUNT} --compaction-rate 5000 --query-cache-bytes 1GiB --disk-cache-bytes 1GiB --wal-bytes 512MiB"
 
 
 def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
@@ -24,7 +24,7 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
         key, database_path = cluster.clients[0].create_tenant("acme")
         clients = [client.with_options(key=key) for client in cluster.clients]
         path = clients[0].create_collection("memories", database_path)
-        user_numbers = range(1000 * NODE_COUNT)
+        user_numbers = range(1000 * ENDPOINT_COUNT)
         clients[0].require_success(
             "POST",
             path + "/add",
@@ -63,13 +63,13 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
                             [index, batch_index] for index in range(BATCH_RECORD_COUNT)
                         ],
                     },
-                    loader_index % NODE_COUNT,
+                    loader_index % ENDPOINT_COUNT,
                 )
                 if is_finished.wait(0.01):
                     return
 
         def run_deleter(node_index):
-            for number in user_numbers[node_index::NODE_COUNT]:
+            for number in user_numbers[node_index::ENDPOINT_COUNT]:
                 send_write(
                     "delete",
                     {"ids": [str(number)]}
@@ -86,7 +86,7 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
         ]
         deleters = [
             threading.Thread(target=run_deleter, args=(index,))
-            for index in range(NODE_COUNT)
+            for index in range(ENDPOINT_COUNT)
         ]
         for threads, seconds in ((loaders, 8), (deleters, DURATION_SECONDS)):
             for thread in threads:
