@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +15,7 @@ import (
 func TestPausedRestoreCreatesNothingAfterAnotherHasFinished(t *testing.T) {
 	for _, deletedPath := range []string{"/databases/main", "/databases/main/collections/notes"} {
 		runAtEveryCommand(t, func(c *testCluster, pausedNumber int64, request Request, requireTarget func() string) bool {
-			var expected map[string]map[string]string
+			var expected atomic.Pointer[map[string]map[string]string] // A deletion proposes to all shards concurrently.
 			log := &interceptedLog{Client: c.backups.Log, intercept: func(commandNumber int64, propose func() ([]byte, error)) ([]byte, error) {
 				// The second command of a collection's restore creates its staging collection.
 				if commandNumber == pausedNumber && (request.Selection == wholeTenant || pausedNumber > 2) {
@@ -23,11 +24,11 @@ func TestPausedRestoreCreatesNothingAfterAnotherHasFinished(t *testing.T) {
 					}
 					requireTarget()
 					c.api.DeletePermanently(c.t, "/tenants/"+request.TargetTenant+deletedPath)
-					expected = c.readTenant(request.TargetTenant)
+					expected.Store(new(c.readTenant(request.TargetTenant)))
 				}
 				reply, err := propose()
-				if expected != nil {
-					c.requireTenant(request.TargetTenant, expected)
+				if contents := expected.Load(); contents != nil {
+					c.requireTenant(request.TargetTenant, *contents)
 				}
 				return reply, err
 			}}
