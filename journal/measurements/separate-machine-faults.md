@@ -81,3 +81,18 @@ before any release.
 
 The rounds, the start gate, slot moves and the recycle bin have met power loss only in the simulation's model of a disk. Do they lose an acknowledged write when real
 machines drop their unsynced data, or are destroyed? Six cell servers, two pool servers and one store of 2 cores suffice for two cells.
+
+`tools/historycheck` ran for about 7 minutes against the product code of `14b1fad`, with
+`--flush-age 3s --deletion-delay 0s --partition-rows 12000 --wal-bytes 256MiB --large-collection-bytes 512KiB`. The shard count changed six times, between 5 and 14.
+
+| Fault | Count |
+|---|---|
+| Power loss of one cell server; of all six | 6; 3 |
+| Power loss of a pool server; of the object store | 3; 9 |
+| Partitions; pauses | 10; 5 |
+| Destroyed machines, replaced with empty disks | A cell server and a pool server |
+
+**There was no violation in 352,569 operations,** no panic, and `logvec verify` found no damage in 1,305 segments.
+
+The cell server was destroyed within a second of the last restart of all servers, before it had confirmed its peers. Its cell had the system shard, so **the whole cluster was unavailable for two minutes**,
+until the replacement started. The log named that node and the remedy. This is the [cost of the restart rule](../../docs/guide/guarantees.md#the-cost-of-detecting-rollbacks).
