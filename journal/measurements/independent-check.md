@@ -295,3 +295,11 @@ All Go tests ran twice with the race detector, and those of `internal` and `cmd`
 |---|---|
 | `TestDeletionsDuringPartialOutages`, once | The shell that had started it in the background exited, and the two paused nodes got SIGHUP. A stopped `sleep` reproduced that. It passed in the foreground |
 | `TestSimulation`, seeds 200,000 to 200,599 | No seed failed, but none reached a refused append, which the test requires. They are rare, probably since `6a39eea` let more writers wait. **Still open**: in the 400 seeds of `make test`, seed 195 reached one in 200 of 200 runs, and seed 174 in 10 of 12 |
+
+## On the product code of `14b1fad`
+
+| Run | Operations | Faults | Violations |
+|---|---|---|---|
+| `run_deployment.py --seconds 360 --seed 41 --proxy --reshard 12` | 399,334 | 29 | 0 |
+| `--seconds 360 --seed 42 --proxy --deployment roles --settings moderate` | 347,026 | 34 | 0 |
+| [Power loss and destroyed machines](separate-machine-faults.md#after-the-redesign) | 352,569 | 38 | 0 |
