@@ -26,6 +26,10 @@ func (c *Client) runRestore(ctx context.Context, running *intent) error {
 	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
 	for job := running.Restore; job != nil; {
+		// Step 2 of the reconciliation may still recreate a source that this page would find missing.
+		if _, err := c.requireReconciliation(ctx, running.Tenant, collection.ID{}); err != nil {
+			return err
+		}
 		arguments := &request{
 			Tenant: running.Tenant, Incarnation: running.Incarnation, Database: running.Database.Name,
 			StartIntent: running.Sequence, AfterName: job.AfterName,
