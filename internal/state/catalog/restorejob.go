@@ -36,6 +36,17 @@ func (c *Client) runRestore(ctx context.Context, running *intent) error {
 		}
 		// The source is missing if another caller has finished the restore, or if an imported entry has expired.
 		forkErr := c.forkPage(ctx, running, arguments)
+		if forkErr == nil {
+			// The forks may have waited for a data shard until a loss was accepted, and so have preceded step 2.
+			hasLoss, err := c.requireReconciliation(ctx, running.Tenant, collection.ID{})
+			if err != nil {
+				return err
+			}
+			if hasLoss {
+				arguments.Page, arguments.IsLastPage = nil, false
+				forkErr = c.forkPage(ctx, running, arguments)
+			}
+		}
 		arguments.IsSourceMissing = errcode.GetCode(forkErr) == errcode.NotFound
 		if forkErr != nil && !arguments.IsSourceMissing {
 			return forkErr
