@@ -37,6 +37,16 @@ func (c *lifecycleCluster) prepareUndelete(level string) (statemachine.Kind, *re
 	return commandRestoreCollection, arguments
 }
 
+// waitForHistory establishes the precondition of Reconcile for shardID.
+func (c *lifecycleCluster) waitForHistory(shardID statemachine.ShardID) error {
+	for {
+		if status, err := c.data.ReadSlots(c.t.Context(), shardID); err != nil || status.History > 0 {
+			return err
+		}
+		time.Sleep(reconciliationPollInterval)
+	}
+}
+
 func TestUndeleteThatSpansAnAcceptedLossDiscardsNoRecords(t *testing.T) {
 	for _, level := range lifecycleLevels[1:] {
 		for _, isCommitted := range []bool{true, false} {
@@ -90,6 +100,7 @@ func runSpanningUndelete(t *testing.T, level string, isCommitted bool, seed uint
 		})
 	}
 	time.Sleep(startDelay)
+	c.requireNoError(callEach(listShardIDs(lifecycleShardCount), c.waitForHistory))
 	err := Reconcile(t.Context(), c.cluster, lifecycleShardCount)
 	for attempt := 0; err != nil && attempt < 30; attempt++ {
 		time.Sleep(time.Second)
