@@ -67,3 +67,17 @@ Job epochs, slot epochs and backup IDs can still be issued again. The worst effe
 | Skip a fixed count at each restart | Both histories skip the same count from the same disk |
 | Skip a count that depends on the term | Only lowers the probability, and each restart uses a large part of those 2^32 |
 | Reconcile after every restart of a majority | Every power loss would scan all collections, and delay permanent deletions until all shards run |
+
+## An undelete that spans the accepted loss
+
+A database's undelete could pass its check while a data shard still waited for `accept-loss`. If that shard had lost an earlier undelete of the same database, the forks found their sources missing.
+Step 2 then recreated those sources, and the undelete purged them.
+
+| Build | Runs on real processes with a loss | Model cases with a loss |
+|---|---|---|
+| Before | 5 of 8, with 24 to 163 of 864 collections | 22 of 1,600 |
+| Each page waits for the reconciliation before its forks | 2 of 8 | 0 |
+| It also waits after them, and repeats them after a loss | 0 of 10 | 0 |
+
+The model does not detect the removal of the second wait. Two cases are untested: a page's commit that is delayed past the second wait, and a second accepted loss during the undelete of a replacement database.
+A deletion can also get 501 instead of 503 for a moment, from a shard whose cluster version was rolled back.
