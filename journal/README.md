@@ -18,6 +18,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [A query node accepted a revoked key after a rollback](bugs/tenant-cache-after-rollback.md)
 - Bug: [A rolled-back catalog reissued intent sequences](bugs/reissued-intent-sequences.md)
 - Bug: [A reused name revealed an unfinished deletion](bugs/reused-name-reveals-deletion.md)
+- Bug: [A query returned a record after its expiry was acknowledged](bugs/record-returned-after-expiry.md)
 - Bug: [Three intermittent tests of the log](bugs/three-intermittent-log-tests.md)
 - Bug: [B9: one faulty log node stopped all backups](bugs/b9-backups-stop-on-one-node.md)
 - Bug: [B32: a backup failed if the previous one expired meanwhile](bugs/b32-backup-base-expires.md)
