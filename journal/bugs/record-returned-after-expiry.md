@@ -1,7 +1,7 @@
 # A query returned a record after its expiry was acknowledged
 
 `go test -race -count=1 ./test/chaos` failed in two of three runs at `029fa5b`. One failure was `TestFaultSchedule` with `-chaos.seed=1`; the output of the other was not kept.
-An `expire` of members 0, 2 and 3 succeeded, and a query 112 ms later still returned member 3. It is not known whether the server or the checker is wrong.
+An `expire` of members 0, 2 and 3 succeeded, and a query 112 ms later still returned member 3. The delete and the get that follow are consistent with the expiry, so only that query is inconsistent, which points to the server. The first suspect, not confirmed, is the correction of an [early search](../measurements/large-query-stages.md#early-search).
 
 ```
 ordered=true  [63.913946, 63.920463] get writer=250160 members=0000 fields=0000 removes_second_key=false -> success count=0 rows=[{1 [248156 248199 248199 248199] 0} {2 [248156 248199 248199 248199] 1} {3 [249835 248199 248199 248199] 1}]
