@@ -60,6 +60,10 @@ const (
 	// CreationFences makes creations in the catalog conditional on the tenant's deletion epoch, and a quota on the absence of one.
 	CreationFences
 
+	// StateValidation makes Apply validate the conditions that its commands depend on, and adds the fields that state them.
+	// docs/internals/formats.md lists them.
+	StateValidation
+
 	endOfList
 )
 
