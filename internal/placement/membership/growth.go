@@ -87,7 +87,9 @@ type ShardChange struct {
 
 // Growth is what the system shard's leader needs to change the shard count.
 type Growth struct {
-	Target ShardTarget
+	// Version is the cluster's.
+	Version version.Version `cbor:",omitempty"`
+	Target  ShardTarget
 	// DueTarget and DueChange, if not nil, are the arguments of Client.ReplaceShardTarget and Client.ChangeShards.
 	DueTarget *ShardTarget `cbor:",omitempty"`
 	DueChange *ShardChange `cbor:",omitempty"`
@@ -223,7 +225,7 @@ func (m *machine) buildGrowthLocked(lastShard statemachine.ShardID, query *state
 	if query.Version < version.SlotMoves {
 		return growth
 	}
-	growth = Growth{Target: m.state.Growth.Target, Slots: m.state.Growth.Slots, History: query.Log.History}
+	growth = Growth{Version: query.Version, Target: m.state.Growth.Target, Slots: m.state.Growth.Slots, History: query.Log.History}
 	if due := m.planTargetLocked(query.Time); due != growth.Target {
 		growth.DueTarget = &due
 	}
@@ -385,8 +387,12 @@ func (s *Status) DescribeResharding() string {
 	case len(r.PendingMoves) == 0:
 		return fmt.Sprintf("%d slots are in %d shards (%s).", r.SlotCount, r.TargetShardCount, origin)
 	}
-	return fmt.Sprintf("Resharding to %d shards (%s): %d shards to create, %d of %d slots to move.",
+	description := fmt.Sprintf("Resharding to %d shards (%s): %d shards to create, %d of %d slots to move.",
 		r.TargetShardCount, origin, max(0, r.TargetShardCount-s.ShardCount), r.CountPendingSlots(), r.SlotCount)
+	if s.Version < slottable.MinMoveVersion {
+		description += " Moves wait for 'logvec cluster finalize'."
+	}
+	return description
 }
 
 // SetShardCount makes the cluster spread its slots over shardCount shards, whatever its number of nodes.
@@ -400,7 +406,7 @@ func (c *Client) ResetShardCount(ctx context.Context) error {
 }
 
 func (c *Client) proposeTarget(ctx context.Context, target ShardTarget) error {
-	err := new(statemachine.VersionCache).RequireVersion(ctx, c.client, statemachine.SystemShard, version.SlotMoves, "resharding")
+	err := new(statemachine.VersionCache).RequireVersion(ctx, c.client, statemachine.SystemShard, slottable.MinMoveVersion, "resharding")
 	if err != nil {
 		return err
 	}

@@ -57,7 +57,8 @@ func startMove(t *testing.T, source statemachine.ShardID, order shardproto.MoveO
 	steps := []func() (err error){
 		func() (err error) { move, err = shards.FreezeSlots(ctx, source, order); return err },
 		func() error {
-			return shards.CopySlots(ctx, source, order.Target, &shardproto.TransferRequest{Sequence: move.Sequence})
+			target, err := shards.PrepareTarget(ctx, source, order)
+			return errors.Join(err, shards.CopySlots(ctx, source, order.Target, &shardproto.TransferRequest{Sequence: move.Sequence, Target: target}))
 		},
 		func() error {
 			_, err := shards.DecideMove(ctx, source, shardproto.Decision{Sequence: move.Sequence, IsInstalled: true})

@@ -35,11 +35,12 @@ func (m *Machine) registerMoveHandlers(table *dispatch.Table) {
 func (m *Machine) readTargetStatus(order shardproto.MoveOrder, query *statemachine.Query) (shardproto.TargetStatus, error) {
 	table, err := m.slots.SelectTable(order.FoundingShardCount)
 	status := shardproto.TargetStatus{
+		Version:    query.Version,
 		Digest:     m.registry.ComputeDatabaseDigest(),
 		KeyCursors: m.writeKeys.ListCursors(func(id collection.ID) bool { return order.Slots.ContainsSlot(table.GetSlot(id)) }),
 	}
 	return status, cmp.Or(
-		err, version.CheckActive(query.Version, version.SlotMoves, "a slot move"),
+		err, version.CheckActive(query.Version, slottable.MinMoveVersion, "a slot move"),
 		m.slots.CheckInstallable(order.Slots, query.Time), checkWALSpace(m.shardID, query.Log),
 	)
 }
@@ -66,7 +67,8 @@ func (m *Machine) readTransfer(query *statemachine.Query) (statemachine.Reply, e
 	if err == nil && move.Phase != shardproto.PhaseFrozen {
 		err = errcode.Errorf(errcode.Fenced, "the move with sequence=%d of shard=%d is decided", move.Sequence, m.shardID)
 	}
-	if err != nil {
+	// A target below the source's version would drop the newer fields of the transfer.
+	if err = cmp.Or(err, version.CheckActive(request.Target.Version, query.Version, "the target of a slot move")); err != nil {
 		return statemachine.Reply{}, err
 	}
 	foundingShardCount := m.slots.GetMovePlan().FoundingShardCount

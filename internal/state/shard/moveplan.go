@@ -82,7 +82,8 @@ func (m *Machine) planMove(request shardproto.MovePlanRequest, query *statemachi
 	plan, o := m.slots.GetMovePlan(), &m.moveOrder
 	plan.Borrowers = m.blobs.ListBorrowers()
 	// A shard that may have lost entries must not repeat their sequences and epochs.
-	if plan.Move != nil || !o.hasOrder(query.Time) || query.Log.HasRollback || m.getPendingHistory(query) != 0 {
+	if plan.Move != nil || !o.hasOrder(query.Time) || query.Log.HasRollback || m.getPendingHistory(query) != 0 ||
+		query.Version < slottable.MinMoveVersion {
 		return plan, nil
 	}
 	o.mutex.Lock()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/shard/manifest"
@@ -129,6 +130,8 @@ type DatabaseDigest [256]uint64
 
 // TargetStatus says what a target already has.
 type TargetStatus struct {
+	// Version is that of the target's shard. It must not be below the source's.
+	Version    version.Version `cbor:",omitempty"`
 	Digest     DatabaseDigest
 	KeyCursors KeyCursors `cbor:",omitempty"`
 }
