@@ -120,7 +120,8 @@ func TestEnvelopeFollowsTheLeaderAndFreezesItsBucket(t *testing.T) {
 		for index, expectedFirstAttemptTime := range []time.Duration{time.Hour, 2 * time.Hour, 2 * time.Hour} {
 			envelope, leaderTime := leader.envelopes[index], time.Duration(index+1)*time.Hour
 			timeout := time.Duration(envelope.Deadline.Time) - leaderTime
-			if envelope.ID != leader.envelopes[0].ID || envelope.Deadline.Term != uint64(index+1) ||
+			hasFinalID := envelope.ID == leader.envelopes[2].ID
+			if hasFinalID != (index > 0) || envelope.Deadline.Term != uint64(index+1) ||
 				time.Duration(envelope.FirstAttemptTime) != expectedFirstAttemptTime ||
 				timeout >= statemachine.RequestTimeout-maxReplyMargin || timeout < statemachine.RequestTimeout-time.Second {
 				t.Errorf("attempt index=%d has envelope=%+v and timeout=%s", index, envelope, timeout)

@@ -144,6 +144,10 @@ func (c *Client) sendAttempts(ctx context.Context, command *pendingCommand) bool
 			return true
 		}
 		command.stagedCopies = nil
+		if !command.isAmbiguous() {
+			// The next attempt has another FirstAttemptTime, and a leader may still hold this one as unconfirmed.
+			command.envelope.ID = logproto.NewRequestID()
+		}
 	}
 }
 

@@ -89,6 +89,9 @@ func (l *leadership) registerProposal(attempt *proposal) bool {
 	switch earlier := l.proposals[attempt.envelope.ID]; {
 	case l.proposals == nil:
 		sendReply(attempt.call, logproto.ReplyHeader{Status: logproto.StatusNotLeader}, nil)
+	case earlier != nil && getBucketNumber(earlier.envelope.FirstAttemptTime) != getBucketNumber(attempt.envelope.FirstAttemptTime):
+		// The next retry would not find the result of earlier. Its position expires, because its client cannot confirm it.
+		l.sendStatus(attempt.call, logproto.StatusStaleEnvelope, nil)
 	case earlier != nil && earlier.confirmationTimer != nil:
 		earlier.replyCall = attempt.call
 		l.resolveUnconfirmedLocked(earlier, &attempt.envelope)

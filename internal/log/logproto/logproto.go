@@ -66,7 +66,7 @@ func ReadRelayHeader(reader *wire.Reader) rpc.Method {
 // MaxCommandBytes bounds the body of one command, so that it fits in a Raft entry.
 const MaxCommandBytes = 47 << 20
 
-// RequestID identifies all attempts of one command.
+// RequestID identifies all attempts of one command that a leader can append.
 type RequestID [16]byte
 
 // NewRequestID returns 128 random bits.
@@ -138,7 +138,8 @@ type Envelope struct {
 	ID RequestID
 	// Deadline names the only leader that may append this attempt, and the time on its clock from which it may not.
 	Deadline Stamp
-	// FirstAttemptTime selects the deduplication bucket. It is equal in all attempts that can have been appended.
+	// FirstAttemptTime selects the deduplication bucket. It is equal in all attempts with one ID, except from clients
+	// up to release 7af6b8b, which renew it until an attempt is ambiguous.
 	FirstAttemptTime statemachine.Time
 	// Order is sent only if its Key is set.
 	Order Order
@@ -228,7 +229,8 @@ const (
 	// StatusNotLeader means that this attempt was not appended, because the node does not lead the shard.
 	StatusNotLeader
 	// StatusStaleEnvelope means that this attempt was not appended, because its term is not the
-	// leader's, its deadline has passed, or its deduplication bucket, its staged body or its position has expired.
+	// leader's, its deadline has passed, or its deduplication bucket, its staged body or its position has expired,
+	// or because an unconfirmed attempt with its ID has another bucket.
 	StatusStaleEnvelope
 	// StatusAmbiguous means that the command may be appended, and that this node will not report its result.
 	StatusAmbiguous
