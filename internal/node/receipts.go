@@ -46,14 +46,17 @@ const (
 
 // receiptFile writes the receipts of client in batches. A stalled disk blocks only its own goroutines.
 type receiptFile struct {
-	path            string
-	client          *logclient.Client
-	logger          *slog.Logger
-	wakeSignal      chan struct{}
-	needsSync       atomic.Bool
-	hasQueuedBatch  atomic.Bool
-	waitTokens      *rate.Limiter
-	slowDiskWarning rate.Sometimes
+	path       string
+	client     *logclient.Client
+	logger     *slog.Logger
+	wakeSignal chan struct{}
+	needsSync  atomic.Bool
+	// needsRewrite is set after a failed sync, whose pages no later sync writes unless they are written again.
+	needsRewrite                       atomic.Bool
+	hasQueuedBatch                     atomic.Bool
+	waitTokens                         *rate.Limiter
+	slowDiskWarning, failedSyncWarning rate.Sometimes
+	syncFS                             vfs.FS
 	// file and fileInfo belong to runWrites. They are nil before the first write, and after an error.
 	file     *os.File
 	fileInfo fs.FileInfo
@@ -74,7 +77,7 @@ func newReceiptFile(client *logclient.Client, directory string, logger *slog.Log
 		pendingReceipts: map[statemachine.ShardID]logproto.Receipt{}, startedReceipts: map[statemachine.ShardID]logproto.Receipt{},
 		batchDone:       make(chan struct{}),
 		waitTokens:      rate.NewLimiter(receiptWaitTokensPerSecond, maxReceiptWaitTokens),
-		slowDiskWarning: rate.Sometimes{Interval: time.Minute},
+		slowDiskWarning: rate.Sometimes{Interval: time.Minute}, failedSyncWarning: rate.Sometimes{Interval: time.Minute}, syncFS: vfs.Default,
 	}
 }
 
@@ -206,6 +209,9 @@ func (f *receiptFile) runWrites(ctx context.Context) {
 		if !f.hasQueuedBatch.Swap(false) {
 			runtime.Gosched()
 		}
+		if f.needsRewrite.Swap(false) {
+			f.addShardsWithReceipts(shards)
+		}
 		done := f.takeBatch(shards)
 		if done == nil {
 			continue
@@ -260,11 +266,7 @@ func (f *receiptFile) writeSlots(shards map[statemachine.ShardID]struct{}) (err 
 		if err := f.reopenFile(); err != nil {
 			return err
 		}
-		for shard := range statemachine.MaxShardID + 1 {
-			if f.client.GetReceipt(shard) != (logproto.Receipt{}) {
-				shards[shard] = struct{}{}
-			}
-		}
+		f.addShardsWithReceipts(shards)
 	}
 	defer f.needsSync.Store(true)
 	// One system call writes the changed slots and those between them.
@@ -276,6 +278,14 @@ func (f *receiptFile) writeSlots(shards map[statemachine.ShardID]struct{}) (err 
 	}
 	_, err = f.file.WriteAt(f.slots[start:end], int64(start))
 	return err
+}
+
+func (f *receiptFile) addShardsWithReceipts(shards map[statemachine.ShardID]struct{}) {
+	for shard := range statemachine.MaxShardID + 1 {
+		if f.client.GetReceipt(shard) != (logproto.Receipt{}) {
+			shards[shard] = struct{}{}
+		}
+	}
 }
 
 func (f *receiptFile) reopenFile() (err error) {
@@ -294,12 +304,16 @@ func (f *receiptFile) closeFile() {
 }
 
 // syncSlots bounds what a power loss takes. It omits the metadata, whose sync would delay a WAL on the same file system.
-// It ignores errors, because a second sync does not repeat a failed writeback.
 func (f *receiptFile) syncSlots() {
 	if !f.needsSync.Swap(false) {
 		return
 	}
-	if file, err := vfs.Default.Open(f.path); err == nil {
-		_, _ = file.SyncData(), file.Close()
+	file, err := f.syncFS.Open(f.path)
+	if err != nil {
+		return // The next write creates the file.
+	}
+	if err := errors.Join(file.SyncData(), file.Close()); err != nil {
+		f.needsRewrite.Store(true)
+		f.failedSyncWarning.Do(func() { f.logger.Warn("syncing the receipts failed; writing them again", "path", f.path, "error", err) })
 	}
 }

@@ -35,6 +35,8 @@ type file struct {
 	path   string
 	number FileNumber
 	salt   uint32
+	// lastBatchOffset is that of the last valid batch that Open has found.
+	lastBatchOffset int
 
 	handle vfs.File // nil for a spare
 

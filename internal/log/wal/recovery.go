@@ -50,6 +50,7 @@ func (l *Log) recoverFiles(visit Visitor) error {
 	}
 	slices.Sort(names)
 	var contents []byte
+	var unsealed *unsealedBatch
 	for _, name := range names {
 		path := l.config.FS.PathJoin(l.config.Directory, name)
 		if strings.HasSuffix(name, spareSuffix) {
@@ -72,18 +73,53 @@ func (l *Log) recoverFiles(visit Visitor) error {
 		if err := l.recoverBatches(f, contents, visit); err != nil {
 			return err
 		}
+		if f.usedBytes > 0 {
+			unsealed = findUnsealedBatch(f, contents)
+		}
+	}
+	if unsealed != nil {
+		if err := unsealed.rewritePages(); err != nil {
+			return fmt.Errorf("rewrite the last batch: sequence=%d: %w", l.lastSequence, err)
+		}
 	}
 	return l.directory.Sync()
 }
 
-// readContents syncs before it reads, because a killed process leaves its last batch in the page cache only.
+// unsealedBatch is the last valid batch if no seal proves its sync, so that it may be in the page cache only. A further
+// sync does not suffice: after a failed writeback, Linux keeps the content of the pages and marks them clean.
+type unsealedBatch struct {
+	file *file
+	// pages is the content of file from offset on, and covers the batch with whole pages.
+	pages  []byte
+	offset int
+}
+
+// findUnsealedBatch returns nil if a seal, or the header of a torn batch, follows the last valid batch of f.
+func findUnsealedBatch(f *file, contents []byte) *unsealedBatch {
+	if _, isSealed := decodeBatchHeader(contents[f.usedBytes:], f.usedBytes, f.salt); isSealed {
+		return nil
+	}
+	start, end := f.lastBatchOffset&^(evictionBytes-1), min((f.usedBytes+evictionBytes-1)&^(evictionBytes-1), len(contents))
+	return &unsealedBatch{file: f, pages: slices.Clone(contents[start:end]), offset: start}
+}
+
+// rewritePages evicts first, because the cached pages also hold the block mapping of the failed write.
+func (b *unsealedBatch) rewritePages() error {
+	handle := b.file.handle
+	EvictCachedPages(handle, int64(b.offset), 0)
+	if _, err := handle.WriteAt(b.pages, int64(b.offset)); err != nil {
+		return err
+	}
+	if err := handle.SyncData(); err != nil {
+		return fmt.Errorf("sync: %w", err)
+	}
+	return nil
+}
+
 // ErrUnreadable marks a failed read. Unlike a bad checksum, it may be transient.
 var ErrUnreadable = errcode.Errorf(errcode.Corruption, "the disk failed a read")
 
 func readContents(buffer []byte, handle vfs.File) ([]byte, error) {
-	if err := handle.SyncData(); err != nil {
-		return nil, err
-	}
 	info, err := handle.Stat()
 	if err != nil || info.Size() == 0 {
 		return buffer[:0], err
@@ -120,7 +156,7 @@ func (l *Log) recoverBatches(f *file, contents []byte, visit Visitor) error {
 				return err
 			}
 		}
-		l.firstSequence = cmp.Or(l.firstSequence, header.sequence)
+		l.firstSequence, f.lastBatchOffset = cmp.Or(l.firstSequence, header.sequence), f.usedBytes
 		l.lastSequence, f.usedBytes = header.sequence, min(alignOffset(end), len(contents))
 		l.syncedEnd.Store(uint64(f.number)<<32 | uint64(end))
 	}

@@ -8,6 +8,7 @@
 //     number never decreases on an intact disk.
 //   - A file is written by one process only: after Open the log continues in a new file.
 //   - A failed sync is never retried, because the kernel may have discarded the dirty pages.
+//     Open writes a last batch without a seal again, so every recovered batch is on the disk.
 package wal
 
 import (

@@ -22,7 +22,8 @@ var startupFilePattern = regexp.MustCompile(`\.log$|\.dbtmp$|marker\.format-vers
 // Disk is a crashable file system whose faults can be switched at any time.
 type Disk struct {
 	vfs.FS
-	memory *vfs.MemFS
+	memory    *vfs.MemFS
+	writeback *writebackTable
 	// IsFull fails every write and file creation with ENOSPC.
 	IsFull atomic.Bool
 	// ReservesStartupFiles exempts the files that match startupFilePattern from ENOSPC.
@@ -31,7 +32,7 @@ type Disk struct {
 	CapacityBytes atomic.Int64
 	// ForeignBytes is the part of CapacityBytes that other programs use.
 	ForeignBytes atomic.Int64
-	// FailsSync fails every fdatasync of a WAL file with EIO.
+	// FailsSync fails every fdatasync of a WAL file with EIO. Its dirty bytes stay readable, and are not written.
 	FailsSync atomic.Bool
 	// SyncDelay is the time.Duration that every fdatasync of a WAL file takes.
 	SyncDelay atomic.Int64
@@ -43,7 +44,7 @@ type Disk struct {
 func NewDisk() *Disk { return wrapMemory(vfs.NewCrashableMem()) }
 
 func wrapMemory(memory *vfs.MemFS) *Disk {
-	d := &Disk{memory: memory}
+	d := &Disk{memory: memory, writeback: newWritebackTable()}
 	d.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		switch operation.Kind {
 		case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
@@ -115,9 +116,16 @@ func (f *walFile) Close() error {
 	return f.File.Close()
 }
 
+func (f *walFile) WriteAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.WriteAt(data, offset)
+	f.disk.writeback.recordWrite(f.path, byteRange{offset, offset + int64(count)})
+	return count, err
+}
+
 func (f *walFile) SyncData() error {
 	time.Sleep(time.Duration(f.disk.SyncDelay.Load()))
-	if f.disk.FailsSync.Load() {
+	hasFailed := f.disk.FailsSync.Load()
+	if f.disk.writeback.recordSync(f.path, hasFailed); hasFailed {
 		return syscall.EIO
 	}
 	return f.Sync()
@@ -126,6 +134,7 @@ func (f *walFile) SyncData() error {
 // CloneAfterPowerLoss returns a disk with the synced data, and unsyncedPercent of the other blocks.
 func (d *Disk) CloneAfterPowerLoss(random *rand.Rand, unsyncedPercent int) *Disk {
 	clone := wrapMemory(d.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: random}))
+	d.writeback.zeroFailedRanges(clone.memory)
 	clone.SyncDelay.Store(d.SyncDelay.Load())
 	return clone
 }
