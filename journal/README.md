@@ -181,6 +181,8 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [F22: compaction resumed 36 s after a silent outage](bugs/f22-late-resumption.md)
 - Bug: [F40: unread commit records stop all deletions](bugs/f40-unread-commit-records-stop-deletions.md)
 - Bug: [F46: a query node with a stalled cache disk does not exit](bugs/f46-stalled-disk-delays-exit.md)
+- Bug: [J4: an internal retry applied a write twice](bugs/j4-retry-with-another-bucket.md)
+- Bug: [J5: a restart after a failed fsync left a gap in the WAL](bugs/j5-restart-after-failed-fsync.md)
 - Bug: [A leader behind a narrow link handed over late, never, or with a second election](bugs/narrow-link-handover.md)
 
 ## Object store and disk cache
