@@ -30,7 +30,7 @@ FINAL_STAGES := test-reproductions test-upgrades
 STAGES := $(CPU_BOUND_STAGES) $(REAL_TIME_STAGES) $(FINAL_STAGES)
 STAGE_FLAGS := --no-print-directory --jobs=$(JOBS) $(if $(filter-out 1,$(JOBS)),$(OUTPUT_SYNC))
 REAL_TIME_PACKAGES := test/chaos test/e2e test/isolation
-GO_TEST := $(if $(RACE),GOTOOLCHAIN=$(RACE_TOOLCHAIN)) go test $(RACE) -timeout 60m
+GO_TEST := $(if $(RACE),GOTOOLCHAIN=$(RACE_TOOLCHAIN)) go test -count=1 $(RACE) -timeout 60m
 
 .PHONY: build test check lint test-known-issues test-mutations fuzz $(STAGES)
 
@@ -52,7 +52,7 @@ time-test-clients time-test-examples time-test-s3 time-test-reproductions: build
 BASE ?= main
 check: $(GOLANGCI_LINT) lint-python
 	tools/check.sh $(BASE) $(GOLANGCI_LINT) $(REAL_TIME_PACKAGES) test/simulation
-	go test ./test/simulation -run '^TestSimulation$$|Mutation' -seed-count 20
+	go test -count=1 ./test/simulation -run '^TestSimulation$$|Mutation' -seed-count 20
 
 lint: lint-go lint-python
 
@@ -67,7 +67,7 @@ lint-python: $(PYTHON_READY)
 test-go:
 	$(if $(RACE),,@echo "The race detector is off: it needs a C compiler.")
 	$(GO_TEST) $(filter-out $(addprefix %/,$(REAL_TIME_PACKAGES)),$(shell go list -e ./...))
-	go test -C tools/historycheck ./...
+	go test -C tools/historycheck -count=1 ./...
 
 test-real-time:
 	$(if $(shell command -v chromium),,@echo "The browser test of the status page is skipped: chromium is not in PATH.")

@@ -23,4 +23,4 @@ if [ -n "$changed_packages" ]; then
     awk 'NR == FNR { is_changed[$1]; next } $2 in is_changed && sub(/\.test$/, "", $1) { print $1 }' <(echo "$changed_packages") -)
 fi
 # shellcheck disable=SC2046
-go test $(sort -u <<<"$tested_packages" | grep -Fxv "$(printf "$module/%s\n" "$@")")
+go test -count=1 $(sort -u <<<"$tested_packages" | grep -Fxv "$(printf "$module/%s\n" "$@")")
