@@ -19,6 +19,7 @@ func TestBytesOfAnUnfinishedReadEndAStall(t *testing.T) {
 		cache.progress.mutex.Unlock()
 		wasStalled := cache.IsStoreStalled()
 		writer.Header().Set("Content-Length", strconv.Itoa(bodyBytes))
+		writer.Header().Set("Content-Range", "bytes 0-"+strconv.Itoa(bodyBytes-1)+"/*")
 		writer.WriteHeader(http.StatusPartialContent)
 		_, _ = writer.Write(make([]byte, bodyBytes/2))
 		isStalled := true

@@ -3,7 +3,9 @@ package objectstore
 import (
 	"errors"
 	"fmt"
+	"net/http"
 
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/smithy-go"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -34,6 +36,12 @@ func getAPIErrorCode(err error) string {
 	return ""
 }
 
+// isWrongEndpoint reports S3's redirect to a bucket's region. The SDK also gives its code to a 308 without a body.
+func isWrongEndpoint(err error) bool {
+	response, hasResponse := errors.AsType[*awshttp.ResponseError](err)
+	return hasResponse && response.HTTPStatusCode() == http.StatusMovedPermanently && getAPIErrorCode(err) == "PermanentRedirect"
+}
+
 func (s *s3Store) classifyError(requested action, key string, err error) error {
 	if err == nil {
 		return nil
@@ -48,10 +56,11 @@ func (s *s3Store) classifyError(requested action, key string, err error) error {
 		remedy = "the access key, the secret key or the session token is wrong"
 	case "NoSuchBucket":
 		remedy = fmt.Sprintf("bucket=%s does not exist", s.bucket)
-	case "AuthorizationHeaderMalformed", "PermanentRedirect":
-		remedy = fmt.Sprintf("the region or the endpoint is not that of bucket=%s", s.bucket)
 	case "NotImplemented":
 		remedy = "it does not implement this request or one of its headers, such as the precondition of a conditional PUT"
+	}
+	if getAPIErrorCode(err) == "AuthorizationHeaderMalformed" || isWrongEndpoint(err) {
+		remedy = fmt.Sprintf("the region or the endpoint is not that of bucket=%s", s.bucket)
 	}
 	// Amazon S3 reports a locked version as AccessDenied, and MinIO as InvalidRequest.
 	if code := getAPIErrorCode(err); requested == actionDeleteVersion && (code == "AccessDenied" || code == "InvalidRequest") {

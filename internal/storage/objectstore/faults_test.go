@@ -88,6 +88,7 @@ func TestAWSCredentialsHaveASessionTokenAndAreRenewed(t *testing.T) {
 	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", missingPath)
 	t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", provider)
 	endpoint := startMock(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("ETag", `"tag"`)
 		_, _ = fmt.Fprint(writer, request.Header.Get("X-Amz-Security-Token"))
 	}))
 	store, err := objectstore.NewS3(objectstore.S3Config{Endpoints: []string{endpoint}, Bucket: "logvec", UsesAWSCredentials: true})

@@ -156,9 +156,9 @@ func isRetryable(err error) bool {
 	if !hasResponse {
 		return true
 	}
-	// A status below 300 comes with a transport error.
+	// A status below 300 comes with a transport error or errForeignResponse, and a redirect from a front end in an outage.
 	status := response.HTTPStatusCode()
-	return status < http.StatusMultipleChoices || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests ||
+	return (status < http.StatusBadRequest && !isWrongEndpoint(err)) || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests ||
 		(status >= http.StatusInternalServerError && status != http.StatusNotImplemented)
 }
 

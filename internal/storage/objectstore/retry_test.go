@@ -56,3 +56,16 @@ func TestHTTPClientFollowsTheProxyVariables(t *testing.T) {
 		t.Error("Proxy is not http.ProxyFromEnvironment")
 	}
 }
+
+func TestRedirectToAnotherHostOmitsTheSessionToken(t *testing.T) {
+	tokens := map[string]string{}
+	store := createStoreWithTransport(&mockTransport{handler: func(writer http.ResponseWriter, request *http.Request) {
+		if tokens[request.URL.Host] = request.Header.Get("X-Amz-Security-Token"); request.URL.Host != "127.0.0.2" {
+			http.Redirect(writer, request, "http://127.0.0.2/key", http.StatusTemporaryRedirect)
+		}
+	}})
+	store.httpClient.CheckRedirect = newHTTPClient(0).CheckRedirect
+	if _, err := store.GetObject(t.Context(), "key"); err != nil || len(tokens) != 2 || tokens["127.0.0.2"] != "" {
+		t.Fatalf("tokens=%v error=%v, expected two requests, and no token in the second", tokens, err)
+	}
+}

@@ -82,7 +82,7 @@ func NewS3(config S3Config) (Store, error) {
 			RequestChecksumCalculation:   aws.RequestChecksumCalculationWhenRequired,
 			ResponseChecksumValidation:   aws.ResponseChecksumValidationWhenRequired,
 			ContinueHeaderThresholdBytes: -1,
-			APIOptions:                   []func(*middleware.Stack) error{setAcceptEncodingAfterSigning},
+			APIOptions:                   []func(*middleware.Stack) error{setAcceptEncodingAfterSigning, addResponseCheck},
 		})
 		stores = append(stores, &s3Store{
 			client: client, credentials: provider, httpClient: httpClient, pacedHTTPClient: pacedHTTPClient,
@@ -94,7 +94,7 @@ func NewS3(config S3Config) (Store, error) {
 
 // newHTTPClient leaves the receive buffer to the kernel if receiveBufferBytes is 0.
 func newHTTPClient(receiveBufferBytes int) *http.Client {
-	return &http.Client{Transport: &http.Transport{
+	return &http.Client{CheckRedirect: checkRedirect, Transport: &http.Transport{
 		Proxy: http.ProxyFromEnvironment,
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			connection, err := (&net.Dialer{Timeout: dialTimeout, Control: limitUnsentBytes}).DialContext(ctx, network, address)
@@ -221,7 +221,10 @@ func (s *s3Store) ReadRange(ctx context.Context, key string, position int64, des
 	}
 	byteRange := fmt.Sprintf("bytes=%d-%d", position, position+int64(len(destination))-1)
 	err := s.sendDownload(ctx, key, &byteRange, func(output *s3.GetObjectOutput, body io.Reader) error {
-		if aws.ToInt64(output.ContentLength) != int64(len(destination)) {
+		switch length, err := getRangeLength(output, position, int64(len(destination))); {
+		case err != nil:
+			return err
+		case length < int64(len(destination)):
 			return createShortObjectError(key, position, len(destination))
 		}
 		_, err := io.ReadFull(body, destination)

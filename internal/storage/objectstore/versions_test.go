@@ -44,10 +44,12 @@ func (b *versionedBucket) ServeHTTP(writer http.ResponseWriter, request *http.Re
 	case versionID == "":
 		b.versions = slices.Insert(b.versions, 0, objectVersion{"DeleteMarker", key, "marker"})
 		writer.Header().Set("X-Amz-Delete-Marker", "true")
+		writer.WriteHeader(http.StatusNoContent)
 	case versionID == b.deniedVersionID:
 		writeAccessDenied(writer, request)
 	default:
 		b.versions = slices.DeleteFunc(b.versions, func(version objectVersion) bool { return version.key == key && version.id == versionID })
+		writer.WriteHeader(http.StatusNoContent)
 	}
 }
 
@@ -129,7 +131,10 @@ func TestListingOfNormalizedKeysNamesThePrefix(t *testing.T) {
 }
 
 func TestAcceptEncodingIsNotSigned(t *testing.T) {
-	store := createStore(t, "secret", startMock(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+	store := createStore(t, "secret", startMock(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if writer.Header().Set("ETag", `"tag"`); request.Method == http.MethodDelete {
+			writer.WriteHeader(http.StatusNoContent)
+		}
 		if request.Header.Get("Accept-Encoding") != "identity" || strings.Contains(request.Header.Get("Authorization"), "accept-encoding") {
 			t.Errorf("method=%s has headers=%v", request.Method, request.Header)
 		}

@@ -107,7 +107,7 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	case s.config.IsReadOnly && request.Method != http.MethodGet && request.Method != http.MethodHead:
 		return &apiError{http.StatusMethodNotAllowed, "MethodNotAllowed", "the object store is not running, and its directory is opened read-only"}
 	case key == FaultsKey && request.Method == http.MethodPut:
-		return s.setFaults(request)
+		return s.setFaults(writer, request)
 	case rand.Float64() < faults.ErrorRate:
 		return &apiError{http.StatusServiceUnavailable, "SlowDown", "injected error"}
 	case request.Method == http.MethodGet && !s.limiter.allowGet(key):
@@ -142,12 +142,13 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	return &apiError{http.StatusNotImplemented, "NotImplemented", request.Method + " " + request.URL.Path + " is not implemented"}
 }
 
-func (s *Server) setFaults(request *http.Request) error {
+func (s *Server) setFaults(writer http.ResponseWriter, request *http.Request) error {
 	var faults Faults
 	if err := json.NewDecoder(request.Body).Decode(&faults); err != nil {
 		return &apiError{http.StatusBadRequest, "InvalidArgument", err.Error()}
 	}
 	s.faults.Store(&faults)
+	writer.Header().Set("ETag", `"`+FaultsKey+`"`) // A client requires one after each upload.
 	return nil
 }
 
