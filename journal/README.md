@@ -35,6 +35,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [F43: a backup failed while a cell was added](bugs/f43-backup-beside-moving-shards.md)
 - Bug: [F44: an export of a partitioned collection took 15 times its backlog in heap](bugs/f44-export-heap-per-partition.md)
 - Bug: [F45: an import did not repeat its first request](bugs/f45-import-first-request.md)
+- Bug: [M6: after a redirect, a command reported success for nothing](bugs/m6-redirected-command-reports-success.md)
 
 ## Compaction and segments
 

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nerola/logvec/internal/platform/credentials"
+	"github.com/nerola/logvec/internal/platform/httpclient"
 	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
@@ -76,9 +77,8 @@ func (a *adminAPI) loadCredentials() (err error) {
 	return nil
 }
 
-// sendRequest calls the route whose path is /api/v2/tenants and then segments. A nil body is omitted, and an empty
-// response gives nil.
-func (a *adminAPI) sendRequest(ctx context.Context, method string, body any, segments ...string) (any, error) {
+// sendRequest calls the route whose path is /api/v2/tenants and then segments. A nil body is omitted.
+func (a *adminAPI) sendRequest(ctx context.Context, method string, body any, segments ...string) (json.RawMessage, error) {
 	path := "/tenants"
 	for _, segment := range segments {
 		// A proxy may resolve these to the path of the parent.
@@ -87,11 +87,16 @@ func (a *adminAPI) sendRequest(ctx context.Context, method string, body any, seg
 		}
 		path += "/" + url.PathEscape(segment)
 	}
-	text, err := a.callRoute(ctx, method, path, body)
-	if err != nil || string(text) == "{}" {
-		return nil, err
+	return a.callRoute(ctx, method, path, body)
+}
+
+// sendChange is sendRequest for a route without a result.
+func (a *adminAPI) sendChange(ctx context.Context, method string, body any, segments ...string) error {
+	text, err := a.sendRequest(ctx, method, body, segments...)
+	if err != nil {
+		return err
 	}
-	return text, nil
+	return httpclient.CheckEmptyResult(text)
 }
 
 // callRoute returns the body of a response with status 200. path follows /api/v2.
@@ -108,12 +113,15 @@ func (a *adminAPI) callRoute(ctx context.Context, method, path string, body any)
 		return nil, err
 	}
 	request.Header.Set("X-Chroma-Token", a.key)
-	response, err := (&http.Client{Timeout: adminRequestTimeout}).Do(request)
+	response, err := httpclient.SendRequest(&http.Client{Timeout: adminRequestTimeout}, request)
 	if err != nil {
 		return nil, err
 	}
 	text, err := io.ReadAll(response.Body)
 	if err := errors.Join(err, response.Body.Close()); err != nil {
+		return nil, err
+	}
+	if err := httpclient.CheckOrigin(response, text); err != nil {
 		return nil, err
 	}
 	if response.StatusCode != http.StatusOK {

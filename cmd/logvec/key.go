@@ -42,7 +42,7 @@ func newKeyCommand() *cobra.Command {
 		return api.sendRequest(ctx, http.MethodPost, nil, arguments[0], "keys", arguments[1], "rotate")
 	})
 	api.addSubcommand(group, "revoke TENANT ID", "Delete a key", func(ctx context.Context, arguments []string) (any, error) {
-		return api.sendRequest(ctx, http.MethodDelete, nil, arguments[0], "keys", arguments[1])
+		return nil, api.sendChange(ctx, http.MethodDelete, nil, arguments[0], "keys", arguments[1])
 	})
 	return group
 }

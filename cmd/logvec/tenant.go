@@ -63,11 +63,11 @@ func newTenantCommand() *cobra.Command {
 	}).Flags().AddFlagSet(quota.flags)
 	for action, summary := range map[string]string{"suspend": "Refuse all keys of a tenant, and keep its data", "resume": "End a suspension"} {
 		api.addSubcommand(group, action+" NAME", summary, func(ctx context.Context, arguments []string) (any, error) {
-			return api.sendRequest(ctx, http.MethodPost, nil, arguments[0], action)
+			return nil, api.sendChange(ctx, http.MethodPost, nil, arguments[0], action)
 		})
 	}
 	api.addSubcommand(group, "delete NAME", "Delete a tenant with its keys and data", func(ctx context.Context, arguments []string) (any, error) {
-		return api.sendRequest(ctx, http.MethodDelete, nil, arguments[0])
+		return nil, api.sendChange(ctx, http.MethodDelete, nil, arguments[0])
 	})
 	api.addUsageCommand(group)
 	return group
@@ -76,7 +76,7 @@ func newTenantCommand() *cobra.Command {
 // onboardTenant creates the key last, so that no client can use a tenant without its quota.
 func (a *adminAPI) onboardTenant(ctx context.Context, name, databaseName string, limits map[string]int64, allowsExisting bool) (key any, err error) {
 	createResource := func(resourceName string, segments ...string) error {
-		_, err := a.sendRequest(ctx, http.MethodPost, map[string]string{"name": resourceName}, segments...)
+		err := a.sendChange(ctx, http.MethodPost, map[string]string{"name": resourceName}, segments...)
 		if failure, isResponse := errors.AsType[*responseError](err); isResponse && failure.status == http.StatusConflict && allowsExisting {
 			return nil
 		}

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/nerola/logvec/internal/platform/httpclient"
 )
 
 // These are the values of deploy/haproxy/routes.lua.
@@ -62,7 +64,7 @@ func (f *Follower) pollEndpoint(ctx context.Context, index int, timeout time.Dur
 		return err
 	}
 	request.Header.Set("X-Chroma-Token", f.adminKey)
-	response, err := http.DefaultClient.Do(request)
+	response, err := httpclient.SendRequest(http.DefaultClient, request)
 	if err != nil {
 		return err
 	}

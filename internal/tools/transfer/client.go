@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/httpclient"
 	"github.com/nerola/logvec/internal/platform/retry"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -109,7 +110,7 @@ func (c *Client) UpsertRecords(ctx context.Context, body []byte) error {
 }
 
 func (c *Client) sendWrite(ctx context.Context, route string, body []byte) error {
-	request := &apiRequest{path: c.formatPath(route), body: body}
+	request := &apiRequest{path: c.formatPath(route), body: body, hasEmptyResult: route != "delete"}
 	if c.issueTime.Load() != nil {
 		return c.sendKeyedWrite(ctx, request)
 	}
@@ -124,6 +125,8 @@ type apiRequest struct {
 	method, path string
 	body         []byte
 	isRead       bool
+	// hasEmptyResult says that the route's success has the body {}.
+	hasEmptyResult bool
 	// idempotencyKey and issueTime are both set, or both empty.
 	idempotencyKey, issueTime string
 	// hasUnknownOutcome is set once an attempt may have been applied.
@@ -206,10 +209,20 @@ func (c *Client) sendAttempt(ctx context.Context, endpoint string, sent *apiRequ
 		request.Header.Set("Idempotency-Key", sent.idempotencyKey)
 		request.Header.Set("X-Logvec-Issue-Time", sent.issueTime)
 	}
-	response, err := c.HTTPClient.Do(request)
+	response, err := httpclient.SendRequest(c.HTTPClient, request)
 	if err == nil {
 		result.response, err = io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
 		_ = response.Body.Close() // The body was read.
+	}
+	if len(result.response) == maxResponseBytes {
+		return result, &statusError{http.StatusRequestEntityTooLarge, fmt.Sprintf("the response exceeds the limit of %d bytes", maxResponseBytes)}
+	}
+	// A proxy's own page counts as a lost response.
+	if err == nil {
+		err = httpclient.CheckOrigin(response, result.response)
+	}
+	if err == nil && response.StatusCode/100 == 2 && sent.hasEmptyResult {
+		err = httpclient.CheckEmptyResult(result.response)
 	}
 	if err != nil {
 		if failure, isNetwork := errors.AsType[*net.OpError](err); !isNetwork || failure.Op != "dial" {
@@ -219,9 +232,6 @@ func (c *Client) sendAttempt(ctx context.Context, endpoint string, sent *apiRequ
 		return attemptResult{isRetryable: true, minDelay: result.minDelay}, err
 	}
 	status := response.StatusCode
-	if len(result.response) == maxResponseBytes {
-		return result, &statusError{http.StatusRequestEntityTooLarge, fmt.Sprintf("the response exceeds the limit of %d bytes", maxResponseBytes)}
-	}
 	if status == http.StatusOK || status == http.StatusCreated {
 		return result, nil
 	}

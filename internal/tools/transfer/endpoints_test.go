@@ -20,8 +20,15 @@ func (h hostTransport) RoundTrip(request *http.Request) (*http.Response, error) 
 	}
 	response := httptest.NewRecorder()
 	response.WriteHeader(status)
-	_, err := response.WriteString(`{"message":"scripted"}`)
+	_, err := response.WriteString(formatScriptedBody(status))
 	return response.Result(), err
+}
+
+func formatScriptedBody(status int) string {
+	if status == http.StatusOK {
+		return "{}"
+	}
+	return `{"message":"scripted"}`
 }
 
 func TestClientAvoidsASilentEndpointWhileAnotherWorks(t *testing.T) {

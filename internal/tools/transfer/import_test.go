@@ -215,7 +215,7 @@ func (s *scriptedTransport) RoundTrip(*http.Request) (*http.Response, error) {
 	response := httptest.NewRecorder()
 	response.Header().Set("Retry-After", "2")
 	response.WriteHeader(status)
-	_, err := response.WriteString(`{"message":"scripted"}`)
+	_, err := response.WriteString(formatScriptedBody(status))
 	return response.Result(), err
 }
 
