@@ -20,9 +20,9 @@ type blobCopier struct {
 	sourceBlobs map[collection.ObjectID]uint64
 }
 
-// copyBlobs copies the blobs of the manifests of a shard. A blob of another shard gets a key of this one.
-func (c blobCopier) copyBlobs(ctx context.Context, collections *shardimage.Image) error {
-	originalIDs, segmentsByBlob := collections.AdoptBlobs(), map[collection.ObjectID][]collection.Segment{}
+// copyBlobs copies the blobs of the manifests of a shard. originalIDs is the result of its AdoptBlobs.
+func (c blobCopier) copyBlobs(ctx context.Context, collections *shardimage.Image, originalIDs map[collection.ObjectID]collection.ObjectID) error {
+	segmentsByBlob := map[collection.ObjectID][]collection.Segment{}
 	for _, info := range collections.ListCollections() {
 		for _, entry := range info.Manifest.Segments {
 			id := entry.Object

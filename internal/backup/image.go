@@ -40,17 +40,18 @@ type shardImage struct {
 	catalog     *catalog.Image
 	collections *shardimage.Image
 	machines    map[statemachine.ServiceID]statemachine.Machine
+	// originalBlobIDs is the result of collections.AdoptBlobs.
+	originalBlobIDs map[collection.ObjectID]collection.ObjectID
 }
 
-func loadShardImage(
-	ctx context.Context, store objectstore.Store, shardID statemachine.ShardID, file File, endTime time.Time,
-) (*shardImage, error) {
+// loadShardImage retains the values that visitKeys passes.
+func loadShardImage(shardID statemachine.ShardID, visitKeys func(visitFunc) error, endTime time.Time) (*shardImage, error) {
 	image := &shardImage{keys: map[string][]byte{}, versions: statemachine.NewVersionMachine(version.Binary)}
 	if shardID == statemachine.SystemShard {
 		image.tenants = tenant.NewImage()
 		image.machines = map[statemachine.ServiceID]statemachine.Machine{statemachine.ServiceTenants: image.tenants}
 	}
-	err := file.readPairs(ctx, store, func(key, value []byte) error {
+	err := visitKeys(func(key, value []byte) error {
 		if image.keys[string(key)] = value; string(key) == lognode.HeaderKey {
 			now, err := lognode.ReadHeaderTime(value)
 			image.catalog, image.collections = catalog.NewImage(now, endTime), shardimage.New(shardID, now)
@@ -144,7 +145,11 @@ func (c *clusterImage) loadShards(ctx context.Context, store objectstore.Store, 
 	for index, checkpoint := range manifest.Checkpoints {
 		if shardID := statemachine.ShardID(index); c.shards[index] == nil && isSelected(shardID) {
 			loads.Go(func() (err error) {
-				c.shards[index], err = loadShardImage(ctx, store, shardID, checkpoint.Keys, manifest.EndTime)
+				visitKeys := func(visit visitFunc) error { return checkpoint.Keys.readPairs(ctx, store, visit) }
+				c.shards[index], err = loadShardImage(shardID, visitKeys, manifest.EndTime)
+				if err == nil && shardID != statemachine.SystemShard {
+					c.shards[index].collections.DiscardSlotState()
+				}
 				return err
 			})
 		}
@@ -159,6 +164,7 @@ func (c *clusterImage) reconcileShards(manifest *Manifest) error {
 		return err
 	}
 	c.shards[statemachine.SystemShard].tenants.AbortRestores()
+	c.shards[statemachine.SystemShard].tenants.ResetDeleteTimes(manifest.EndTime)
 	tenantNames, owners := map[string]bool{}, map[string]*tenant.Tenant{}
 	for _, owner := range c.shards[statemachine.SystemShard].tenants.ListTenants() {
 		c.incarnations[owner.Incarnation], tenantNames[owner.Name], owners[owner.Name] = true, true, owner

@@ -68,28 +68,18 @@ func Restore(ctx context.Context, source, destination objectstore.Store, manifes
 			return result, err
 		}
 	}
-	result.RevokedKeyCount, result.HasKeyList, err = removeRevokedKeys(ctx, source, manifest, image.shards[statemachine.SystemShard].tenants)
-	if err != nil {
+	blobs := blobCopier{source: source, destination: destination, sourceBlobs: map[collection.ObjectID]uint64{}}
+	for _, dataShard := range image.shards[1:] {
+		maps.Copy(blobs.sourceBlobs, dataShard.collections.ListBlobs())
+	}
+	if err := image.convertShards(ctx, source, destination, manifest, &result); err != nil {
 		return result, err
 	}
-	result.TenantCount = len(image.incarnations)
-	// The source issues far fewer than one epoch per microsecond, so no key of it or of another restore is reused.
-	minEpoch := collection.FencingEpoch(time.Now().UnixMicro())
-	restoreID := wire.AppendUint64(nil, state.RestoreID)
-	blobs := blobCopier{source: source, destination: destination, sourceBlobs: map[collection.ObjectID]uint64{}}
-	for index, restored := range image.shards[1:] {
-		maps.Copy(blobs.sourceBlobs, restored.collections.ListBlobs())
-		restored.collections.Detach(minEpoch)
-		if err := restored.flushTails(ctx, source, destination, manifest.Checkpoints[index+1].Entries); err != nil {
-			return result, fmt.Errorf("copy the records of shard=%d: %w", index+1, err)
-		}
-	}
-	image.returnSlots(manifest.GetShardCount())
 	image.keepShardTarget(manifest)
 	for index, restored := range image.shards[:manifest.GetShardCount()+1] {
-		restored.keys[lognode.RestoreIDKey] = restoreID
+		restored.keys[lognode.RestoreIDKey] = wire.AppendUint64(nil, state.RestoreID)
 		if collections := restored.collections; collections != nil {
-			if err := blobs.copyBlobs(ctx, collections); err != nil {
+			if err := blobs.copyBlobs(ctx, collections, restored.originalBlobIDs); err != nil {
 				return result, fmt.Errorf("copy the records of shard=%d: %w", index, err)
 			}
 			report, err := verify.CheckCollections(ctx, destination, collections.ListCollections())
@@ -110,6 +100,37 @@ func Restore(ctx context.Context, source, destination objectstore.Store, manifes
 		}
 	}
 	return result, putDocument(ctx, destination, initialStateKey, state)
+}
+
+// convertShards makes the edits that turn the checkpoints into the state of a new cluster, and checks that its nodes can
+// load that. It writes the uncompacted records to destination, and sets the tenants' fields of result. Verify calls it
+// too, so every step that the content of a backup can make fail belongs here.
+func (c *clusterImage) convertShards(
+	ctx context.Context, source, destination objectstore.Store, manifest *Manifest, result *RestoreResult,
+) (err error) {
+	result.RevokedKeyCount, result.HasKeyList, err = removeRevokedKeys(ctx, source, manifest, c.shards[statemachine.SystemShard].tenants)
+	if err != nil {
+		return err
+	}
+	result.TenantCount = len(c.incarnations)
+	// The source issues far fewer than one epoch per microsecond, so no founding shard reuses a key of it or of another restore.
+	minEpoch := collection.FencingEpoch(time.Now().UnixMicro())
+	for index, restored := range c.shards[1:] {
+		restored.collections.Detach(minEpoch)
+		if err := restored.flushTails(ctx, source, destination, manifest.Checkpoints[index+1].Entries); err != nil {
+			return fmt.Errorf("copy the records of shard=%d: %w", index+1, err)
+		}
+	}
+	c.returnSlots(manifest.GetShardCount())
+	for index, restored := range c.shards[:manifest.GetShardCount()+1] {
+		if restored.collections != nil {
+			restored.originalBlobIDs = restored.collections.AdoptBlobs()
+		}
+		if _, err := loadShardImage(statemachine.ShardID(index), restored.visitKeys, manifest.EndTime); err != nil {
+			return fmt.Errorf("check the restored state: %w", err)
+		}
+	}
+	return nil
 }
 
 // CheckRetained distinguishes damage from the deletion of a backup's objects, which follows that of its manifest.
@@ -205,28 +226,4 @@ func (f *entryFile) AppendPayload(destination []byte, location statemachine.Payl
 	destination = append(destination, make([]byte, location.Length)...)
 	_, err := f.file.ReadAt(destination[start:], f.extents[index].position+int64(location.Position))
 	return destination, err
-}
-
-// Verify reads everything that a restore of the backup reads, and writes nothing.
-func Verify(ctx context.Context, store objectstore.Store, manifest *Manifest) (verify.Report, error) {
-	report, err := checkObjects(ctx, store, manifest)
-	if verify.IsDamage(err) || len(report.Damages) > 0 {
-		if err := CheckRetained(ctx, store, manifest.ID); err != nil {
-			return verify.Report{}, err
-		}
-	}
-	return report, err
-}
-
-func checkObjects(ctx context.Context, store objectstore.Store, manifest *Manifest) (report verify.Report, _ error) {
-	image, err := loadClusterImage(ctx, store, manifest)
-	if err != nil {
-		return report, err
-	}
-	for _, checkpoint := range manifest.Checkpoints[1:] {
-		if err := retryCorruptRead(func() error { return checkpoint.Entries.downloadContent(ctx, store, io.Discard) }); err != nil {
-			return report, err
-		}
-	}
-	return image.checkSegments(ctx, store)
 }

@@ -34,7 +34,7 @@ func (h Hold) ReadCopy(ctx context.Context, checkpoint Checkpoint, read func(*sh
 }
 
 func (h Hold) readImage(ctx context.Context, store objectstore.Store, keys File, payloads statemachine.PayloadReader, read func(*shardclient.Client) error) error {
-	image, err := loadShardImage(ctx, store, h.request.Shard, keys, time.Time{})
+	image, err := loadShardImage(h.request.Shard, func(visit visitFunc) error { return keys.readPairs(ctx, store, visit) }, time.Time{})
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,10 @@ import (
 
 // A restore returns every collection to its founding shard, so that the new cluster starts without moves and grants.
 
+// DiscardSlotState aborts the moves of an offline machine, which then accepts the commands of every slot. The manifest
+// of the backup names the owner of each slot.
+func (m *Machine) DiscardSlotState() { m.slots.ResetState() }
+
 // PassSlots moves the slots of run from m to target, which must be offline machines. The slots must have no tail.
 func (m *Machine) PassSlots(target *Machine, run slottable.Run, foundingShardCount int, now, targetTime statemachine.Time) {
 	transfer, _ := m.exportSlots(run, foundingShardCount, now, nil)
@@ -22,8 +26,7 @@ func (m *Machine) PassSlots(target *Machine, run slottable.Run, foundingShardCou
 	target.importSlots(&slots.Copy{Transfer: transfer, TimeShift: shardproto.TimeShift(targetTime - now)}, targetTime)
 }
 
-// AdoptBlobs gives each borrowed blob a key of this shard, and ends all grants and moves. It returns the former ID of
-// each new blob.
+// AdoptBlobs gives each borrowed blob a key of this shard, and ends all grants. It returns the former ID of each new blob.
 func (m *Machine) AdoptBlobs(now statemachine.Time) (originalIDs map[collection.ObjectID]collection.ObjectID) {
 	originalIDs, adoptedIDs := map[collection.ObjectID]collection.ObjectID{}, map[collection.ObjectID]collection.ObjectID{}
 	epoch := m.jobs.GetNextEpoch()
@@ -49,6 +52,6 @@ func (m *Machine) AdoptBlobs(now statemachine.Time) (originalIDs map[collection.
 	for _, borrower := range m.blobs.ListBorrowers() {
 		m.blobs.EndGrants(&shardproto.GrantUpdate{BorrowedBlobs: shardproto.BorrowedBlobs{Borrower: borrower}}, now)
 	}
-	m.slots.ResetState()
+	m.blobs.RemoveBorrowedBlobs()
 	return originalIDs
 }

@@ -3,6 +3,7 @@ package tenant
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -40,6 +41,17 @@ func (i *Image) AbortRestores() {
 		i.machine.storeBinEntry(aborted)
 	}
 	clear(i.machine.reservedNames)
+}
+
+// ResetDeleteTimes converts the times of the bin to the clock of a restored system shard, whose time 0 stands for
+// backupEndTime. A backup lacks the source's shard time, so the age of an entry comes from the wall clock.
+func (i *Image) ResetDeleteTimes(backupEndTime time.Time) {
+	for _, recycled := range i.machine.bin {
+		converted := *recycled
+		// DeletedAt is rounded down, and no entry may expire early.
+		converted.DeleteTime = -statemachine.Time(max(0, backupEndTime.Sub(time.Unix(recycled.DeletedAt+1, 0))))
+		i.machine.storeBinEntry(converted)
+	}
 }
 
 // GetVersion returns what ReadVersion returned at the checkpoint.

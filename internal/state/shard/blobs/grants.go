@@ -135,3 +135,14 @@ func (t *Table) AdoptBlob(original, id collection.ObjectID) {
 	adopted := t.AddObject(id, borrowed.size, borrowed.createTime)
 	adopted.HasDeadBytes, adopted.deadRowTime = borrowed.HasDeadBytes, borrowed.deadRowTime
 }
+
+// RemoveBorrowedBlobs follows the end of their references, holds and grants in a restore, because a shard that the new
+// cluster adds can issue the same IDs. Their entries stay in the deletion queue, where they have no effect.
+func (t *Table) RemoveBorrowedBlobs() {
+	for id := range t.objects {
+		if id.Shard != uint32(t.shardID) {
+			delete(t.objects, id)
+			t.changes.objects = append(t.changes.objects, id)
+		}
+	}
+}

@@ -39,6 +39,9 @@ func New(shardID statemachine.ShardID, now statemachine.Time) *Image {
 	return &Image{Machine: m, machine: m, registry: m.GetRegistry(), shardID: shardID, now: now}
 }
 
+// DiscardSlotState precedes all edits, which the frozen slots of an unfinished move would refuse.
+func (i *Image) DiscardSlotState() { i.machine.DiscardSlotState() }
+
 // IsCollectionDeleted reports whether the shard would refuse to create the collection.
 func (i *Image) IsCollectionDeleted(spec *shardproto.CollectionSpec) bool {
 	return i.registry.IsCollectionDeleted(spec)
@@ -65,18 +68,29 @@ func (i *Image) HasCollection(id collection.ID) bool { return i.registry.FindCol
 // SetCollections forks the missing collections of specs, or creates them empty if the shard lacks their Source. It
 // hides those with StaysHidden, and deletes all collections that are not in specs.
 func (i *Image) SetCollections(specs map[collection.ID]shardproto.ForkSpec) error {
-	deletedCount, _ := i.machine.ForkCollections(slices.Collect(maps.Values(specs)), i.now) // It cannot fail.
+	deletedCount, err := i.machine.ForkCollections(slices.Collect(maps.Values(specs)), i.now)
+	if err != nil {
+		return err
+	}
 	if deletedCount > 0 {
 		return errcode.Errorf(errcode.Corruption, "shard=%d has deleted collection_count=%d", i.shardID, deletedCount)
 	}
 	for _, c := range i.registry.ListCollections() {
 		switch spec, isKept := specs[c.ID]; {
 		case !isKept:
-			_, _ = i.machine.DeleteCollection(c.ID, i.now) // It cannot fail.
+			_, err = i.machine.DeleteCollection(c.ID, i.now)
 		case spec.DatabaseID == collection.DatabaseID(c.ID):
 			i.registry.HideCollection(c, i.now)
 		case spec.StaysHidden:
-			_, _ = i.registry.HideDatabase(spec.GetDatabaseSpec(), i.now) // It cannot fail.
+			_, err = i.registry.HideDatabase(spec.GetDatabaseSpec(), i.now)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for id := range specs {
+		if !i.HasCollection(id) {
+			return errcode.Errorf(errcode.Corruption, "shard=%d cannot create collection_id=%s of the catalog", i.shardID, id)
 		}
 	}
 	return nil
