@@ -481,6 +481,7 @@ paths:
       x-access: write
       parameters:
         - {name: Idempotency-Key, in: header, required: true, schema: {type: string, minLength: 1, maxLength: 128}}
+        - $ref: "#/components/parameters/issue_time"
       responses:
         "200": {description: Success, content: {application/json: {schema: {$ref: "#/components/schemas/Cancellation"}}}}
         default: {$ref: "#/components/responses/Error"}

@@ -62,9 +62,11 @@ func (g *Gateway) writeAtMostOnce(ctx context.Context, e *exchange, write writeF
 	default:
 		return recordCount, err
 	}
-	switch status, statusErr := g.config.Shards.GetKeyStatus(ctx, e.reference, e.writeKey.Hash); {
+	switch status, statusErr := g.config.Shards.GetKeyStatus(ctx, e.reference, e.writeKey); {
 	case statusErr != nil:
 		return 0, statusErr
+	case isOutcomeForgotten(&status):
+		return 0, newIssueTimeError(e.writeKey)
 	case !status.IsStored && code == errcode.AlreadyExists:
 		return 0, errcode.Errorf(errcode.Unavailable, "the %s expired during the request", idempotencyKeyHeader)
 	case !status.IsStored:
@@ -78,13 +80,26 @@ func (g *Gateway) writeAtMostOnce(ctx context.Context, e *exchange, write writeF
 	}
 }
 
+// isOutcomeForgotten reports whether an earlier attempt may have been applied, although status does not show it. Any
+// answer but 412 would then claim that none was.
+func isOutcomeForgotten(status *shardproto.KeyStatus) bool {
+	return status.IsIssueTimeInvalid && (!status.IsStored || status.IsCanceled)
+}
+
+func newIssueTimeError(key *shardproto.WriteKey) error {
+	return errcode.Errorf(errcode.Expired,
+		"issue_time=%s has expired or is from another collection, so the outcome of earlier attempts is unknown", key.IssueTime)
+}
+
 // requireUnusedKey saves a repetition the scan of its filter.
 func (g *Gateway) requireUnusedKey(ctx context.Context, e *exchange) error {
 	if e.writeKey == nil {
 		return nil
 	}
-	status, err := g.config.Shards.GetKeyStatus(ctx, e.reference, e.writeKey.Hash)
-	if status.IsStored {
+	status, err := g.config.Shards.GetKeyStatus(ctx, e.reference, e.writeKey)
+	if isOutcomeForgotten(&status) {
+		return newIssueTimeError(e.writeKey)
+	} else if status.IsStored {
 		return errcode.Errorf(errcode.AlreadyExists, "the %s was used", idempotencyKeyHeader)
 	}
 	return err
@@ -101,6 +116,14 @@ func (g *Gateway) cancelWrite(ctx context.Context, e *exchange) error {
 	status, err := g.config.Shards.CancelKey(ctx, e.reference, e.writeKey.Hash)
 	if err != nil {
 		return err
+	}
+	if status.IsCanceled && e.writeKey.IssueTime != (shardproto.IssueTime{}) {
+		// An issue time that is valid now was valid at the cancellation.
+		if current, err := g.config.Shards.GetKeyStatus(ctx, e.reference, e.writeKey); err != nil {
+			return err
+		} else if current.IsIssueTimeInvalid {
+			return newIssueTimeError(e.writeKey)
+		}
 	}
 	return e.setJSONResponse(map[string]bool{"applied": !status.IsCanceled})
 }

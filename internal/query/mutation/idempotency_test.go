@@ -40,7 +40,7 @@ func TestKeyOfAConflictingDelete(t *testing.T) {
 			}}
 			_, err := NewCoordinator(shards, hooked).DeleteMatches(ctx, reference, selector, 10, key)
 			upsertRecord()
-			status, statusErr := shards.GetKeyStatus(ctx, reference, key.Hash)
+			status, statusErr := shards.GetKeyStatus(ctx, reference, key)
 			isApplied := outcome == "applied"
 			if statusErr != nil || (err == nil) != isApplied || (status.RecordCount == 10) != isApplied ||
 				status.IsStored == (outcome == "failed") {

@@ -103,11 +103,15 @@ func (t *Table) CheckKey(c *registry.Collection, key *shardproto.WriteKey) error
 	if _, isStored := t.positions[key.Hash]; isStored {
 		return errcode.Errorf(errcode.AlreadyExists, "Collection [%s] already has the idempotency key", c.ID)
 	}
-	if key.IssueTime != (shardproto.IssueTime{}) && !t.clocks[c.ID].isValid(key.IssueTime) {
+	if t.hasInvalidIssueTime(c.ID, key) {
 		return errcode.Errorf(errcode.Expired,
 			"issue_time=%s has expired or is not from Collection [%s]; request a new one", key.IssueTime, c.ID)
 	}
 	return nil
+}
+
+func (t *Table) hasInvalidIssueTime(id collection.ID, key *shardproto.WriteKey) bool {
+	return key.IssueTime != (shardproto.IssueTime{}) && !t.clocks[id].isValid(key.IssueTime)
 }
 
 // AdmitKey is CheckKey on the leader, where it also applies the limit of the tenant.
@@ -198,7 +202,9 @@ func (t *Table) readKeyStatus(request shardproto.KeyRequest, _ *statemachine.Que
 	if _, err := t.registry.RequireCollection(request.Reference); err != nil {
 		return shardproto.KeyStatus{}, err
 	}
-	return t.getStatus(request.Key.Hash), nil
+	status := t.getStatus(request.Key.Hash)
+	status.IsIssueTimeInvalid = t.hasInvalidIssueTime(request.Reference.ID, &request.Key)
+	return status, nil
 }
 
 func (t *Table) getStatus(hash shardproto.KeyHash) shardproto.KeyStatus {

@@ -30,11 +30,11 @@ func (c *Client) sendKeyRequest(
 	return callControlOnOwner[shardproto.KeyStatus](ctx, c, send, request.Reference.ID, kind, request)
 }
 
-// GetKeyStatus is a linearizable read of an idempotency key.
+// GetKeyStatus is a linearizable read of an idempotency key and of its issue time.
 func (c *Client) GetKeyStatus(
-	ctx context.Context, reference collection.Reference, hash shardproto.KeyHash,
+	ctx context.Context, reference collection.Reference, key *shardproto.WriteKey,
 ) (shardproto.KeyStatus, error) {
-	request := shardproto.KeyRequest{Reference: reference, Key: shardproto.WriteKey{Hash: hash}}
+	request := shardproto.KeyRequest{Reference: reference, Key: *key}
 	return c.sendKeyRequest(ctx, c.log.Read, shardproto.ReadKeyStatus, request)
 }
 

@@ -107,4 +107,7 @@ type KeyStatus struct {
 	WriteResult
 	// IssueTime is the collection's current one.
 	IssueTime IssueTime
+	// IsIssueTimeInvalid is set by ReadKeyStatus if the request's key has an issue time that is not valid. The shard
+	// may then have applied a write with that key, and forgotten it.
+	IsIssueTimeInvalid bool `cbor:",omitempty"`
 }
