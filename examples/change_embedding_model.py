@@ -15,11 +15,24 @@ def embed_with_new_model(text: str) -> list[float]:
     return [float(text.count(digit)) for digit in "0123456789"]
 
 
+def embed_records(records: list[logvec.Record]) -> list[list[float]]:
+    """mem0 stores no document, and has a memory's text under the metadata key "data"."""
+    texts = [record.document or record.metadata.get("data") for record in records]
+    if None in texts:
+        raise ValueError(f"record {records[texts.index(None)].id!r} has no text")
+    return [embed_with_new_model(str(text)) for text in texts]
+
+
 client = connect_client()
 old_name, staged_name = "model-example", "model-example-staged"
-source = logvec.Collection(client.create_collection(old_name, embedding_function=None))
+old_collection = client.create_collection(
+    old_name, metadata={"logvec:ttl_seconds": 86400}, embedding_function=None
+)
+source = logvec.Collection(old_collection)
 target = logvec.Collection(
-    client.create_collection(staged_name, embedding_function=None)
+    client.create_collection(
+        staged_name, metadata=old_collection.metadata, embedding_function=None
+    )
 )
 expected_documents: dict[str, str] = {}
 # The agent holds write_lock during each write, and uses the active collection with its model.
@@ -63,19 +76,7 @@ def wait_for_writes(write_count: int) -> None:
 def copy_changes(cursor: str | None) -> str:
     """Apply pages to target until it equals source, and return the last cursor."""
     while True:
-        page = source.get_changes(cursor, limit=50)
-        ids = [record.id for record in page.records]
-        documents = [str(record.document) for record in page.records]
-        # An upsert merges metadata, so it would keep the keys that the source has removed.
-        if ids or page.deleted_ids:
-            target.delete_records(ids=ids + page.deleted_ids)
-        if ids:
-            target.add_records(
-                ids=ids,
-                documents=documents,
-                embeddings=[embed_with_new_model(document) for document in documents],
-                metadatas=[record.metadata or None for record in page.records],
-            )
+        page = source.copy_changes(target, embed_records, cursor, limit=50)
         cursor = page.next_cursor
         if not page.has_more:
             return cursor
@@ -97,8 +98,13 @@ with ThreadPoolExecutor() as executor:
         last_cursor = copy_changes(last_cursor)
         with write_lock:  # Writes pause only for the last changes and the swap.
             copy_changes(last_cursor)
-            print("equal at the swap:", read_contents(source) == read_contents(target))
+            is_equal = read_contents(source) == read_contents(target)
+            print("equal at the swap:", is_equal)
+            if not is_equal:
+                raise RuntimeError("the target differs from the source")
             source.swap_names(target)
+            # A writer that still has the old collection now gets 404, instead of writing where nobody reads.
+            client.delete_collection(staged_name)
             active = (target, embed_with_new_model)
         wait_for_writes(20)
     finally:
@@ -121,5 +127,4 @@ print(
         for record in final
     ),
 )
-for name in (old_name, staged_name):
-    client.delete_collection(name)
+client.delete_collection(old_name)

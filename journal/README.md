@@ -131,6 +131,10 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [F31: pipelined requests over TLS were not paced](bugs/f31-tls-pipelining.md)
 - Bug: [F47: the JavaScript client gets 400 for most floats from 2^63 to 1e21](bugs/f47-javascript-large-floats.md)
 - Bug: [N1: the first count after a large write timed out on a busy machine](bugs/n1-first-count-after-large-writes.md)
+- Bug: [M1: the Python package reported a conflict for an applied write](bugs/m1-python-conflict-for-applied-write.md)
+- Bug: [M2: a Python transaction committed later values of its arguments](bugs/m2-python-transaction-later-values.md)
+- Bug: [M3: the Python package stored new documents with old vectors](bugs/m3-python-old-vectors.md)
+- Bug: [M4, M19: the change of the embedding model lost fields and locked out keys](bugs/m4-model-change-loses-fields.md)
 
 ## Log and replication
 

@@ -1,12 +1,20 @@
-"""The retries of the package in clients/python."""
+"""The package in clients/python."""
 
+from types import MappingProxyType
 from typing import Any
 
+import chromadb
 import httpx
 import logvec
+import numpy
 import pytest
+from chromadb.api.types import SparseEmbeddingFunction
+from chromadb.base_types import SparseVector
+from chromadb.utils.embedding_functions import register_sparse_embedding_function
 
 pytestmark = pytest.mark.differs_from_chroma
+
+WORDS = ["tea", "coffee"]
 
 
 def open_collection(
@@ -47,3 +55,208 @@ def test_timeout_after_a_lost_response_is_an_unknown_outcome(client: Any) -> Non
     notes = open_collection(client, lost_response_count=1, timeout_seconds=0)
     with pytest.raises(logvec.UnknownOutcomeError):
         notes.patch_records(ids=["a"], increment={"hits": 1})
+
+
+def replace_response(client: Any, route: str, status: int, body: str) -> None:
+    """Replace the first successful response of route, whose request the server has executed."""
+    replacements = iter([httpx.Response(status, text=body)])
+    session = client._server._session
+    send = session.send
+
+    def send_and_replace(request: httpx.Request, **options: Any) -> httpx.Response:
+        response = send(request, **options)
+        if request.url.path.endswith(route) and response.is_success:
+            return next(replacements, response)
+        return response
+
+    session.send = send_and_replace
+
+
+@pytest.mark.parametrize(
+    ("status", "body"),
+    [
+        (500, '{"error": "InternalError", "message": "a bug"}'),
+        (520, "a proxy's error"),
+        (400, "<html>Bad request</html>"),
+        (302, ""),
+        (200, "<html>Sign in</html>"),
+    ],
+)
+def test_response_without_evidence_is_an_unknown_outcome(
+    client: Any, status: int, body: str
+) -> None:
+    notes, other = (create_collection(client, name) for name in ("notes", "other"))
+    replace_response(client, "/add", status, body)
+    replace_response(client, "/swap_collections", status, body)
+    with pytest.raises(logvec.UnknownOutcomeError):
+        notes.add_records(ids=["a"], embeddings=[[1.0]])
+    with pytest.raises(logvec.UnknownOutcomeError):
+        notes.swap_names(other)
+    assert client.get_collection("other").count() == 1
+
+
+class WordCounts(chromadb.EmbeddingFunction[chromadb.Documents]):
+    def __init__(self) -> None:
+        pass
+
+    def __call__(self, input: chromadb.Documents) -> Any:
+        return [[float(text.count(word)) for word in WORDS] for text in input]
+
+
+@register_sparse_embedding_function
+class WordIndexes(SparseEmbeddingFunction[chromadb.Documents]):
+    def __init__(self, first_index: int = 0) -> None:
+        self.first_index = first_index
+
+    def __call__(self, input: chromadb.Documents) -> list[SparseVector]:
+        return [
+            SparseVector([self.first_index + WORDS.index(text)], [1.0])
+            for text in input
+        ]
+
+    @staticmethod
+    def name() -> str:
+        return "word_indexes"
+
+    def get_config(self) -> dict[str, Any]:
+        return {"first_index": self.first_index}
+
+    @staticmethod
+    def build_from_config(config: dict[str, Any]) -> "WordIndexes":
+        return WordIndexes(**config)
+
+
+def create_collection(client: Any, name: str, **options: Any) -> logvec.Collection:
+    return logvec.Collection(
+        client.create_collection(name, **{"embedding_function": None, **options})
+    )
+
+
+def create_sparse_schema(source_key: str, first_index: int = 0) -> chromadb.Schema:
+    index = chromadb.SparseVectorIndexConfig(
+        source_key=source_key, embedding_function=WordIndexes(first_index)
+    )
+    return chromadb.Schema().create_index(index, key="terms")
+
+
+def read_fields(notes: logvec.Collection) -> dict[str, tuple[Any, ...]]:
+    return {
+        record.id: (record.embedding, record.document, record.uri, record.metadata)
+        for record in notes.get_changes(include_embeddings=True).records
+    }
+
+
+def read_sparse_indexes(notes: logvec.Collection) -> list[list[int]]:
+    return [record.metadata["terms"]["indices"] for record in notes.get_records()]
+
+
+def test_transaction_commits_the_values_of_each_call(client: Any) -> None:
+    notes = create_collection(client, "notes")
+    notes.add_records(ids=["deleted", "kept"], embeddings=[[5.0], [6.0]])
+
+    def write_records(transaction: logvec.Transaction) -> None:
+        ids, embeddings, tags = ["deleted"], numpy.zeros((1, 1), "float32"), ["old"]
+        transaction.delete_records(ids)
+        for index, record_id in enumerate(["a", "b"]):
+            ids[0], embeddings[0], tags[0] = record_id, index, record_id
+            transaction.upsert_records(
+                ids=ids, embeddings=embeddings, metadatas=[{"tags": tags}]
+            )
+
+    notes.run_transaction(write_records)
+    assert read_fields(notes) == {
+        "kept": ([6], None, None, {}),
+        "a": ([0], None, None, {"tags": ["a"]}),
+        "b": ([1], None, None, {"tags": ["b"]}),
+    }
+
+
+def test_new_document_gets_a_new_embedding(client: Any) -> None:
+    notes = create_collection(client, "notes", embedding_function=WordCounts())
+    notes.add_records(ids=["a"], documents=["tea"], uris=["file:a"])
+    notes.update_records(ids=["a"], documents=["coffee"], embeddings=None)
+    assert read_fields(notes) == {"a": ([0, 1], "coffee", "file:a", {})}
+
+
+def test_new_source_text_gets_a_new_sparse_vector(client: Any) -> None:
+    notes = create_collection(client, "notes", schema=create_sparse_schema("#document"))
+    notes.add_records(ids=["a"], embeddings=[[1.0]], documents=["tea"])
+    assert read_sparse_indexes(notes) == [[0]]
+    notes.run_transaction(
+        lambda transaction: transaction.upsert_records(
+            ids=["a"], embeddings=[[1.0]], documents=["coffee"]
+        )
+    )
+    assert read_sparse_indexes(notes) == [[1]]
+    titled = create_collection(client, "titled", schema=create_sparse_schema("title"))
+    titled.add_records(ids=["a"], embeddings=[[1.0]], metadatas=[{"title": "tea"}])
+    titled.patch_records(ids=["a"], metadata={"title": "coffee"})
+    assert read_sparse_indexes(titled) == [[1]]
+
+
+def test_documented_argument_types_are_accepted(client: Any) -> None:
+    notes = create_collection(client, "notes")
+    metadata = {"count": numpy.int64(2), "terms": SparseVector([3], [1.0])}
+    notes.upsert_records(
+        ids=("a", "b"),
+        embeddings=((1,), numpy.ones(1)),
+        metadatas=(MappingProxyType(metadata), {}),
+    )
+    notes.upsert_records(ids=[], documents=[])
+    page = notes.get_page([{"key": "#id"}], limit=1, cursor=None)
+    assert page.records[0].metadata["count"] == 2 and page.next_cursor
+    records = notes.run_transaction(lambda reader: reader.get_records(ids=None))
+    assert [record.id for record in records] == ["a", "b"]
+    with pytest.raises(ValueError, match="non-empty"):
+        notes.delete_records(where_document={"$contains": ""})
+
+
+def embed_as_seven(records: list[logvec.Record]) -> list[list[float]]:
+    return [[7.0] for _ in records]
+
+
+def test_copy_keeps_every_field_and_the_exemption_from_the_ttl(client: Any) -> None:
+    settings = {"metadata": {"logvec:ttl_seconds": 3600}}
+    source, target = (create_collection(client, n, **settings) for n in ("old", "new"))
+    source.add_records(
+        ids=["permanent", "expiring", "deleted"],
+        embeddings=[[1.0, 2.0]] * 3,
+        documents=[None, "", "text"],
+        uris=["file:a", None, None],
+        metadatas=[{"logvec:expires_at": None}, {"removed": 1, "score": 1.0}, None],
+    )
+    page = source.copy_changes(target, embed_as_seven)
+    source.delete_records(ids=["deleted"])
+    source.update_records(ids=["expiring"], metadatas=[{"removed": None}])
+    assert not source.copy_changes(target, embed_as_seven, page.next_cursor).has_more
+    expected = {key: ([7], *fields[1:]) for key, fields in read_fields(source).items()}
+    copied = read_fields(target)
+    assert copied == expected and copied["permanent"] == ([7], None, "file:a", {})
+    assert type(copied["expiring"][3]["score"]) is float
+    with pytest.raises(ValueError, match="needs an empty collection"):
+        source.copy_changes(target, embed_as_seven)
+    with pytest.raises(ValueError, match="would never expire"):
+        source.copy_changes(create_collection(client, "no-ttl"), embed_as_seven)
+
+
+def test_copy_applies_the_sparse_function_of_the_target(client: Any) -> None:
+    source, target = (
+        create_collection(client, name, schema=create_sparse_schema("#document", index))
+        for name, index in [("old", 0), ("new", 10)]
+    )
+    source.add_records(ids=["a"], embeddings=[[1.0]], documents=["coffee"])
+    source.copy_changes(target, embed_as_seven)
+    assert read_sparse_indexes(target) == [[11]]
+
+
+def test_swap_exchanges_the_current_names(client: Any) -> None:
+    names = ["live", "second", "third"]
+    first, second, third = (
+        create_collection(client, name, metadata={"created_as": name}) for name in names
+    )
+    first.swap_names(second)
+    second.swap_names(third)
+    created_names = [
+        client.get_collection(name).metadata["created_as"] for name in names
+    ]
+    assert created_names == ["third", "live", "second"]

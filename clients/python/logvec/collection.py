@@ -9,7 +9,21 @@ from urllib.parse import quote
 import chromadb
 from chromadb.api.fastapi import FastAPI
 
-from logvec.transport import ConflictError, Json, Transport, sleep_before_retry
+from logvec.preparation import (
+    Operation,
+    copy_json,
+    describe_sparse_functions,
+    prepare_patch_metadata,
+    prepare_write,
+    validate_write_selector,
+)
+from logvec.transport import (
+    ConflictError,
+    Json,
+    RequestError,
+    Transport,
+    sleep_before_retry,
+)
 
 Result = TypeVar("Result")
 # Per ID: a version that was read, 0 for an absent record, or None for no condition.
@@ -24,10 +38,10 @@ class Selector(TypedDict, total=False):
 
 class Columns(TypedDict):
     ids: Sequence[str]
-    embeddings: NotRequired[Sequence[Any]]
-    documents: NotRequired[Sequence[str]]
-    metadatas: NotRequired[Sequence[Mapping[str, Any] | None]]
-    uris: NotRequired[Sequence[str]]
+    embeddings: NotRequired[Sequence[Any] | None]
+    documents: NotRequired[Sequence[str | None] | None]
+    metadatas: NotRequired[Sequence[Mapping[str, Any] | None] | None]
+    uris: NotRequired[Sequence[str | None] | None]
 
 
 @dataclass(frozen=True)
@@ -57,6 +71,7 @@ class Page:
 
 
 RECORD_COLUMNS = ["versions", "documents", "metadatas"]
+EXPIRY_KEY, TTL_KEY = "logvec:expires_at", "logvec:ttl_seconds"
 
 
 def parse_records(result: Json) -> list[Record]:
@@ -108,11 +123,11 @@ class Collection:
         self,
         order_by: Sequence[Mapping[str, str]],
         limit: int,
-        cursor: str = "",
+        cursor: str | None = None,
         **selector: Unpack[Selector],
     ) -> Page:
         """Return the records after cursor, which is the next_cursor of a call with the same order_by and selector."""
-        body = {"order_by": order_by, "limit": limit, "cursor": cursor}
+        body = {"order_by": order_by, "limit": limit, "cursor": cursor or ""}
         page = self._transport.send_read(
             "get", {**selector, **body, "include": RECORD_COLUMNS}
         )
@@ -143,8 +158,76 @@ class Collection:
             page["has_more"],
         )
 
+    def copy_changes(
+        self,
+        target: "Collection",
+        embed_records: Callable[[list[Record]], Sequence[Any]],
+        cursor: str | None = None,
+        limit: int | None = None,
+    ) -> ChangePage:
+        """Apply the page after cursor to target, with the embeddings that embed_records returns, and return that page.
+
+        Every other field stays, also the absence of an expiry time. After an error, repeat the call with the same cursor.
+        Without a cursor, target must be empty.
+        """
+        if target._collection.id == self._collection.id:
+            raise ValueError("expected another collection as the target")
+        if cursor is None:
+            self._check_copy_target(target)
+        page = self.get_changes(cursor, limit)
+        ids = [record.id for record in page.records]
+        # The target computes a sparse vector again if it has another function for it.
+        source_functions = describe_sparse_functions(self._collection)
+        stale_keys = {
+            key
+            for key, function in describe_sparse_functions(target._collection).items()
+            if function != source_functions.get(key, function)
+        }
+        columns: Columns = {
+            "ids": ids,
+            "embeddings": embed_records(page.records) if ids else [],
+            "documents": [record.document for record in page.records],
+            "uris": [record.uri for record in page.records],
+            # Without the null value, the target would apply its TTL.
+            "metadatas": [
+                {EXPIRY_KEY: None}
+                | {k: v for k, v in record.metadata.items() if k not in stale_keys}
+                for record in page.records
+            ],
+        }
+        if columns["embeddings"] is None:
+            raise TypeError("expected embeddings from embed_records, got None")
+        body = prepare_write(target._collection, "add", columns)
+        # An upsert merges metadata, so it would keep the keys that the source has removed.
+        if cursor is not None and (ids or page.deleted_ids):
+            target.delete_records(ids=ids + page.deleted_ids)
+        if ids:
+            target._transport.send_write("add", body)
+        return page
+
+    def _check_copy_target(self, target: "Collection") -> None:
+        source_entry, target_entry = self._read_entry(), target._read_entry()
+        ttl_seconds = (source_entry["metadata"] or {}).get(TTL_KEY)
+        if ttl_seconds is not None and TTL_KEY not in (target_entry["metadata"] or {}):
+            raise ValueError(
+                f"the source has {TTL_KEY}={ttl_seconds}, and the target {target_entry['name']!r} has none, "
+                "so its new records would never expire; create it with the source's metadata"
+            )
+        if record_count := target.count_records():
+            raise ValueError(
+                f"the target {target_entry['name']!r} has record_count={record_count}, "
+                "but a copy without a cursor needs an empty collection"
+            )
+
+    def _read_entry(self) -> Any:
+        """Return the collection's current name and settings."""
+        transport = self._transport
+        return Transport(
+            transport.session, self._database_url, transport.timeout_seconds
+        ).send_read(f"collections/by-id/{self._collection.id}", None)
+
     def swap_names(self, other: "Collection") -> None:
-        """Exchange the names that the two collections had at their lookup. Each object keeps its records.
+        """Exchange the current names of the two collections. Each object keeps its records.
 
         A repetition would undo the swap, so there is one attempt. After UnknownOutcomeError, look a name up.
         """
@@ -152,31 +235,39 @@ class Collection:
             raise ValueError(
                 f"expected a collection of {self._database_url}, got one of {other._database_url}"
             )
-        names = [self._collection.name, other._collection.name]
-        self._transport.send_once(
-            f"{self._database_url}/swap_collections", {"names": names}
-        )
+        entries = [self._read_entry(), other._read_entry()]
+        url = f"{self._database_url}/swap_collections"
+        body = {"names": [entry["name"] for entry in entries]}
+        try:
+            ids = [entry["id"] for entry in entries]
+            self._transport.send_once(url, body | {"ids": ids})
+        except RequestError as error:
+            # A cluster of an earlier release, or before the finalization, cannot check the IDs.
+            if error.status not in (400, 422, 501):
+                raise
+            self._transport.send_once(url, body)
 
     def add_records(self, **columns: Unpack[Columns]) -> None:
-        self._transport.send_write("add", self._embed_documents(columns))
+        self._transport.send_write(
+            "add", prepare_write(self._collection, "add", columns)
+        )
 
     def upsert_records(
         self, if_versions: Versions = None, **columns: Unpack[Columns]
     ) -> None:
-        self._transport.send_write(
-            "upsert", self._embed_documents(columns) | {"if_versions": if_versions}
-        )
+        body = prepare_write(self._collection, "upsert", columns)
+        self._transport.send_write("upsert", body | {"if_versions": if_versions})
 
     def update_records(
         self, if_versions: Versions = None, **columns: Unpack[Columns]
     ) -> None:
-        self._transport.send_write(
-            "update", self._embed_documents(columns) | {"if_versions": if_versions}
-        )
+        body = prepare_write(self._collection, "update", columns)
+        self._transport.send_write("update", body | {"if_versions": if_versions})
 
     def delete_records(
         self, if_versions: Versions = None, **selector: Unpack[Selector]
     ) -> int:
+        validate_write_selector(selector)
         return int(
             self._transport.send_write(
                 "delete", {**selector, "if_versions": if_versions}
@@ -190,6 +281,8 @@ class Collection:
         **selector: Unpack[Selector],
     ) -> int:
         """Return the number of patched records."""
+        validate_write_selector(selector)
+        metadata = prepare_patch_metadata(self._collection, metadata)
         body = {**selector, "metadata": metadata, "increment": increment}
         return int(self._transport.send_write("patch", body)["patched"])
 
@@ -207,12 +300,6 @@ class Collection:
                     raise
             sleep_before_retry(attempt_index)
             attempt_index += 1
-
-    def _embed_documents(self, columns: Columns) -> Json:
-        body: Json = {**columns}
-        if "documents" in columns and "embeddings" not in columns:
-            body["embeddings"] = self._collection._embed(list(columns["documents"]))
-        return body
 
 
 class Transaction:
@@ -235,7 +322,7 @@ class Transaction:
         }
         result = self._collection._transport.send_read("conditional/get", body)
         self._read_token = result["read_token"]
-        self._read_ids.update(selector.get("ids", ()), result["ids"])
+        self._read_ids.update(copy_json(selector.get("ids")) or (), result["ids"])
         return parse_records(result)
 
     def add_records(self, **columns: Unpack[Columns]) -> None:
@@ -248,15 +335,12 @@ class Transaction:
         self._buffer_write("update", columns)
 
     def delete_records(self, ids: Sequence[str]) -> None:
-        self._buffer_write("delete", {"ids": ids})
+        payload = {"ids": copy_json(ids)}
+        self._operations.append({"operation": "delete", "payload": payload})
 
-    def _buffer_write(self, operation: str, columns: Columns) -> None:
-        self._operations.append(
-            {
-                "operation": operation,
-                "payload": self._collection._embed_documents(columns),
-            }
-        )
+    def _buffer_write(self, operation: Operation, columns: Columns) -> None:
+        payload = prepare_write(self._collection._collection, operation, columns)
+        self._operations.append({"operation": operation, "payload": payload})
 
     def _commit_writes(self) -> None:
         if self._operations:

@@ -4,14 +4,17 @@ import json
 import random
 import time
 import uuid
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import httpx
+from chromadb.base_types import SparseVector
 
 Json = dict[str, Any]
 
 RETRIED_STATUSES = {429, 502, 503, 504}
-AMBIGUOUS_STATUSES = {502, 504}
+# Every other status from 500 leaves the outcome of a write open.
+REFUSING_SERVER_STATUSES = {501, 503}
 # This exceeds the server's request timeout.
 ATTEMPT_TIMEOUT_SECONDS = 30.0
 MAX_BACKOFF_SECONDS = 1.0
@@ -49,9 +52,21 @@ def get_error_name(response: httpx.Response) -> str:
         return ""  # A proxy has answered.
 
 
+def has_unknown_outcome(response: httpx.Response) -> bool:
+    """Return whether response is an error, but not the server's statement that it has applied nothing."""
+    status = response.status_code
+    is_refusal = status in range(400, 500) or status in REFUSING_SERVER_STATUSES
+    return not response.is_success and not (is_refusal and get_error_name(response))
+
+
 def parse_response(response: httpx.Response) -> Any:
     if response.is_success:
-        return response.json()
+        try:
+            return response.json()
+        except ValueError as error:
+            raise UnknownOutcomeError(
+                f"status={response.status_code} has no JSON body: {response.text:.200}"
+            ) from error
     if get_error_name(response) in ("ConditionalWriteConflictError", "StaleReadError"):
         raise ConflictError(response)
     if response.status_code == 410:
@@ -59,13 +74,21 @@ def parse_response(response: httpx.Response) -> Any:
     raise RequestError(response)
 
 
-def convert_array(value: Any) -> Any:
-    """Return a NumPy array or scalar as a value that json encodes."""
-    if not hasattr(value, "tolist"):
-        raise TypeError(
-            f"a value of type={type(value).__name__} is not JSON serializable"
-        )
-    return value.tolist()
+def convert_value(value: Any) -> Any:
+    """Return a NumPy array or scalar, a sparse vector or another container as a value that json encodes."""
+    if hasattr(value, "tolist"):
+        return value.tolist()
+    if isinstance(value, SparseVector):
+        return value.to_dict()
+    if isinstance(value, Mapping):
+        return dict(value)
+    if isinstance(value, Sequence) and not isinstance(value, bytes | bytearray):
+        return list(value)
+    raise TypeError(f"a value of type={type(value).__name__} is not JSON serializable")
+
+
+def encode_json(value: Any) -> str:
+    return json.dumps(value, default=convert_value, allow_nan=False)
 
 
 class Transport:
@@ -75,7 +98,8 @@ class Transport:
         self.session, self.url, self.timeout_seconds = session, url, timeout_seconds
         self.issue_time = ""
 
-    def send_read(self, route: str, body: Json) -> Any:
+    def send_read(self, route: str, body: Json | None) -> Any:
+        """Send a GET if body is None."""
         return parse_response(self.repeat_request(route, body, {})[0])
 
     def send_once(self, url: str, body: Json) -> Any:
@@ -86,8 +110,10 @@ class Transport:
             )
         except httpx.TransportError as error:
             raise UnknownOutcomeError(f"url={url} gave no response") from error
-        if response.status_code in AMBIGUOUS_STATUSES:
-            raise UnknownOutcomeError(f"url={url} gave status={response.status_code}")
+        if has_unknown_outcome(response):
+            raise UnknownOutcomeError(
+                f"url={url} gave status={response.status_code}: {response.text}"
+            )
         return parse_response(response)
 
     def send_write(self, route: str, body: Json) -> Any:
@@ -104,13 +130,17 @@ class Transport:
             response, is_ambiguous = self.repeat_request(route, body, headers)
             if is_ambiguous and not response.is_success:
                 # An error describes only its own attempt, and an earlier one may still arrive.
+                # With the issue time, the cancellation gets 412 if the server may have forgotten the key.
                 cancellation = self.repeat_request("cancel", {}, headers)[0]
                 if (
                     response.status_code == 412
                     or not cancellation.is_success
-                    or cancellation.json()["applied"]
+                    or parse_response(cancellation)["applied"]
                 ):
-                    raise UnknownOutcomeError(f"a repeated {route} got {response.text}")
+                    raise UnknownOutcomeError(
+                        f"{route} may have been applied, and its last attempt got "
+                        f"status={response.status_code}: {response.text}"
+                    )
             if (
                 response.status_code != 412
                 or get_error_name(response) == "StaleReadError"
@@ -119,10 +149,10 @@ class Transport:
             self.issue_time = ""
 
     def repeat_request(
-        self, route: str, body: Json, headers: dict[str, str]
+        self, route: str, body: Json | None, headers: dict[str, str]
     ) -> tuple[httpx.Response, bool]:
-        """Return the last response, and whether an earlier attempt had an unknown outcome."""
-        content = json.dumps(body, default=convert_array, allow_nan=False)
+        """Return the last response, and whether any attempt had an unknown outcome."""
+        content = None if body is None else encode_json(body)
         deadline, is_ambiguous, attempt_index = (
             time.monotonic() + self.timeout_seconds,
             False,
@@ -131,28 +161,27 @@ class Transport:
         while True:
             response, failure, retry_after_seconds = None, None, 0
             try:
-                response = self.session.post(
+                response = self.session.request(
+                    "GET" if body is None else "POST",
                     f"{self.url}/{route}",
                     content=content,
                     headers=headers,
                     timeout=ATTEMPT_TIMEOUT_SECONDS,
                 )
+                is_ambiguous = is_ambiguous or has_unknown_outcome(response)
                 if response.status_code not in RETRIED_STATUSES:
                     return response, is_ambiguous
                 if (header := response.headers.get("Retry-After", "")).isdigit():
                     retry_after_seconds = int(header)
             except httpx.TransportError as error:
-                failure = error
-            is_ambiguous = (
-                is_ambiguous
-                or response is None
-                or response.status_code in AMBIGUOUS_STATUSES
-            )
-            if time.monotonic() + retry_after_seconds >= deadline:
+                failure, is_ambiguous = error, True
+            has_time = time.monotonic() + retry_after_seconds < deadline
+            if has_time:
+                sleep_before_retry(attempt_index, retry_after_seconds)
+            if not has_time or time.monotonic() >= deadline:
                 if response is not None and not is_ambiguous:
                     return response, False
                 raise UnknownOutcomeError(
                     f"{route} has no definite outcome after timeout_seconds={self.timeout_seconds}"
                 ) from failure
-            sleep_before_retry(attempt_index, retry_after_seconds)
             attempt_index += 1

@@ -1,0 +1,75 @@
+"""The bodies of writes, from chromadb's own validation and embedding functions."""
+
+import json
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal
+
+import chromadb
+import numpy
+from chromadb.api.types import normalize_metadata, validate_where_document
+
+from logvec.transport import Json, encode_json
+
+Operation = Literal["add", "upsert", "update"]
+COLUMN_NAMES = ("ids", "embeddings", "documents", "metadatas", "uris")
+
+
+def copy_json(value: Any) -> Any:
+    """Return a deep copy of value that consists of the types of JSON."""
+    return json.loads(encode_json(value))
+
+
+def copy_embeddings(embeddings: Sequence[Any] | None) -> list[Any] | None:
+    if embeddings is None:
+        return None
+    return [numpy.array(embedding, dtype=numpy.float32) for embedding in embeddings]
+
+
+def prepare_write(
+    collection: chromadb.Collection, operation: Operation, columns: Mapping[str, Any]
+) -> Json:
+    """Return the body with its dense and sparse vectors. It shares no mutable object with columns."""
+    if unknown_names := sorted(columns.keys() - COLUMN_NAMES):
+        raise TypeError(f"expected columns in {COLUMN_NAMES}, got {unknown_names}")
+    if all(column is None or len(column) == 0 for column in columns.values()):
+        return {"ids": [], "embeddings": []}
+    arguments = copy_json(
+        {**dict.fromkeys(COLUMN_NAMES), **columns, "embeddings": None}
+    )
+    arguments["embeddings"] = copy_embeddings(columns.get("embeddings"))
+    if isinstance(arguments["metadatas"], list):
+        # Record.metadata is empty for a record without metadata, which chromadb calls None.
+        arguments["metadatas"] = [
+            None if metadata == {} else metadata for metadata in arguments["metadatas"]
+        ]
+    # Beside documents, chromadb would refuse URIs, or embed either column.
+    uris = {} if arguments["documents"] is None else {"uris": arguments["uris"]}
+    prepare = getattr(collection, f"_validate_and_prepare_{operation}_request")
+    body = prepare(images=None, **arguments | dict.fromkeys(uris))
+    return {**body, **uris, "embeddings": copy_embeddings(body["embeddings"])}
+
+
+def prepare_patch_metadata(
+    collection: chromadb.Collection, metadata: Mapping[str, Any] | None
+) -> Any:
+    """Return metadata with the sparse vectors of the source keys that it sets."""
+    if not metadata:
+        return metadata
+    metadatas: Any = [normalize_metadata(copy_json(metadata))]
+    metadatas = collection._apply_sparse_embeddings_to_metadatas(metadatas)
+    return metadatas[0]
+
+
+def validate_write_selector(selector: Mapping[str, Any]) -> None:
+    """Refuse an empty text, which every document contains. chromadb's check of where lacks logvec's operators."""
+    if where_document := selector.get("where_document"):
+        validate_where_document(copy_json(where_document))
+
+
+def describe_sparse_functions(collection: chromadb.Collection) -> Json:
+    """Return a comparable value for each metadata key whose sparse vector the collection's schema computes."""
+    return {
+        key: (config.source_key, function.name(), function.get_config())
+        for key, config in collection._get_sparse_embedding_targets().items()
+        if (function := config.embedding_function) is not None
+    }

@@ -1,0 +1,18 @@
+# M3: the Python package stored new documents with old vectors
+
+**Found by** an independent test of the clients, by a model.
+
+**Symptom.** With a sparse index that has a `source_key`, or with `embeddings=None`, a search found the old text and not the new one.
+
+**Cause.** The package had its own version of chromadb's preparation of a write, which knew neither case.
+
+**Fix.** It calls chromadb's `_validate_and_prepare_*_request`, and for a patch its function for sparse vectors. It first converts tuples, mappings, NumPy scalars and empty metadata, which the package accepts and chromadb does not.
+A delete or patch checks `where_document` with chromadb, so an empty `$contains` no longer deletes every document. `where` is not checked, because chromadb refuses ranges on strings.
+
+**Failed attempt.** chromadb's `add` refuses documents beside URIs, and its `upsert` embeds whichever of the two a set yields first. The package therefore keeps URIs out of the preparation when there are documents.
+
+**What remains.** As in chromadb, removing a source key keeps its sparse vector, and a vector that the caller sends is not computed again.
+
+**Tests.** `test_new_document_gets_a_new_embedding`, `test_new_source_text_gets_a_new_sparse_vector`, `test_documented_argument_types_are_accepted`.
+
+**Cost.** Calls that chromadb refuses now fail in the package too, such as one with a repeated ID.
