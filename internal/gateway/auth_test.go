@@ -19,10 +19,10 @@ var validBodies = map[string][]string{
 	"delete": {`{"ids":["secret-other"]}`, `{"where":{"k":1}}`, `{"where":{"k":1},"limit":0}`, `{}`},
 
 	"patch":          {`{"ids":["secret-other"],"increment":{"k":1}}`, `{"where":{"k":1},"metadata":{"k":2}}`, `{"ids":[]}`},
-	snapshotGetRoute: {`{}`, `{"read_token":2}`},
+	snapshotGetRoute: {`{}`, `{"read_token":{read_token}}`},
 	commitRoute: {
 		`{"operations":[]}`, `{"operations":[{"operation":"delete","payload":{"ids":["secret-other"]}}]}`,
-		`{"read_token":2,"operations":[{"operation":"delete","payload":{"ids":["secret-other"]}}]}`,
+		`{"read_token":{read_token},"operations":[{"operation":"delete","payload":{"ids":["secret-other"]}}]}`,
 	},
 
 	"query_collections": {`{"collections":["{collection_id}"],"query_embeddings":[[1]]}`, `{"collections":["{collection_id}"],"query_embeddings":[]}`},
@@ -36,7 +36,7 @@ var validBodies = map[string][]string{
 // forEachRequest calls check for each valid request to the routes of owner, with the collection ID of collectionOwner.
 func forEachRequest(s *testServer, owner, collectionOwner testTenant, check func(r *route, method, path, body string)) {
 	replacer := strings.NewReplacer("{tenant}", owner.name, "{database}", "main", "{name}", "notes", "{key_id}", owner.keyID,
-		"{collection_id}", path.Base(collectionOwner.collectionPath))
+		"{collection_id}", path.Base(collectionOwner.collectionPath), "{read_token}", s.createReadToken(collectionOwner.collectionPath))
 	for index := range s.gateway.routes {
 		r := &s.gateway.routes[index]
 		bodies := validBodies[r.name]

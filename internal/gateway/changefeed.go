@@ -20,6 +20,10 @@ func (g *Gateway) readChanges(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
+	codec, err := g.readCodec(ctx, e, request.Include.HasVersions())
+	if err != nil {
+		return err
+	}
 	page, err := g.config.Queries.ReadFeed(ctx, &query.FeedRequest{
 		Collection: e.reference, Cursor: cursor, Limit: request.Limit, Include: request.Include.GetStoredColumns(),
 	}, &e.result)
@@ -28,6 +32,7 @@ func (g *Gateway) readChanges(ctx context.Context, e *exchange) error {
 	} else if err != nil {
 		return err
 	}
+	encodeCollectionVersions(e.result.Lists, request.Include, codec)
 	format, fieldBytes := resultFormat{render: payload.AppendGetResponse, include: request.Include}, payload.EstimateFeedFieldBytes(&page)
 	if err := e.admitted.ReserveMemory(ctx, fieldBytes); err != nil {
 		return err

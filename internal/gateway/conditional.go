@@ -50,13 +50,25 @@ func (g *Gateway) getSnapshotRecords(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
-	for isFirstRead := selection.Token == 0; ; {
-		if isFirstRead {
-			if selection.Token, err = g.config.Queries.GetMutations().CreateReadToken(ctx, e.reference); err != nil {
-				return err
-			}
+	mutations := g.config.Queries.GetMutations()
+	codec, err := mutations.ReadCodec(ctx, e.reference)
+	if err != nil {
+		return err
+	}
+	if selection.Token != 0 {
+		token, err := codec.DecodeToken(selection.Token)
+		if err != nil {
+			return err
 		}
-		if err = g.answerGet(ctx, e, &selection); !isFirstRead || errcode.GetCode(err) != errcode.StaleRead {
+		return g.answerGet(ctx, e, &selection, codec, token)
+	}
+	for {
+		token, err := mutations.CreateReadToken(ctx, e.reference)
+		if err != nil {
+			return err
+		}
+		selection.Token = codec.EncodeToken(token)
+		if err = g.answerGet(ctx, e, &selection, codec, token); errcode.GetCode(err) != errcode.StaleRead {
 			return err
 		}
 	}
@@ -90,12 +102,13 @@ func (g *Gateway) applyCommit(ctx context.Context, e *exchange) (offsets collect
 	}
 	switch {
 	case err != nil:
-		return offsets, err
-	case commit.RecordCount == 0:
-		return offsets, g.appendBatch(ctx, e, nil)
-	case commit.Token == 0:
-		return g.appendRecords(ctx, e, commit.Batch, shardclient.AppendOptions{Key: e.writeKey})
-	default:
-		return g.config.Queries.GetMutations().CommitTransaction(ctx, g.createTarget(e), &commit.Transaction)
+	case commit.Token != 0:
+		offsets, err = g.config.Queries.GetMutations().CommitTransaction(ctx, g.createTarget(e), &commit.Transaction)
+	case commit.RecordCount > 0:
+		offsets, err = g.appendRecords(ctx, e, commit.Batch, shardclient.AppendOptions{Key: e.writeKey})
 	}
+	if err == nil && commit.RecordCount == 0 {
+		err = g.appendBatch(ctx, e, nil)
+	}
+	return offsets, err
 }

@@ -23,12 +23,12 @@ func TestTransactionConflictsOnlyWithTheExpiryOfARecordThatItRead(t *testing.T) 
 		path := s.createEmptyCollection(owner)
 		s.requireResponse(owner.key, "POST", path+"/add", formatExpiringRecord("short", time.Minute), 201)
 		s.requireResponse(owner.key, "POST", path+"/add", formatExpiringRecord("long", time.Hour), 201)
-		s.requireResponse(owner.key, "POST", path+"/conditional/get", `{}`, 200, `"read_token":3`)
+		token := s.createReadToken(path)
 		time.Sleep(90 * time.Second)
-		const commitFormat = `{"read_token":3,"read_ids":%s,"operations":[{"operation":"delete","payload":{"ids":["other"]}}]}`
+		commitFormat := `{"read_token":` + token + `,"read_ids":%s,"operations":[{"operation":"delete","payload":{"ids":["other"]}}]}`
 		s.requireResponse(owner.key, "POST", path+"/conditional/commit", fmt.Sprintf(commitFormat, `["short"]`), 409)
 		s.requireResponse(owner.key, "POST", path+"/conditional/commit", fmt.Sprintf(commitFormat, `["long","absent"]`), 200)
-		s.requireResponse(owner.key, "POST", path+"/conditional/get", `{"read_token":3}`, 200, `"ids":["short","long"]`)
+		s.requireResponse(owner.key, "POST", path+"/conditional/get", `{"read_token":`+token+`}`, 200, `"ids":["short","long"]`)
 		s.requireResponse(owner.key, "POST", path+"/get", `{}`, 200, `"ids":["long"]`)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/query"
+	"github.com/nerola/logvec/internal/query/mutation"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
@@ -41,14 +42,7 @@ func (g *Gateway) createWriteHandler(operation record.Operation, successStatus i
 }
 
 func (g *Gateway) describeCollection(ctx context.Context, reference collection.Reference) (shardproto.Description, error) {
-	descriptions, err := g.config.Shards.DescribeCollections(ctx, []collection.Reference{reference})
-	if err != nil {
-		return shardproto.Description{}, err
-	}
-	if !descriptions[0].Exists {
-		return shardproto.Description{}, shardproto.NewNotFoundError(reference.ID)
-	}
-	return descriptions[0], nil
+	return g.config.Shards.DescribeCollection(ctx, reference)
 }
 
 func (g *Gateway) deleteRecords(ctx context.Context, e *exchange) error {
@@ -91,14 +85,15 @@ func (g *Gateway) queryRecords(ctx context.Context, e *exchange) error {
 		return errcode.Errorf(errcode.InvalidArgument,
 			"the query parameter limit=%.40q differs from n_results=%d; set only n_results", limit, selection.Limit)
 	}
-	if len(selection.Vectors) == 0 {
-		_, err = g.describeCollection(ctx, e.reference)
-	} else {
+	// Without vectors, this read checks that the collection exists.
+	codec, err := g.readCodec(ctx, e, selection.Include.HasVersions() || len(selection.Vectors) == 0)
+	if err == nil && len(selection.Vectors) > 0 {
 		err = g.config.Queries.Search(ctx, new(makeSearchRequest(e, &selection)), &e.result)
 	}
 	if err != nil {
 		return err
 	}
+	encodeCollectionVersions(e.result.Lists, selection.Include, codec)
 	return g.renderResult(ctx, e, resultFormat{render: payload.AppendQueryResponse, include: selection.Include})
 }
 
@@ -114,24 +109,33 @@ func (g *Gateway) getRecords(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
-	return g.answerGet(ctx, e, &selection)
+	codec, err := g.readCodec(ctx, e, selection.Include.HasVersions() || selection.Cursor != nil)
+	if err != nil {
+		return err
+	}
+	return g.answerGet(ctx, e, &selection, codec, 0)
 }
 
-func (g *Gateway) answerGet(ctx context.Context, e *exchange, selection *payload.Selection) error {
-	order, err := selection.DecodeOrder(e.reference.ID)
+// answerGet reads the snapshot of token, which is the decoded selection.Token.
+func (g *Gateway) answerGet(
+	ctx context.Context, e *exchange, selection *payload.Selection, codec mutation.Codec, token mutation.ReadToken,
+) error {
+	cursorScope := codec.GetCursorScope()
+	order, err := selection.DecodeOrder(e.reference.ID, cursorScope)
 	if err == nil {
 		err = g.config.Queries.Get(ctx, &query.GetRequest{
 			Collection: e.reference, Selector: selection.Selector, Order: order, NeedsLastSortKey: selection.Cursor != nil,
 			Offset: selection.Offset, Limit: selection.Limit, Include: selection.Include.GetStoredColumns(),
-			Token: selection.Token,
+			Token: token,
 		}, &e.result)
 	}
 	if err != nil {
 		return err
 	}
+	encodeCollectionVersions(e.result.Lists, selection.Include, codec)
 	return g.renderResult(ctx, e, resultFormat{
 		render: payload.AppendGetResponse, include: selection.Include,
-		extraFields: selection.AppendTokenField(selection.EncodeCursorField(e.reference.ID, e.result.LastSortKey)),
+		extraFields: selection.AppendTokenField(selection.EncodeCursorField(e.reference.ID, cursorScope, e.result.LastSortKey)),
 	})
 }
 

@@ -96,6 +96,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		},
 	})
 	restored := &backup.InitialLoader{Store: config.Store, ShardCount: initialCluster.ShardCount, Logger: config.Logger}
+	config.Policy.ClusterID = string(node.clusterID)
 	recycleAge := config.Policy.GetRecycleAge()
 	logNode, err := lognode.Start(lognode.Config{
 		Name: config.Name, Zone: config.Zone, Machine: config.Machine, Address: config.Address, ListenAddress: config.ListenAddress,

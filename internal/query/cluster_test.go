@@ -19,6 +19,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/rpc/rpctest"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/query/view"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
@@ -43,6 +44,8 @@ type clusterOptions struct {
 	reportedWriteRate float64
 	// reportedDiskBytes, if not 0, replaces the size of every disk cache.
 	reportedDiskBytes int64
+	// startVersion is version.Binary if it is 0.
+	startVersion version.Version
 }
 
 // testCluster runs query nodes, the collections service and a compactor on an in-memory network and object store.
@@ -106,6 +109,9 @@ type interceptedLog struct {
 }
 
 func (l interceptedLog) Read(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	if address.Service == statemachine.ServiceVersion { // This read is no barrier.
+		return l.Client.Read(ctx, address, body)
+	}
 	l.cluster.barrierCount.Add(1)
 	reply, err := l.Client.Read(ctx, address, body)
 	l.cluster.logReplyBytes.Add(int64(len(reply)))
@@ -170,7 +176,7 @@ func startCluster(t testing.TB, options clusterOptions) *testCluster {
 	options.shard.DeletionDelay = cmp.Or(options.shard.DeletionDelay, shard.NoDelay)
 	cluster := &testCluster{
 		t: t, options: options, directory: t.TempDir(), store: objectstore.NewMemory(), network: rpctest.NewNetwork(),
-		log: statemachinetest.NewCluster(2, shard.NewService(options.shard)),
+		log: statemachinetest.NewClusterAtVersion(cmp.Or(options.startVersion, version.Binary), 2, shard.NewService(options.shard)),
 	}
 	cluster.shards = shardclient.NewClient(cluster.log)
 	cluster.publishNodes(nil)

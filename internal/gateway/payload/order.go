@@ -48,11 +48,12 @@ func (p *Parser) readOrderKey() (key table.OrderKey) {
 	return key
 }
 
-// A cursor is the URL-safe base64 of a digest and a sort key. The digest covers the format, the collection, the selector,
-// the order and the sort key. It detects mistakes and is no secret: any sort key is a valid start of a page.
+// A cursor is the URL-safe base64 of a digest and a sort key. The digest covers the format, the collection, its
+// mutation.Codec's scope, the selector, the order and the sort key.
+// It detects mistakes and is no secret: any sort key is a valid start of a page.
 const cursorFormat, cursorDigestBytes = 1, 12
 
-func (s *Selection) computeCursorDigest(id collection.ID, sortKey []byte) []byte {
+func (s *Selection) computeCursorDigest(id collection.ID, scope, sortKey []byte) []byte {
 	digest := sha256.New()
 	header := wire.AppendUvarint(wire.AppendBool(append([]byte{cursorFormat}, id[:]...), s.IDs != nil), uint64(len(s.IDs)))
 	digest.Write(header)
@@ -62,6 +63,7 @@ func (s *Selection) computeCursorDigest(id collection.ID, sortKey []byte) []byte
 			digest.Write(field)
 		}
 	}
+	digest.Write(scope)
 	return digest.Sum(nil)[:cursorDigestBytes]
 }
 
@@ -79,7 +81,7 @@ func (s *Selection) validateCursor(hasOffset bool) error {
 }
 
 // DecodeOrder returns the order of a get of the collection id, or nil for insertion order without a cursor.
-func (s *Selection) DecodeOrder(id collection.ID) (*table.Order, error) {
+func (s *Selection) DecodeOrder(id collection.ID, scope []byte) (*table.Order, error) {
 	if s.OrderKeys == nil {
 		return nil, nil
 	}
@@ -87,20 +89,25 @@ func (s *Selection) DecodeOrder(id collection.ID) (*table.Order, error) {
 		return &table.Order{Keys: s.OrderKeys}, nil
 	}
 	decoded, err := base64.RawURLEncoding.AppendDecode(nil, s.Cursor)
-	if err != nil || len(decoded) <= cursorDigestBytes || !bytes.Equal(decoded[:cursorDigestBytes], s.computeCursorDigest(id, decoded[cursorDigestBytes:])) {
-		return nil, newInvalidError("cursor: %.40q is not a next_cursor of this collection with these ids, where, where_document and order_by", s.Cursor)
+	hasScope := func(scope []byte) bool {
+		return bytes.Equal(decoded[:cursorDigestBytes], s.computeCursorDigest(id, scope, decoded[cursorDigestBytes:]))
+	}
+	// A cursor from below version.StateValidation has no scope, and stays valid.
+	if err != nil || len(decoded) <= cursorDigestBytes || !hasScope(scope) && !hasScope(nil) {
+		return nil, newInvalidError("cursor: %.40q is not a next_cursor of this collection with these ids, where, where_document and order_by, "+
+			"or it precedes a restore of the cluster or an accepted loss", s.Cursor)
 	}
 	return &table.Order{Keys: s.OrderKeys, After: decoded[cursorDigestBytes:]}, nil
 }
 
 // EncodeCursorField returns a value of RenderOptions.ExtraFields. lastSortKey is nil if no record follows the page.
-func (s *Selection) EncodeCursorField(id collection.ID, lastSortKey []byte) []byte {
+func (s *Selection) EncodeCursorField(id collection.ID, scope, lastSortKey []byte) []byte {
 	switch {
 	case s.Cursor == nil:
 		return nil
 	case lastSortKey == nil:
 		return []byte(`,"next_cursor":null`)
 	}
-	cursor := append(s.computeCursorDigest(id, lastSortKey), lastSortKey...)
+	cursor := append(s.computeCursorDigest(id, scope, lastSortKey), lastSortKey...)
 	return append(base64.RawURLEncoding.AppendEncode([]byte(`,"next_cursor":"`), cursor), '"')
 }

@@ -340,7 +340,7 @@ func FuzzParser(f *testing.F) {
 			requireJSON(AppendQueryResponse(nil, [][]query.Row{decodeRows(t, batch), nil}, 1<<len(includeNames)-1, RenderOptions{}))
 		}
 		if selection, err := parser.ParseGet([]byte(body)); err == nil && selection.OrderKeys != nil && len(selection.Cursor) > 0 {
-			if order, err := selection.DecodeOrder(collection.ID{1}); err == nil {
+			if order, err := selection.DecodeOrder(collection.ID{1}, nil); err == nil {
 				t.Fatalf("body=%q: a cursor without the digest gave order=%+v", body, order)
 			}
 		}

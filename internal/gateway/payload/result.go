@@ -51,7 +51,7 @@ func appendResult(destination []byte, lists [][]query.Row, include Include, isQu
 	destination = appendColumn(append(destination, `{"ids":`...), lists, columnIDsOnly, isQuery, options)
 	for bit, name := range includeNames {
 		column := Include(1 << bit)
-		if column == includeDistances && !isQuery || column == includeVersions && !include.hasVersions() {
+		if column == includeDistances && !isQuery || column == includeVersions && !include.HasVersions() {
 			continue
 		}
 		destination = append(append(append(destination, `,"`...), name...), `":`...)

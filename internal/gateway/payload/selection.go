@@ -35,13 +35,14 @@ func (i Include) GetStoredColumns() query.Include {
 			columns |= column
 		}
 	}
-	if i.hasVersions() {
+	if i.HasVersions() {
 		columns |= query.IncludeVersion
 	}
 	return columns
 }
 
-func (i Include) hasVersions() bool { return i&includeVersions != 0 }
+// HasVersions reports whether the response has the column versions.
+func (i Include) HasVersions() bool { return i&includeVersions != 0 }
 
 // Selection is the body of a get, query or delete.
 type Selection struct {
@@ -60,7 +61,7 @@ type Selection struct {
 	// Cursor is nil if the request has none, and empty for the first page.
 	Cursor []byte
 	// Token is the read_token of a transaction's get, or 0.
-	Token mutation.ReadToken
+	Token mutation.EncodedToken
 }
 
 // defaultResultCount is the n_results of a query that has none.
@@ -240,7 +241,7 @@ func (p *Parser) readInclude() Include {
 			p.decoder.Failf("expected one of %v, got %.40q", includeNames, name)
 		}
 	}
-	if include.hasVersions() {
+	if include.HasVersions() {
 		p.requireVersion(version.ConditionalWrites, "the column versions")
 	}
 	return include

@@ -17,12 +17,12 @@ var (
 	operationNames = []string{"add", "upsert", "update", "delete"}
 )
 
-func (p *Parser) readToken() mutation.ReadToken {
+func (p *Parser) readToken() mutation.EncodedToken {
 	token := p.decoder.ReadCount(maxSafeInteger)
 	if token == 0 {
 		p.decoder.Failf("expected a token of at least 1, got 0")
 	}
-	return mutation.ReadToken(token)
+	return mutation.EncodedToken(token)
 }
 
 // ParseSnapshotGet decodes the body of a transaction's get.

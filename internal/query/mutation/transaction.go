@@ -1,6 +1,7 @@
 package mutation
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -33,40 +34,66 @@ func (c *Coordinator) CreateReadToken(ctx context.Context, reference collection.
 
 // Transaction is a batch that depends on the records IDs in the snapshot of Token.
 type Transaction struct {
-	Token ReadToken
+	Token EncodedToken
 	// IDs includes those of Batch.
-	IDs   [][]byte
+	IDs [][]byte
+	// Batch is nil without operations.
 	Batch []byte
 }
 
 // errTransactionConflict has the message by which Chroma's clients recognize it.
 var errTransactionConflict = errcode.Errorf(errcode.Conflict, "conditional write conflict")
 
-// CommitTransaction appends the batch. It returns errcode.Conflict if one of the IDs was written after the token, and
+// CommitTransaction appends the batch, if there is one. It returns errcode.Conflict if one of the IDs was written after the token, and
 // errcode.StaleRead if the log no longer tells.
 func (c *Coordinator) CommitTransaction(
 	ctx context.Context, target Target, transaction *Transaction,
 ) (collection.OffsetRange, error) {
-	validToken := transaction.Token
+	codec, err := c.ReadCodec(ctx, target.Collection)
+	if err != nil {
+		return collection.OffsetRange{}, err
+	}
+	validToken, err := codec.DecodeToken(transaction.Token)
+	if err != nil {
+		return collection.OffsetRange{}, err
+	}
 	computeWrite := func(ctx context.Context, current *round) (conditionalWrite, error) {
-		err := validToken.CheckIssued(current.ReadOffset)
-		if err == nil {
-			err = c.requireUnchanged(ctx, target.Collection, transaction.IDs, validToken, current.ReadOffset)
+		if current.isPrepared {
+			err := c.requireSameHistory(ctx, target.Collection, &codec, transaction.Token)
+			if err = cmp.Or(err, validToken.CheckIssued(current.ReadOffset)); err != nil {
+				return conditionalWrite{}, err
+			}
 		}
+		err := c.requireUnchanged(ctx, target.Collection, transaction.IDs, validToken, current.ReadOffset)
 		validToken = ReadToken(current.ReadOffset + 1)
 		keys := appendIDKeys(nil, transaction.IDs)
 		return conditionalWrite{batch: transaction.Batch, conflictKeys: keys, key: target.Key}, err
 	}
 	readOffset := validToken.GetOffset()
-	batch, _, err := record.ReadBatch(transaction.Batch)
-	if err == nil && batch.Operation.IsDelete() {
+	var batch record.Batch
+	if transaction.Batch != nil {
+		batch, _, err = record.ReadBatch(transaction.Batch)
+	}
+	if err == nil && (transaction.Batch == nil || batch.Operation.IsDelete()) {
 		// The shard admits a delete before a due expiry, which may remove one of the IDs. A barrier logs it first.
 		readOffset, err = c.readHeadOffset(ctx, target.Collection, false)
 	}
 	if err != nil {
 		return collection.OffsetRange{}, err
 	}
+	if transaction.Batch == nil {
+		return collection.OffsetRange{}, c.requireUnchanged(ctx, target.Collection, transaction.IDs, validToken, readOffset)
+	}
 	return c.commitRequest(ctx, target, readOffset, computeWrite)
+}
+
+// requireSameHistory returns errcode.StaleRead if a loss was accepted since codec has decoded token.
+func (c *Coordinator) requireSameHistory(ctx context.Context, reference collection.Reference, codec *Codec, token EncodedToken) error {
+	current, err := c.ReadCodec(ctx, reference)
+	if err == nil && current.historyKey != codec.historyKey {
+		return newForeignTokenError(token)
+	}
+	return err
 }
 
 // requireUnchanged returns an error if a batch between token and endOffset names or removes one of ids.

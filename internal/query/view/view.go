@@ -89,6 +89,8 @@ type View struct {
 	isRoundPending atomic.Bool
 	// isTextIndexRequested is set while RequestTextIndex runs, and after its success.
 	isTextIndexRequested atomic.Bool
+	// predatesWriteOffsets is set unless the shard had reached version.ConditionalWrites before the table began to load.
+	predatesWriteOffsets atomic.Bool
 	// requiredOffset is the highest offset at which a coordinator has asked a partition to answer.
 	requiredOffset atomic.Uint64
 	// excerptCount counts the calls of RecordExcerptSearch.

@@ -62,6 +62,8 @@ type Config struct {
 	// MaxTenantIdempotencyKeys limits the stored keys of one tenant in one shard. The default is 250,000.
 	MaxTenantIdempotencyKeys int
 
+	// ClusterID is the source of shardproto.HistoryKey. It is random, and a restored cluster has a new one.
+	ClusterID string
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 	// PrepareHistory, if not nil, must succeed before a shard starts a history, and so before it serves after a loss.

@@ -80,6 +80,18 @@ func (c *Client) RequestIndexing(ctx context.Context, id collection.ID) error {
 	return c.proposeToOwner(ctx, id, shardproto.CommandRequestIndexing, id)
 }
 
+// DescribeCollection is a linearizable read. It returns errcode.NotFound for a collection that does not exist.
+func (c *Client) DescribeCollection(ctx context.Context, reference collection.Reference) (shardproto.Description, error) {
+	descriptions, err := c.DescribeCollections(ctx, []collection.Reference{reference})
+	if err != nil {
+		return shardproto.Description{}, err
+	}
+	if !descriptions[0].Exists {
+		return shardproto.Description{}, shardproto.NewNotFoundError(reference.ID)
+	}
+	return descriptions[0], nil
+}
+
 // DescribeCollections returns one Description per reference, with one linearizable read per shard involved.
 func (c *Client) DescribeCollections(
 	ctx context.Context,

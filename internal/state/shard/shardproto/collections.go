@@ -33,7 +33,12 @@ type Description struct {
 	StoredBytes uint64
 	// CanRequestIndexing is true if RequestIndexing would have an effect.
 	CanRequestIndexing bool `cbor:",omitempty"`
+	// HistoryKey is zero below version.StateValidation.
+	HistoryKey HistoryKey `cbor:",omitzero"`
 }
+
+// HistoryKey is equal on all shards of one cluster in one history, and differs otherwise. Clients never learn it.
+type HistoryKey [16]byte
 
 // Usage is what a tenant stores, and the number of operations that it has ever logged.
 type Usage struct{ CollectionCount, StoredBytes, RecordsWritten uint64 }
