@@ -71,12 +71,16 @@ func (g *Gateway) appendRecords(
 	}
 }
 
-// checkBatch makes the shardproto.WriteChecks of the collection, and returns the batch with its TTL applied.
+// checkBatch makes the shardproto.WriteChecks of the collection, and returns the batch with its TTL applied, and without
+// expired records.
 func (g *Gateway) checkBatch(ctx context.Context, e *exchange, batch []byte) ([]byte, error) {
 	checks, err := g.config.Shards.PrepareCheckedAppend(ctx, e.reference)
 	checkTime := time.Now()
 	if err == nil && checks.HasOversizedMetadata {
 		err = g.checkMergedSizes(ctx, e.reference, batch)
+	}
+	if err == nil {
+		batch, err = replaceExpiredRecords(ctx, batch, checks.ExpiredSeconds)
 	}
 	if err != nil || !checks.HasTTL {
 		return batch, err
@@ -95,10 +99,24 @@ func (g *Gateway) checkBatch(ctx context.Context, e *exchange, batch []byte) ([]
 }
 
 // activateExpiry is record.ActivateExpiry as a metered step.
-func activateExpiry(ctx context.Context, batch []byte, defaultTime record.Value) (activated []byte, err error) {
+func activateExpiry(ctx context.Context, batch []byte, defaultTime record.Value) ([]byte, error) {
+	return rewriteBatch(ctx, batch, func() ([]byte, error) { return record.ActivateExpiry(batch, defaultTime) })
+}
+
+// replaceExpiredRecords is record.ReplaceExpiredRecords as a metered step. It returns batch if its first expiry is later.
+func replaceExpiredRecords(ctx context.Context, batch []byte, unixSeconds float64) ([]byte, error) {
+	header, _, err := record.ReadBatch(batch)
+	if err != nil || header.FirstExpiry == 0 || float64(header.FirstExpiry) > unixSeconds {
+		return batch, err
+	}
+	return rewriteBatch(ctx, batch, func() ([]byte, error) { return record.ReplaceExpiredRecords(batch, unixSeconds) })
+}
+
+// rewriteBatch charges the request for createCopy, which copies batch.
+func rewriteBatch(ctx context.Context, batch []byte, createCopy func() ([]byte, error)) (copied []byte, err error) {
 	if err := overload.GetRequest(ctx).ReserveMemory(ctx, len(batch)); err != nil {
 		return nil, err
 	}
-	stepErr := overload.RunStep(ctx, time.Duration(len(batch)), func() { activated, err = record.ActivateExpiry(batch, defaultTime) })
-	return activated, cmp.Or(stepErr, err)
+	stepErr := overload.RunStep(ctx, time.Duration(len(batch)), func() { copied, err = createCopy() })
+	return copied, cmp.Or(stepErr, err)
 }

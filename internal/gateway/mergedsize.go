@@ -15,17 +15,23 @@ import (
 // collection in which compaction has found such a record. See journal/decisions/record-growth.md.
 func (g *Gateway) checkMergedSizes(ctx context.Context, reference collection.Reference, encodedBatch []byte) error {
 	batch, _, err := record.ReadBatch(encodedBatch)
-	if err != nil || !batch.Operation.CanMerge() || batch.RecordCount == 0 {
+	if err != nil || !batch.Operation.CanMerge() {
 		return err
 	}
 	request := query.GetRequest{Collection: reference, Limit: query.NoLimit, Include: query.IncludeMetadata}
 	operandsByID := map[string][]*record.Record{}
 	for _, operand := range batch.IterateRecords() {
+		if batch.GetOperation(&operand) == record.OperationAdd {
+			continue
+		}
 		operands := operandsByID[string(operand.ID)]
 		if operands == nil {
 			request.IDs = append(request.IDs, operand.ID)
 		}
 		operandsByID[string(operand.ID)] = append(operands, &operand)
+	}
+	if len(request.IDs) == 0 {
+		return nil
 	}
 	var result query.Result
 	if err := g.config.Queries.Get(ctx, &request, &result); errcode.GetCode(err) == errcode.TooLarge {

@@ -74,6 +74,8 @@ type Command struct {
 	Kind Kind
 	Body []byte
 	Time Time
+	// ArrivalTime is when this leader received the command, and so follows the start of its request. It is set only for Admit.
+	ArrivalTime Time
 	// Version is the shard's version. Below the version of a change, Apply must behave exactly as it did before that
 	// change. The value in Apply may be higher than it was in Admit.
 	Version version.Version
@@ -215,9 +217,9 @@ type Admission struct {
 // Admitter is a Machine with admission control. The leader calls Admit, after deduplication and before
 // it proposes a command. An error rejects the command without a log entry.
 //
-// Below version.ConditionalWrites, a delete by filter relies on the host for this: if an admitted command is applied,
-// then every command before it in the log was either applied when Admit ran, or admitted by the same machine and not
-// released when Admit ran.
+// Expiry, and a delete by filter below version.ConditionalWrites, rely on the host for this: if an admitted command is
+// applied, then every command before it in the log was either applied when Admit ran, or admitted by the same machine and
+// not released when Admit ran.
 // Urgent commands are the exception, so their admission must neither read nor change any state.
 type Admitter interface {
 	// Admit may run concurrently with Admit and Read, so it guards its in-flight counters itself. When it accepts
@@ -232,6 +234,9 @@ type Service struct {
 	// IsSystem places the service on SystemShard instead of on every data shard.
 	IsSystem   bool
 	NewMachine func(shard ShardID) Machine
+	// RepeatableKinds are commands that reads wait for, and that a shard repeats by itself if a rollback loses them. Their
+	// results do not wait for a commit record, so those reads continue in an outage of the object store.
+	RepeatableKinds []Kind
 	// RunLeader, if not nil, runs while this node leads shard, and must return when ctx is canceled. A
 	// deposed leader's call may overlap with its successor's, so it changes state only through client.
 	RunLeader func(ctx context.Context, shard ShardID, client Client)

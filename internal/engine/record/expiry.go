@@ -1,6 +1,7 @@
 package record
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/nerola/logvec/internal/model/collection"
@@ -69,9 +70,43 @@ func ActivateExpiry(encoded []byte, defaultTime Value) ([]byte, error) {
 		firstExpiry = firstExpiry.SelectEarlier(operand.Metadata.GetExpiry())
 		builder.AddRecord(&operand)
 	}
+	return builder.finishExpiringBatch(firstExpiry), nil
+}
+
+// finishExpiringBatch is FinishBatch for a batch at the start of its destination. firstExpiry may be 0.
+func (b *BatchBuilder) finishExpiringBatch(firstExpiry collection.ExpirySecond) []byte {
 	if firstExpiry != 0 {
-		builder.data = slices.Insert(builder.data, expiryIndex, wire.AppendUint32(nil, uint32(firstExpiry))...)
-		builder.data[formatIndex] = expiryFormat
+		b.data = slices.Insert(b.data, expiryIndex, wire.AppendUint32(nil, uint32(firstExpiry))...)
+		b.data[formatIndex] = expiryFormat
 	}
-	return builder.FinishBatch(), nil
+	return b.FinishBatch()
+}
+
+// ReplaceExpiredRecords returns a copy of one batch in which each operand that has expired at unixSeconds is replaced by
+// its effect together with that of its expiry: an add by nothing, and an upsert or update by a delete. No read can then
+// fall between the two. The copy has the offsets and the dimension of the batch.
+func ReplaceExpiredRecords(encoded []byte, unixSeconds float64) ([]byte, error) {
+	const spareBytes = 256
+	batch, _, err := ReadBatch(encoded)
+	if err != nil {
+		return nil, err
+	}
+	builder := StartBatch(make([]byte, 0, len(encoded)+spareBytes), OperationTransaction, nil)
+	binary.LittleEndian.PutUint32(builder.data[dimensionIndex:], uint32(batch.Dimension))
+	var firstExpiry collection.ExpirySecond
+	reader := wire.NewReader(batch.records)
+	for range batch.RecordCount {
+		operand := ReadRecord(&reader)
+		operation, expiryTime := batch.GetOperation(&operand), operand.Metadata.findExpiryValue()
+		switch isExpired := expiryTime.IsNumber() && expiryTime.GetNumber() <= unixSeconds; {
+		case operand.ID == nil, isExpired && operation == OperationAdd:
+			operand = Record{}
+		case isExpired:
+			operand = Record{ID: operand.ID, Operation: OperationDelete}
+		default:
+			operand.Operation, firstExpiry = operation, firstExpiry.SelectEarlier(operand.Metadata.GetExpiry())
+		}
+		builder.AddRecord(&operand)
+	}
+	return builder.finishExpiringBatch(firstExpiry), nil
 }

@@ -66,6 +66,7 @@ func (l *leadership) requestAdmission(pending *proposal) (statemachine.Admission
 	defer l.replica.stateMutex.RUnlock()
 	machine := l.replica.machines[pending.service]
 	pending.command.Time, pending.command.Version = l.getTime(), l.replica.versions.GetVersion()
+	pending.command.ArrivalTime = pending.arrivalTime
 	err := statemachine.CheckCommand(machine, pending.command.Kind, pending.command.Version)
 	admitter, isAdmitter := machine.(statemachine.Admitter)
 	if err != nil || !isAdmitter {

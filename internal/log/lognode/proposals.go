@@ -179,9 +179,9 @@ func (l *leadership) rejectExpiredLocked(now statemachine.Time) {
 // buildEntry encodes the head of the queue. This is the deadline check that I2 relies on: the entry's
 // position in the log is already fixed, so a pause after the check cannot let a later command overtake.
 func (l *leadership) buildEntry() []byte {
-	now := l.getTime()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	now := l.getTime() // Under the mutex, it follows the admission of every queued command.
 	if l.rejectExpiredLocked(now); !l.isEntryDueLocked() {
 		return nil
 	}

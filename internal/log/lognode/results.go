@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/log/rollback"
@@ -13,12 +14,18 @@ func (l *leadership) createReceipt(index statemachine.RaftIndex) logproto.Receip
 	return logproto.Receipt{Term: l.term, Index: uint64(index), RecordID: l.replica.handle.GetRecordID()}
 }
 
-// answerProposal applies Config.SyncsCommitRecords. Membership is exempt, so that placement continues in an outage of
+// needsCommitRecord applies Config.SyncsCommitRecords. Membership is exempt, so that placement continues in an outage of
 // the object store.
+func (n *Node) needsCommitRecord(p *proposal) bool {
+	return n.config.SyncsCommitRecords && p.service != statemachine.ServiceMembership &&
+		!slices.ContainsFunc(n.config.Services, func(service statemachine.Service) bool {
+			return service.ID == p.service && slices.Contains(service.RepeatableKinds, p.command.Kind)
+		})
+}
+
 func (l *leadership) answerProposal(p *proposal, call *rpc.ServerCall, header logproto.ReplyHeader, payload []byte) {
 	receipt, needsReceipt := p.receipt, p.envelope.NeedsReceipt
-	if !l.replica.node.config.SyncsCommitRecords || p.service == statemachine.ServiceMembership ||
-		header.Status != logproto.StatusSucceeded {
+	if !l.replica.node.needsCommitRecord(p) || header.Status != logproto.StatusSucceeded {
 		sendResult(call, header, receipt, needsReceipt, payload)
 		return
 	}

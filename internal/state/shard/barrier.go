@@ -36,6 +36,7 @@ func (m *Machine) readTail(query *statemachine.Query) (statemachine.Reply, error
 			Fingerprint: uint32(reader.ReadUvarint()),
 		}, shardproto.ReplyHasFingerprint
 	}
+	acceptsExpiryTimes := reader.Len() > 0 && reader.ReadBool()
 	if reader.Err() != nil || hashes.Bits > 32 {
 		return statemachine.Reply{}, errcode.Errorf(
 			errcode.InvalidArgument,
@@ -86,8 +87,12 @@ func (m *Machine) readTail(query *statemachine.Query) (statemachine.Reply, error
 		)
 	}
 
+	var dueSecond collection.ExpirySecond
 	if m.admitter.IsExpiryDue(c, query.Time) {
 		flags |= shardproto.ReplyIsExpiryDue
+		if second, isKnown := m.expiries.GetDueSecond(query.Time); isKnown && acceptsExpiryTimes {
+			dueSecond, flags = second, flags|shardproto.ReplyHasExpiryTimes
+		}
 	}
 	if isReset || (!omitManifest && knownVersion != c.Stored.Version) {
 		flags |= shardproto.ReplyHasManifest
@@ -101,6 +106,9 @@ func (m *Machine) readTail(query *statemachine.Query) (statemachine.Reply, error
 	body = append(wire.AppendBool(append(body, c.Stored.PartitionBits, byte(c.Stored.Space)), isReset), flags)
 	if flags&shardproto.ReplyHasFingerprint != 0 {
 		body = wire.AppendUint32(wire.AppendUint32(body, c.GetFingerprint(0)), m.instanceID)
+	}
+	if flags&shardproto.ReplyHasExpiryTimes != 0 {
+		body = wire.AppendUint32(wire.AppendUint32(body, uint32(c.Stored.NextExpiry)), uint32(dueSecond))
 	}
 	if flags&shardproto.ReplyHasManifest != 0 {
 		body = c.AppendManifest(body)

@@ -54,12 +54,16 @@ const NoDelay = policy.NoDelay
 func NewService(config Config) statemachine.Service {
 	config.ApplyDefaults()
 	metrics := newMetrics(config.Registerer)
+	leaders := &maintainer{config: &config, metrics: metrics}
 	return statemachine.Service{
 		ID: statemachine.ServiceCollections,
 		NewMachine: func(shardID statemachine.ShardID) statemachine.Machine {
-			return newMachine(shardID, &config, metrics)
+			m := newMachine(shardID, &config, metrics)
+			m.expiries.Requests = leaders.getExpiryRequests(shardID)
+			return m
 		},
-		RunLeader: (&maintainer{config: &config, metrics: metrics}).runLeader,
+		RepeatableKinds: []statemachine.Kind{shardproto.CommandExpireRecords, shardproto.CommandSetWallClock},
+		RunLeader:       leaders.runLeader,
 	}
 }
 

@@ -68,6 +68,13 @@ func (m *Machine) applyMaintenance(work shardproto.Maintenance, now statemachine
 type maintainer struct {
 	config  *policy.Config
 	metrics *metrics
+	// expiryRequests maps a statemachine.ShardID to its expiry.RequestQueue, which outlives a replaced machine.
+	expiryRequests sync.Map
+}
+
+func (r *maintainer) getExpiryRequests(shardID statemachine.ShardID) expiry.RequestQueue {
+	queue, _ := r.expiryRequests.LoadOrStore(shardID, expiry.NewRequestQueue())
+	return queue.(expiry.RequestQueue)
 }
 
 // runLeader polls the local machine, and proposes an entry only if there is work.
@@ -82,6 +89,7 @@ func (r *maintainer) runLeader(ctx context.Context, shardID statemachine.ShardID
 	var expiries sync.WaitGroup
 	defer expiries.Wait()
 	startExpiry := sync.OnceFunc(func() { expiries.Go(func() { expiry.RunLeader(ctx, shardID, client) }) })
+	expiries.Go(func() { r.getExpiryRequests(shardID).ServeRequests(ctx, shardID, client, startExpiry) })
 	for ctx.Err() == nil {
 		// An error means that leadership is in doubt. The next poll, here or on the new leader, finds the same work.
 		reply, err := shardproto.CallControl[shardproto.MaintenanceReply](

@@ -237,7 +237,7 @@ func (c *Cluster) Propose(ctx context.Context, address statemachine.Address, bod
 			}
 		}
 		// The copy is cleared afterwards, so that a machine that retains Command.Body fails its tests.
-		command := statemachine.Command{Kind: address.Kind, Body: bytes.Clone(body)}
+		command := statemachine.Command{Kind: address.Kind, Body: bytes.Clone(body), ArrivalTime: c.getTime()}
 		defer clear(command.Body)
 		release, err := c.admitCommand(ctx, address, &command)
 		if release != nil {
@@ -250,6 +250,7 @@ func (c *Cluster) Propose(ctx context.Context, address statemachine.Address, bod
 		shard.mutex.Lock()
 		defer shard.mutex.Unlock()
 		command.Time, command.Version = c.getTime(), shard.getVersionLocked()
+		command.ArrivalTime = 0
 		command.Location = statemachine.PayloadLocation{Index: shard.getNextIndexLocked(), Length: uint32(len(command.Body))}
 		shard.entries = append(shard.entries, bytes.Clone(command.Body))
 		result, err := shard.machines[address.Service].Apply(&command)

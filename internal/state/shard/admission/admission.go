@@ -50,6 +50,9 @@ type writerState struct {
 	pacingEndTime statemachine.Time
 	// hasExclusiveAppend means that later appends wait for one in flight.
 	hasExclusiveAppend bool
+	// firstExpiry is at most that of any append in flight, and lastStartTime at least its arrival time.
+	firstExpiry   collection.ExpirySecond
+	lastStartTime statemachine.Time
 
 	isBlocked bool
 	// Blocked appends wait until these times, which are zero until one is blocked. Deletes have higher limits, and so
@@ -222,7 +225,7 @@ func (a *Admitter) admitAppend(
 			"a write of %d records and %d bytes exceeds the backlog limit of %d records and %d bytes",
 			size.Records, size.Bytes, a.config.MaxBacklogRecords, maxBytes)
 	}
-	if err := a.requireChecks(&decoded, command.Time); err != nil {
+	if err := requireChecks(&decoded); err != nil {
 		return statemachine.Admission{}, err
 	}
 	isDelete := decoded.Batch.Operation.IsDelete()
@@ -236,6 +239,9 @@ func (a *Admitter) admitAppend(
 		condition, isPacedAlone = nil, condition != nil && size.Records <= maxPacedAloneRecords
 	}
 	admission, err := a.reservations.checkAppend(decoded.Target, &writer, condition, command.Time)
+	if !admission.Retry && err == nil {
+		admission, err = a.checkExpiryLocked(&decoded, &writer, condition, command)
+	}
 	if admission.Retry || err != nil {
 		return admission, err
 	}
@@ -275,8 +281,9 @@ func (a *Admitter) admitAppend(
 		a.metrics.pacingSeconds.Add(delay.Seconds())
 		writer.pacingEndTime = max(writer.pacingEndTime, command.Time+statemachine.Time(delay+time.Millisecond))
 	}
-	// Apply would refuse the appends that follow an expired record, so they wait instead of using log space.
-	writer.hasExclusiveAppend = condition != nil || a.expiry.IsLongPast(decoded.Batch.FirstExpiry, command.Time)
+	writer.hasExclusiveAppend = condition != nil
+	writer.firstExpiry = writer.firstExpiry.SelectEarlier(decoded.Batch.FirstExpiry)
+	writer.lastStartTime = max(writer.lastStartTime, command.ArrivalTime)
 	if condition != nil {
 		a.reservations.recordAdmission(&decoded, condition, command.Time)
 	}
@@ -399,6 +406,9 @@ func (a *Admitter) releaseAppend(id collection.ID, tenant *registry.Tenant, size
 		Bytes:   writer.inFlight.Bytes - size.Bytes,
 	}
 	writer.hasExclusiveAppend = false
+	if writer.inFlight.Bytes == 0 {
+		writer.firstExpiry = 0
+	}
 	a.storeWriterLocked(id, writer)
 }
 
@@ -421,7 +431,9 @@ func (a *Admitter) ResetLeaderTimes() {
 	defer a.mutex.Unlock()
 	clear(a.reservations)
 	for id, writer := range a.writers {
-		a.storeWriterLocked(id, writerState{inFlight: writer.inFlight, hasExclusiveAppend: writer.hasExclusiveAppend})
+		a.storeWriterLocked(id, writerState{
+			inFlight: writer.inFlight, hasExclusiveAppend: writer.hasExclusiveAppend, firstExpiry: writer.firstExpiry,
+		})
 	}
 	a.blockedCount = 0
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// expiryPollInterval is the delay of a command that waits until a new leader has set the clock, or a reservation ends.
+	// expiryPollInterval is the delay of a command that waits for a new leader's clock, an expiry, or the end of a reservation.
 	expiryPollInterval = 5 * time.Millisecond
 	// maxExpiryDelay is how long requests may pass a due expiry. With the rounding of NextExpiry and the margin of the
 	// clock, a record is then absent 2 s after its time.
@@ -34,10 +34,19 @@ func (a *Admitter) IsExpiryDue(c *registry.Collection, now statemachine.Time) bo
 		(a.expiry.IsDue(c, now-statemachine.Time(maxExpiryDelay)) || !a.isExpiryBlocked(c, now))
 }
 
+// waitForExpiry makes the leader set the clock and log the due expiry of c, and delays the command meanwhile.
+func (a *Admitter) waitForExpiry(c *registry.Collection) statemachine.Admission {
+	a.expiry.Requests.RequestExpiry(c.ID)
+	return statemachine.Admission{Retry: true, Delay: expiryPollInterval, Tenant: c.GetDatabase().Tenant.Name}
+}
+
 // AdmitExpiry completes a CommandExpireRecords for c. No limit applies, because reads wait for it.
 func (a *Admitter) AdmitExpiry(command *statemachine.Command, c *registry.Collection) (statemachine.Admission, error) {
 	isDue := a.IsExpiryDue(c, command.Time)
-	if !a.expiry.IsClockVerified() || isDue && a.isExpiryBlocked(c, command.Time) {
+	if !a.expiry.IsClockVerified() {
+		return a.waitForExpiry(c), nil
+	}
+	if isDue && a.isExpiryBlocked(c, command.Time) {
 		return statemachine.Admission{Retry: true, Delay: expiryPollInterval, Tenant: c.GetDatabase().Tenant.Name}, nil
 	}
 	if !isDue {
@@ -55,26 +64,52 @@ func (a *Admitter) ReadWriteChecks(
 	if err != nil {
 		return shardproto.WriteChecks{}, err
 	}
-	return shardproto.WriteChecks{
+	checks := shardproto.WriteChecks{
 		HasOversizedMetadata: c.Derived.HasOversizedMetadata, HasTTL: c.Stored.HasTTL,
 		IsExpiryDue: a.IsExpiryDue(c, query.Time), IsClockVerified: a.expiry.IsClockVerified(),
 		UnixSeconds: a.expiry.GetWriteSeconds(query.Time),
-	}, nil
+	}
+	if checks.IsClockVerified {
+		checks.ExpiredSeconds = a.expiry.GetExpiredSeconds(query.Time)
+	}
+	return checks, nil
 }
 
 // requireChecks returns errcode.CheckRequired if the effect of an unchecked append depends on its WriteChecks.
-func (a *Admitter) requireChecks(decoded *registry.Append, now statemachine.Time) error {
+func requireChecks(decoded *registry.Append) error {
 	c, operation := decoded.Target, decoded.Batch.Operation
 	if decoded.IsChecked || operation.IsDelete() {
-		return a.expiry.CheckAppend(decoded, now)
+		return nil
 	}
-	// During a reservation, only its holder's append is admitted. The others are checked again afterwards.
-	needsExpiry := a.expiry.IsDue(c, now) && !a.isExpiryBlocked(c, now)
-	if c.Derived.HasOversizedMetadata && operation.CanMerge() ||
-		c.Stored.HasTTL && operation != record.OperationUpdate || needsExpiry {
+	if c.Derived.HasOversizedMetadata && operation.CanMerge() || c.Stored.HasTTL && operation != record.OperationUpdate {
 		return errcode.Errorf(errcode.CheckRequired,
-			"collection_id=%s has a TTL, expired records, or a record with more than %d bytes of metadata",
-			c.ID, record.MaxMetadataBytes)
+			"collection_id=%s has a TTL, or a record with more than %d bytes of metadata", c.ID, record.MaxMetadataBytes)
 	}
 	return nil
+}
+
+// checkExpiryLocked admits an append only if it cannot find a record whose expiry was due at its arrival, and if no
+// append in flight can find such a record of its own. Appends in flight are applied in any order. The arrival time stays
+// fixed while the append waits, so one expiry suffices however long the commit takes. condition may be nil.
+func (a *Admitter) checkExpiryLocked(
+	decoded *registry.Append, writer *writerState, condition *shardproto.AppendCondition, command *statemachine.Command,
+) (statemachine.Admission, error) {
+	c, firstExpiry, startTime := decoded.Target, decoded.Batch.FirstExpiry, command.ArrivalTime
+	if decoded.Batch.Operation.IsDelete() {
+		return statemachine.Admission{}, nil
+	}
+	if current := a.reservations[c.ID]; condition != nil && current.token == condition.Token && command.Time < current.endTime {
+		startTime = min(startTime, current.grantTime) // The holder's request began before its reservation.
+	}
+	nextExpiry := c.Stored.NextExpiry.SelectEarlier(writer.firstExpiry)
+	if a.expiry.HasPassed(nextExpiry, startTime) || !a.expiry.IsClockVerified() && (nextExpiry != 0 || firstExpiry != 0) {
+		return a.waitForExpiry(c), nil
+	}
+	// The sender replaces expired records by their effect. Later times can pass during its checks, which it need not repeat.
+	if !decoded.IsChecked && a.expiry.HasPassed(firstExpiry, command.Time) ||
+		writer.inFlight.Bytes > 0 && a.expiry.HasPassed(firstExpiry, writer.lastStartTime-statemachine.Time(maxExpiryDelay)) {
+		return statemachine.Admission{}, errcode.Errorf(errcode.CheckRequired,
+			"the batch for collection_id=%s has a record that expired at first_expiry=%d", c.ID, firstExpiry)
+	}
+	return statemachine.Admission{}, nil
 }

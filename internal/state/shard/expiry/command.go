@@ -24,7 +24,7 @@ var deleteBatchBytes = len(encodeDeleteBatch(0))
 
 // EncodeCommand returns the body that removes the records of a collection that have expired at the shard time now.
 func (t *Table) EncodeCommand(id collection.ID, now statemachine.Time) []byte {
-	unixSeconds := t.getExpiredSeconds(now)
+	unixSeconds := t.GetExpiredSeconds(now)
 	return wire.AppendUint64(append(encodeDeleteBatch(unixSeconds), id[:]...), math.Float64bits(unixSeconds))
 }
 
@@ -53,7 +53,7 @@ func DecodeCommand(body []byte) (Command, error) {
 // It refuses a command that a concurrent one or a correction of the clock has preceded.
 func (t *Table) AcceptCommand(command *Command, now statemachine.Time) bool {
 	next := command.Target.Stored.NextExpiry
-	isAccepted := next != 0 && float64(next) <= command.unixSeconds && command.unixSeconds <= t.getExpiredSeconds(now)
+	isAccepted := next != 0 && float64(next) <= command.unixSeconds && command.unixSeconds <= t.GetExpiredSeconds(now)
 	if isAccepted {
 		t.setNextExpiry(command.Target, collection.RoundExpiryTime(command.unixSeconds+minInterval.Seconds()))
 	}

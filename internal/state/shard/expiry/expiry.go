@@ -6,10 +6,13 @@
 //  1. An expiry is a batch of its collection's log, so no clock, election or move returns a record (I16).
 //  2. Its time is one that the confirmed clocks of a majority of the voters have reached.
 //  3. The NextExpiry of a collection is at most 1 s + minInterval after the expiry time of any of its records.
+//  4. No read or write finds a record whose expiry was due at the start of its request. shardclient repeats a barrier
+//     until that holds for its reply, and admission delays an append until it holds for every batch that can precede it.
 package expiry
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -53,6 +56,9 @@ func isEarlier(left, right dueCollection) bool {
 
 // Table holds the clock of one shard, and changes the NextExpiry and HasTTL of its collections.
 type Table struct {
+	// Requests is local to the node, and is nil in a machine that no leader runs.
+	Requests RequestQueue
+
 	config   *policy.Config
 	registry *registry.Registry
 	// clock is all that is stored.
@@ -60,6 +66,8 @@ type Table struct {
 	isClockChanged bool
 	// isClockVerified is false from an election, which loses shard time, until the clock is set again.
 	isClockVerified atomic.Bool
+	// announcedClock lets a leader that cannot commit answer the reads for which nothing is due. It may be nil.
+	announcedClock atomic.Pointer[shardproto.ClockUpdate]
 	// leadership is shardproto.ExpiryStatus.Leadership.
 	leadership atomic.Uint64
 	// schedule has the collections with a NextExpiry. isUsed is set once one had that or a TTL.
@@ -77,6 +85,7 @@ func (t *Table) Register(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandSetWallClock, version.Expiry, t.setClock)
 	dispatch.AddCommand(table, shardproto.CommandEnableTTL, version.Expiry, t.enableTTL)
 	dispatch.AddRead(table, shardproto.ReadExpiryStatus, t.readStatus)
+	dispatch.AddRead(table, shardproto.ReadAnnounceClock, t.announceClock)
 	table.AddLoader(checkpoint.KeyWallClock, version.Expiry, 0, func(_, value []byte) error {
 		return wire.Unmarshal(value, &t.clock)
 	})
@@ -115,6 +124,13 @@ func (t *Table) AdmitClockUpdate(body []byte) error {
 	return err
 }
 
+func (t *Table) announceClock(update shardproto.ClockUpdate, _ *statemachine.Query) (shardproto.Empty, error) {
+	if update.Leadership == t.leadership.Load() {
+		t.announcedClock.Store(&update)
+	}
+	return shardproto.Empty{}, nil
+}
+
 func (t *Table) setClock(update shardproto.ClockUpdate, _ statemachine.Time) (shardproto.Empty, error) {
 	t.clock, t.isClockChanged = update.Clock, true
 	t.isClockVerified.Store(update.Leadership == t.leadership.Load())
@@ -130,8 +146,8 @@ func (t *Table) enableTTL(reference collection.Reference, _ statemachine.Time) (
 	return shardproto.Empty{}, err
 }
 
-// getExpiredSeconds returns a Unix time that has passed at the shard time now.
-func (t *Table) getExpiredSeconds(now statemachine.Time) float64 {
+// GetExpiredSeconds returns a Unix time that has passed at the shard time now.
+func (t *Table) GetExpiredSeconds(now statemachine.Time) float64 {
 	return (time.Duration(now) + t.clock.ExpiryOffset).Seconds()
 }
 
@@ -143,23 +159,45 @@ func (t *Table) GetWriteSeconds(now statemachine.Time) float64 {
 	return (time.Duration(now) + t.clock.WriteOffset).Seconds()
 }
 
-// IsDue reports whether a request for c must wait for CommandExpireRecords. Only the leader may use it.
-func (t *Table) IsDue(c *registry.Collection, now statemachine.Time) bool {
-	next := c.Stored.NextExpiry
-	return next != 0 && (!t.IsClockVerified() || t.getExpiredSeconds(now) >= float64(next))
+// GetDueSecond returns the latest expiry time that has passed at the shard time now, and false if this leadership does
+// not know it yet.
+func (t *Table) GetDueSecond(now statemachine.Time) (collection.ExpirySecond, bool) {
+	offset := t.clock.ExpiryOffset
+	if !t.IsClockVerified() {
+		announced := t.announcedClock.Load()
+		if announced == nil || announced.Leadership != t.leadership.Load() {
+			return 0, false
+		}
+		offset = announced.Clock.ExpiryOffset
+	}
+	return collection.ExpirySecond(max(0, min((time.Duration(now)+offset).Seconds(), math.MaxUint32))), true
 }
 
-// IsLongPast reports whether second had passed before any running request began, or the clock is unset. Unlike IsDue,
+// HasPassed reports whether second, which may be 0 for none, may have passed at the shard time now. Only the leader may use it.
+func (t *Table) HasPassed(second collection.ExpirySecond, now statemachine.Time) bool {
+	if second == 0 {
+		return false
+	}
+	dueSecond, isKnown := t.GetDueSecond(now)
+	return !isKnown || second <= dueSecond
+}
+
+// IsDue reports whether a request for c must wait for CommandExpireRecords. Only the leader may use it.
+func (t *Table) IsDue(c *registry.Collection, now statemachine.Time) bool {
+	return t.HasPassed(c.Stored.NextExpiry, now)
+}
+
+// isLongPast reports whether second had passed before any running request began, or the clock is unset. Unlike IsDue,
 // it is equal on all replicas.
-func (t *Table) IsLongPast(second collection.ExpirySecond, now statemachine.Time) bool {
+func (t *Table) isLongPast(second collection.ExpirySecond, now statemachine.Time) bool {
 	return second != 0 && (t.clock == shardproto.WallClock{} ||
-		float64(second) <= t.getExpiredSeconds(now-statemachine.Time(statemachine.RequestTimeout)))
+		float64(second) <= t.GetExpiredSeconds(now-statemachine.Time(statemachine.RequestTimeout)))
 }
 
 // CheckAppend returns errcode.CheckRequired, also for a checked append, if a concurrent write has stored an expiry
-// time that IsLongPast.
+// time that isLongPast. It is part of Apply. Only leaders of release 7af6b8b admit such an append while the clock is set.
 func (t *Table) CheckAppend(decoded *registry.Append, now statemachine.Time) error {
-	if !t.IsLongPast(decoded.Target.Stored.NextExpiry, now) || decoded.Batch.Operation.IsDelete() {
+	if !t.isLongPast(decoded.Target.Stored.NextExpiry, now) || decoded.Batch.Operation.IsDelete() {
 		return nil
 	}
 	return errcode.Errorf(errcode.CheckRequired, "collection_id=%s has expired records", decoded.Target.ID)
@@ -217,7 +255,7 @@ func (t *Table) readStatus(_ shardproto.Empty, query *statemachine.Query) (shard
 		ShardTime: query.Time, Leadership: t.leadership.Load(), Clock: t.clock,
 		IsEntryDue: !t.IsClockVerified() || query.UnloggedDuration >= maxUnloggedDuration,
 	}
-	overdueSeconds := t.getExpiredSeconds(query.Time - statemachine.Time(t.config.PurgeAge/idleDivisor))
+	overdueSeconds := t.GetExpiredSeconds(query.Time - statemachine.Time(t.config.PurgeAge/idleDivisor))
 	t.schedule.Ascend(func(due dueCollection) bool {
 		isListed := float64(due.second) <= overdueSeconds && len(status.OverdueIDs) < maxOverdueCount
 		if isListed {

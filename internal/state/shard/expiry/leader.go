@@ -36,10 +36,7 @@ func RunLeader(ctx context.Context, shardID statemachine.ShardID, client statema
 		}
 		var proposals sync.WaitGroup
 		for _, id := range status.OverdueIDs {
-			proposals.Go(func() {
-				// After a failure, the next status lists the collection again.
-				_, _ = client.Propose(ctx, shardproto.GetAddress(shardID, shardproto.CommandExpireRecords), id[:])
-			})
+			proposals.Go(func() { proposeExpiry(ctx, shardID, client, id) })
 		}
 		proposals.Wait()
 		delay, interval = clock.GetPollDelay(interval), min(2*interval, checkInterval)
@@ -72,6 +69,8 @@ func (l leader) checkClock(ctx context.Context) (shardproto.ExpiryStatus, error)
 		(corrected.ExpiryOffset-status.Clock.ExpiryOffset).Abs() >= minCorrection ||
 		(corrected.WriteOffset-status.Clock.WriteOffset).Abs() >= minCorrection {
 		update := shardproto.ClockUpdate{Clock: corrected, Leadership: leadership}
+		// Without the announcement, reads wait for the command.
+		_, _ = shardproto.CallControl[shardproto.Empty](ctx, l.client.ReadHint, l.shardID, shardproto.ReadAnnounceClock, update)
 		_, err = shardproto.CallControl[shardproto.Empty](ctx, l.client.Propose, l.shardID, shardproto.CommandSetWallClock, update)
 	}
 	return status, err

@@ -9,7 +9,8 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// expireRecords returns once the collection's due expiry, if any, is applied.
+// expireRecords proposes the collection's due expiry. Its success proves nothing, because Apply skips a command that a
+// correction of the clock has preceded, and a concurrent write can make another one due. The caller reads again.
 func (c *Client) expireRecords(ctx context.Context, shardID statemachine.ShardID, id collection.ID) error {
 	// Other requests may share this one's barrier.
 	ctx = statemachine.AttachCallerCheck(ctx, func() error { return nil })
@@ -24,7 +25,7 @@ func (c *Client) expireRecords(ctx context.Context, shardID statemachine.ShardID
 	}
 }
 
-// PrepareCheckedAppend follows errcode.CheckRequired. It removes expired records, and returns the remaining checks.
+// PrepareCheckedAppend follows errcode.CheckRequired. It returns the checks that the caller must make.
 func (c *Client) PrepareCheckedAppend(ctx context.Context, reference collection.Reference) (shardproto.WriteChecks, error) {
 	return callOwner(ctx, c, reference.ID, func(ctx context.Context, shardID statemachine.ShardID) (shardproto.WriteChecks, error) {
 		for {
@@ -32,12 +33,13 @@ func (c *Client) PrepareCheckedAppend(ctx context.Context, reference collection.
 			if errcode.GetCode(err) == errcode.InvalidArgument { // A leader of release 52382ff has only this reason.
 				return shardproto.WriteChecks{HasOversizedMetadata: true}, nil
 			}
-			needsClock := checks.HasTTL && !checks.IsClockVerified
-			if checks.IsExpiryDue || needsClock {
-				err = c.expireRecords(ctx, shardID, reference.ID)
-			}
-			if err != nil || !needsClock {
+			// A leader that reports ExpiredSeconds delays the append itself. One of release 7af6b8b trusts a checked append.
+			needsExpiry := checks.IsExpiryDue && checks.ExpiredSeconds == 0
+			if needsClock := checks.HasTTL && !checks.IsClockVerified; !needsExpiry && !needsClock {
 				return checks, err
+			}
+			if err := c.expireRecords(ctx, shardID, reference.ID); err != nil {
+				return shardproto.WriteChecks{}, err
 			}
 		}
 	})

@@ -1,10 +1,12 @@
 package shardclient
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
 
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/bufferpool"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -54,14 +56,19 @@ func (c *Client) readOversizedTail(
 // Unless it is a hint, its head includes the removal of the records that were due to expire at the call.
 func (c *Client) ReadTail(ctx context.Context, request shardproto.TailRequest) (shardproto.Tail, error) {
 	return callOwner(ctx, c, request.Reference.ID, func(ctx context.Context, shardID statemachine.ShardID) (shardproto.Tail, error) {
-		tail, err := c.readTailFromShard(ctx, shardID, request)
-		if !tail.IsExpiryDue || request.IsHint {
-			return tail, err
+		// startSecond is the shard's time at the first reply. Waiting for later expiries would starve a slow caller.
+		var startSecond collection.ExpirySecond
+		for {
+			tail, err := c.readTailFromShard(ctx, shardID, request)
+			startSecond = cmp.Or(startSecond, tail.DueSecond)
+			if !tail.IsExpiryDue || request.IsHint || tail.NextExpiry > startSecond {
+				return tail, err
+			}
+			if err := c.expireRecords(ctx, shardID, request.Reference.ID); err != nil {
+				return shardproto.Tail{}, err
+			}
+			request.IsRoundPending = nil // A request that began after startSecond needs a later barrier.
 		}
-		if err := c.expireRecords(ctx, shardID, request.Reference.ID); err != nil {
-			return shardproto.Tail{}, err
-		}
-		return c.readTailFromShard(ctx, shardID, request)
 	})
 }
 

@@ -21,6 +21,8 @@ const (
 	ReadWriteChecks statemachine.Kind = 41
 	// ReadExpiryStatus takes no argument.
 	ReadExpiryStatus statemachine.Kind = 42
+	// ReadAnnounceClock takes the ClockUpdate that the leader is about to propose, and keeps it in that leader's memory.
+	ReadAnnounceClock statemachine.Kind = 44
 )
 
 // WallClock holds the differences between Unix time and shard time. The zero value is an unset clock.
@@ -46,6 +48,8 @@ type WriteChecks struct {
 	IsExpiryDue, IsClockVerified bool
 	// UnixSeconds is the start of a TTL, if IsClockVerified. It is 0 if WallClock.IsUnconfirmed.
 	UnixSeconds float64
+	// ExpiredSeconds is a Unix time that has passed, or 0. The sender applies record.ReplaceExpiredRecords with it.
+	ExpiredSeconds float64 `cbor:",omitempty"`
 }
 
 // ExpiryStatus is the leader's input to the maintenance of the clock and of idle collections.

@@ -66,6 +66,9 @@ type Tail struct {
 	IsMarkConfirmed bool
 	// IsExpiryDue says that the log may lack the removal of expired records. The client handles it.
 	IsExpiryDue bool
+	// With IsExpiryDue, NextExpiry is the time of that removal, and DueSecond the replica's time. Both are 0 if the replica
+	// does not know the time, or does not report it.
+	NextExpiry, DueSecond collection.ExpirySecond
 	// IsReset means that Cursor was not used. Manifest is then set, and Offsets starts at CompactedOffset,
 	// which may be above the request's EndOffset.
 	IsReset bool
@@ -79,16 +82,17 @@ type Tail struct {
 
 // A request is a reference, four booleans (StartAtManifest, OmitManifest, OmitBatches, IsBulk), uint8 hash bits,
 // and the uvarints hash prefix, Cursor, KnownVersion, MaxBytes, EndOffset, MinHeadOffset, and the offset and
-// fingerprint of Mark. The last two are optional.
+// fingerprint of Mark, and a boolean that allows ReplyHasExpiryTimes. The last three are optional.
 //
 // A reply is the uvarints head, compacted offset, version, dimension, start and end offset; uint8 partition
 // bits and space; the boolean IsReset; uint8 reply flags; if the request has a mark, uint32 head fingerprint and
-// instance ID; the manifest; and the batches.
+// instance ID; if flagged, uint32 NextExpiry and DueSecond; the manifest; and the batches.
 const (
 	ReplyHasManifest = 1 << iota
 	ReplyHasFingerprint
 	ReplyConfirmsMark
 	ReplyIsExpiryDue
+	ReplyHasExpiryTimes
 )
 
 func AppendTailRequest(destination []byte, request *TailRequest) []byte {
@@ -104,6 +108,9 @@ func AppendTailRequest(destination []byte, request *TailRequest) []byte {
 		uint64(request.Mark.Offset), uint64(request.Mark.Fingerprint),
 	} {
 		body = wire.AppendUvarint(body, value)
+	}
+	if !request.IsHint {
+		body = wire.AppendBool(body, true)
 	}
 	return body
 }
@@ -124,6 +131,9 @@ func DecodeTail(reply []byte) (Tail, error) {
 	tail.IsMarkConfirmed, tail.IsExpiryDue = flags&ReplyConfirmsMark != 0, flags&ReplyIsExpiryDue != 0
 	if flags&ReplyHasFingerprint != 0 {
 		tail.HeadFingerprint, tail.InstanceID = reader.ReadUint32(), reader.ReadUint32()
+	}
+	if flags&ReplyHasExpiryTimes != 0 {
+		tail.NextExpiry, tail.DueSecond = collection.ExpirySecond(reader.ReadUint32()), collection.ExpirySecond(reader.ReadUint32())
 	}
 	if flags&ReplyHasManifest != 0 {
 		tail.Manifest = new(manifest.ReadManifest(&reader))

@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// skipNextExpiry answers one expiry with a success and no effect, as Apply does after a correction of the clock.
+func (s *testServer) skipNextExpiry() {
+	var isSkipped atomic.Bool
+	s.log.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+		if isCommand && address == shardproto.GetAddress(address.Shard, shardproto.CommandExpireRecords) && !isSkipped.Swap(true) {
+			return nil, nil
+		}
+		return execute()
+	})
+}
+
+func TestRequestFindsNoExpiredRecordAfterASkippedExpiry(t *testing.T) {
+	for _, test := range []struct{ route, body, expected string }{
+		{"get", `{}`, `"ids":[]`},
+		{"add", `{"ids":["a"],"embeddings":[[2]]}`, `"metadatas":[null]`},
+		{"upsert", `{"ids":["a"],"embeddings":[[2]]}`, `"metadatas":[null]`},
+		{"update", `{"ids":["a"],"metadatas":[{"logvec:expires_at":null}]}`, `"ids":[]`},
+	} {
+		t.Run(test.route, func(t *testing.T) {
+			runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+				owner := s.createTenant("acme")
+				path := s.createEmptyCollection(owner)
+				s.requireResponse(owner.key, "POST", path+"/add", formatExpiringRecord("a", time.Minute), 201)
+				time.Sleep(time.Minute + 3*time.Second)
+				s.skipNextExpiry()
+				switch test.route {
+				case "get":
+				case "add":
+					s.requireResponse(owner.key, "POST", path+"/add", test.body, 201)
+				default:
+					s.requireResponse(owner.key, "POST", path+"/"+test.route, test.body, 200)
+				}
+				s.requireResponse(owner.key, "POST", path+"/get", `{}`, 200, test.expected)
+			})
+		})
+	}
+}
+
+func TestWriteOfAPastTimeTakesEffectWithoutAnExpiry(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		owner := s.createTenant("acme")
+		path := s.createEmptyCollection(owner)
+		s.requireResponse(owner.key, "POST", path+"/add", formatExpiringRecord("absent", -5*time.Second), 201)
+		s.requireResponse(owner.key, "POST", path+"/add", `{"ids":["a"],"embeddings":[[1,2]]}`, 400, "dimension")
+		s.requireResponse(owner.key, "POST", path+"/add", `{"ids":["added","upserted","updated","patched"],"embeddings":[[1],[1],[1],[1]]}`, 201)
+		s.log.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+			if isCommand && address == shardproto.GetAddress(address.Shard, shardproto.CommandExpireRecords) {
+				t.Error("an expired record was logged, so a read could precede its expiry")
+			}
+			return execute()
+		})
+		const columns = `"embeddings":[[1],[1],[1]],"metadatas":[{"logvec:expires_at":1},{"logvec:expires_at":1},{"k":1}]}`
+		s.requireResponse(owner.key, "POST", path+"/add", `{"ids":["added","absent","first"],`+columns, 201)
+		s.requireResponse(owner.key, "POST", path+"/upsert", `{"ids":["upserted","absent","second"],`+columns, 200)
+		s.requireResponse(owner.key, "POST", path+"/update", `{"ids":["updated","absent","third"],`+columns, 200)
+		s.requireResponse(owner.key, "POST", path+"/patch", `{"ids":["patched"],"metadata":{"logvec:expires_at":1}}`, 200, `"patched":1`)
+		s.requireResponse(owner.key, "POST", path+"/get", `{}`, 200, `"ids":["added","first","second"]`, `"metadatas":[null,{"k":1},{"k":1}]`)
+	})
+}

@@ -1,0 +1,187 @@
+package shard
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
+)
+
+// expiryFixture has one collection, and a shard whose clock is set.
+type expiryFixture struct {
+	*fixture
+	reference collection.Reference
+}
+
+// runWithExpiryFixture runs test before and after the finalization of an upgrade.
+func runWithExpiryFixture(t *testing.T, config Config, test func(f expiryFixture)) {
+	for _, clusterVersion := range []version.Version{version.CreationFences, version.Binary} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := statemachinetest.NewClusterAtVersion(clusterVersion, 1, NewService(config))
+			defer cluster.Close()
+			f := expiryFixture{fixture: &fixture{T: t, cluster: cluster, client: shardclient.NewClient(cluster)}}
+			f.reference = f.createCollection(1, "tenant")
+			f.expectCode(f.appendExpiring(1, time.Hour), errcode.OK)
+			f.readTail(shardproto.TailRequest{Reference: f.reference})
+			test(f)
+		})
+	}
+}
+
+// appendExpiring sends a checked append of records that expire after lifetime.
+func (f expiryFixture) appendExpiring(recordCount int, lifetime time.Duration) error {
+	expiryTime := record.AppendFloatValue(nil, float64(time.Now().Add(lifetime).UnixMilli())/1000)
+	batch, err := record.ActivateExpiry(makeBatch(record.OperationUpsert, recordCount, 2), expiryTime)
+	if err == nil {
+		_, err = f.client.AppendWithOptions(f.Context(), f.reference, batch, shardclient.AppendOptions{IsChecked: true})
+	}
+	return err
+}
+
+// expectLastBatches compares the end of a barrier's log with expected, which consists of "expiry", "expiring" and "plain".
+func (f expiryFixture) expectLastBatches(expected ...string) {
+	f.Helper()
+	var kinds []string
+	for batches := f.readTail(shardproto.TailRequest{Reference: f.reference}).Batches; len(batches) > 0; {
+		batch, remaining, err := record.ReadBatch(batches)
+		f.expectCode(err, errcode.OK)
+		switch batches = remaining; {
+		case filter.IsExpiry(batch.Filter):
+			kinds = append(kinds, "expiry")
+		case batch.FirstExpiry != 0:
+			kinds = append(kinds, "expiring")
+		default:
+			kinds = append(kinds, "plain")
+		}
+	}
+	if !slices.Equal(kinds[max(0, len(kinds)-len(expected)):], expected) {
+		f.Errorf("the log has batches=%v, expected it to end with %v", kinds, expected)
+	}
+}
+
+// runAfterEachExpiry calls action between the Apply of an expiry and its reply.
+func (f expiryFixture) runAfterEachExpiry(action func()) {
+	f.cluster.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+		reply, err := execute()
+		if isCommand && address.Kind == shardproto.CommandExpireRecords {
+			action()
+		}
+		return reply, err
+	})
+}
+
+func TestCheckedAppendFollowsTheExpiryOfAConcurrentWrite(t *testing.T) {
+	runWithExpiryFixture(t, Config{}, func(f expiryFixture) {
+		_, err := f.client.PrepareCheckedAppend(f.Context(), f.reference)
+		f.expectCode(err, errcode.OK)
+		f.expectCode(f.appendExpiring(1, -5*time.Second), errcode.OK)
+		_, err = f.client.AppendWithOptions(f.Context(), f.reference, makeBatch(record.OperationAdd, 1, 2), shardclient.AppendOptions{IsChecked: true})
+		f.expectCode(err, errcode.OK)
+		f.expectLastBatches("expiring", "expiry", "plain")
+	})
+}
+
+// pacedConfig delays the last 1,990 records of a backlog by 3 s.
+var pacedConfig = Config{MaxBacklogRecords: 10_000, CompactionRate: 400}
+
+func TestAppendWaitsForAnAppendInFlightWhoseRecordsHaveExpired(t *testing.T) {
+	runWithExpiryFixture(t, pacedConfig, func(f expiryFixture) {
+		f.appendRecords(f.reference, 8000)
+		var writes sync.WaitGroup
+		defer writes.Wait()
+		writes.Go(func() {
+			if err := f.appendExpiring(1990, 100*time.Millisecond); err != nil {
+				f.Error(err)
+			}
+		})
+		time.Sleep(2500 * time.Millisecond)
+		offsets := f.appendRecords(f.reference, 1)
+		if expected := collection.Offset(1 + 8000 + 1990 + 1); offsets.Start != expected {
+			f.Errorf("offset=%d, expected %d, which follows the expiring batch and its expiry", offsets.Start, expected)
+		}
+	})
+}
+
+func TestExpiredRecordDoesNotOvertakeAnAppendInFlight(t *testing.T) {
+	runWithExpiryFixture(t, pacedConfig, func(f expiryFixture) {
+		f.appendRecords(f.reference, 8000)
+		var writes sync.WaitGroup
+		defer writes.Wait()
+		writes.Go(func() { f.appendRecords(f.reference, 1990) })
+		synctest.Wait()
+		f.expectCode(f.appendExpiring(1, -5*time.Second), errcode.CheckRequired)
+	})
+}
+
+func TestBarrierIncludesTheExpiryOfAConcurrentWrite(t *testing.T) {
+	runWithExpiryFixture(t, Config{}, func(f expiryFixture) {
+		f.expectCode(f.appendExpiring(1, -5*time.Second), errcode.OK)
+		var expiryCount atomic.Int32
+		f.runAfterEachExpiry(func() {
+			if expiryCount.Add(1) <= 3 {
+				f.expectCode(f.appendExpiring(1, -5*time.Second), errcode.OK)
+			}
+		})
+		f.expectLastBatches("expiring", "expiry")
+	})
+}
+
+func TestRequestsCompleteIfEachExpiryOutlastsTheInterval(t *testing.T) {
+	runWithExpiryFixture(t, Config{}, func(f expiryFixture) {
+		for _, lifetime := range []time.Duration{1, 3, 5, 7, 9} {
+			f.expectCode(f.appendExpiring(1, lifetime*time.Second), errcode.OK)
+		}
+		time.Sleep(3 * time.Second)
+		const replyDelay = 2500 * time.Millisecond
+		f.runAfterEachExpiry(func() { time.Sleep(replyDelay) })
+		startTime := time.Now()
+		f.readTail(shardproto.TailRequest{Reference: f.reference})
+		if duration := time.Since(startTime); duration != replyDelay {
+			f.Errorf("the barrier took %v, expected one expiry of %v", duration, replyDelay)
+		}
+	})
+}
+
+func TestNewLeaderThatCannotCommitAnswersReadsUntilAnExpiryIsDue(t *testing.T) {
+	runWithExpiryFixture(t, Config{}, func(f expiryFixture) {
+		f.cluster.SetInterceptor(func(_ context.Context, _ statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+			if isCommand {
+				return nil, errcode.Errorf(errcode.Unavailable, "the disk is full")
+			}
+			return execute()
+		})
+		f.cluster.Restart()
+		time.Sleep(time.Second)
+		f.expectLastBatches("expiring")
+		time.Sleep(time.Hour + time.Second)
+		_, err := f.client.ReadTail(f.Context(), shardproto.TailRequest{Reference: f.reference})
+		f.expectCode(err, errcode.Unavailable)
+	})
+}
+
+func TestFirstExpiringWriteOfAShardWaitsForNoMaintenancePoll(t *testing.T) {
+	runWithFixture(t, Config{}, func(base *fixture) {
+		f := expiryFixture{base, base.createCollection(1, "tenant")}
+		time.Sleep(time.Second)
+		synctest.Wait()
+		startTime := time.Now()
+		f.expectCode(f.appendExpiring(1, time.Hour), errcode.OK)
+		f.expectLastBatches("expiring")
+		if duration := time.Since(startTime); duration > 20*time.Millisecond {
+			t.Errorf("the write and its read took %v of virtual time, expected at most 20ms", duration)
+		}
+	})
+}
