@@ -18,7 +18,6 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [A query node accepted a revoked key after a rollback](bugs/tenant-cache-after-rollback.md)
 - Bug: [A rolled-back catalog reissued intent sequences](bugs/reissued-intent-sequences.md)
 - Bug: [A reused name revealed an unfinished deletion](bugs/reused-name-reveals-deletion.md)
-- Bug: [A query returned a record after its expiry was acknowledged](bugs/record-returned-after-expiry.md)
 - Bug: [Three intermittent tests of the log](bugs/three-intermittent-log-tests.md)
 - Bug: [B9: one faulty log node stopped all backups](bugs/b9-backups-stop-on-one-node.md)
 - Bug: [B32: a backup failed if the previous one expired meanwhile](bugs/b32-backup-base-expires.md)
@@ -79,6 +78,10 @@ Each file records one design decision, bug or measurement, with the options that
 
 - Decision: [Conditional writes](decisions/conditional-writes.md)
 - Decision: [Expiry as a logged delete](decisions/expiry.md)
+- Bug: [J1: a write of an expired ID was lost, and a read returned an expired record](bugs/record-returned-after-expiry.md)
+- Bug: [J2: an add beside a write of a past expiry time was lost](bugs/j2-add-beside-expired-write.md)
+- Bug: [J3: a read returned a record that was written with a past expiry time](bugs/j3-read-beside-expired-write.md)
+- Bug: [Q9: a collection with an expiry time could not be read while writes failed](bugs/q9-expiry-stops-reads-without-commits.md)
 - Decision: [The change feed](decisions/change-feed.md)
 - Decision: [Delete by filter](decisions/delete-by-filter.md)
 - Decision: [The order of filter terms](decisions/filter-planning.md)

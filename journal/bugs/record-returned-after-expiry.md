@@ -1,22 +1,35 @@
-# A query returned a record after its expiry was acknowledged
+# J1: a write of an expired ID was lost, and a read returned an expired record
 
-`go test -race -count=1 ./test/chaos` failed in two of three runs at `029fa5b`. One failure was `TestFaultSchedule` with `-chaos.seed=1`; the output of the other was not kept.
-An `expire` of members 0, 2 and 3 succeeded, and a query 112 ms later still returned member 3. The delete and the get that follow are consistent with the expiry, so only that query is inconsistent, which points to the server. The first suspect, not confirmed, is the correction of an [early search](../measurements/large-query-stages.md#early-search).
+`TestFaultSchedule` failed now and then: a query returned a record 112 ms after a write of a past expiry time was acknowledged. The first suspect, the correction of an early search, was wrong.
+An independent check of clients' records, by a model, found the cause, and that it needs no fault. It also loses writes: 2 to 10 s after a record's time, an `add` or `upsert` of its ID got 2xx and
+was absent afterwards, and an `update` that removed the time brought the record back (97 of 164,598 rounds).
 
-```
-ordered=true  [63.913946, 63.920463] get writer=250160 members=0000 fields=0000 removes_second_key=false -> success count=0 rows=[{1 [248156 248199 248199 248199] 0} {2 [248156 248199 248199 248199] 1} {3 [249835 248199 248199 248199] 1}]
-ordered=true  [63.920488, 63.924246] expire writer=250167 members=1101 fields=0001 removes_second_key=false -> success count=2 rows=[{1 [248156 248199 248199 248199] 0} {2 [248156 248199 248199 248199] 1} {3 [249835 248199 248199 248199] 1}]
-ordered=true  [63.945200, 63.952649] upsert writer=250607 members=1000 fields=0001 removes_second_key=false -> success count=0 rows=[]
-ordered=true  [63.966364, 63.968607] delete writer=250637 members=0100 fields=0001 removes_second_key=true -> success count=0 rows=[]
-ordered=true  [63.974794, 63.978587] get writer=250651 members=0000 fields=0000 removes_second_key=false -> success count=0 rows=[{1 [248156 248199 248199 248199] 0} {3 [250607 0 0 0] 0}]
-ordered=true  [63.978615, 63.981795] expire writer=250662 members=1101 fields=0001 removes_second_key=false -> success count=1 rows=[{1 [248156 248199 248199 248199] 0} {3 [250607 0 0 0] 0}]
-ordered=false [64.094089, 64.101025] query writer=251432 members=0000 fields=0000 removes_second_key=false -> success count=0 rows=[{1 [248156 248199 248199 248199] 0} {3 [250607 0 0 0] 0}]
-ordered=false [64.130744, 64.152532] delete_where writer=251501 members=1110 fields=0101 removes_second_key=false -> success count=1 rows=[]
-ordered=false [64.166255, 64.170494] get writer=251760 members=0000 fields=0000 removes_second_key=false -> success count=0 rows=[]
-ordered=false [64.234189, 64.235843] update writer=252284 members=0001 fields=1000 removes_second_key=true -> success count=0 rows=[]
-ordered=false [64.238146, 64.240002] get writer=252295 members=0000 fields=0000 removes_second_key=false -> success count=0 rows=[]
-ordered=false [64.277937, 64.281048] get writer=252361 members=0000 fields=0000 removes_second_key=false -> success count=0 rows=[]
-ordered=false [64.281087, 64.285581] expire writer=252367 members=1111 fields=0001 removes_second_key=false -> success count=0 rows=[]
-ordered=false [64.297556, 64.299846] update writer=252596 members=1100 fields=1011 removes_second_key=false -> success count=0 rows=[]
-ordered=false [64.431116, 64.433583] add writer=253415 members=1100 fields=1111 removes_second_key=false -> success count=0 rows=[]
-```
+## Cause
+
+A request proposed the due expiry, and took its success as proof. `Apply` skips an expiry whose time is above that of its entry, and reports success. The leader read an entry's time before it took the queue's mutex,
+so an expiry that was admitted in between was skipped. A backward correction of the shard's clock does the same. A barrier then ignored that its second reply was still due, and a checked append was refused only from 10 s after the time.
+
+## Fix
+
+| Where | Rule |
+|---|---|
+| Admission of an append | It waits until neither the collection nor an append in flight has an expiry that was due at its arrival. The leader logs that expiry itself. No claim of the sender counts |
+| Barrier | It repeats until its reply has no expiry that was due at its first reply |
+| Log | An entry's time is read under the mutex. This only saves repetitions |
+
+Both rules compare with a fixed time. With the current one, a request would never finish while a commit takes longer than the interval between two expiries.
+
+`Apply` is unchanged, so the fix needs no cluster version, and holds once a shard's leader and the query node are upgraded. A new query node also repeats its checks against a leader of `7af6b8b`.
+
+## Rejected
+
+- Moving the clock read alone passes the scripts, and leaves the correction of the clock and [J2](j2-add-beside-expired-write.md).
+- An append that carries the time of its check, for `Apply` to validate, would have no effect in the 24 hours before finalization. The leader knows every batch that can precede an append, so it can decide alone.
+- Refusing the append, so that its sender logs the expiry and repeats it, starves an upload that takes over a second.
+
+## Cost and tests
+
+A write that meets a due expiry waits for one commit and up to 5 ms, instead of three more round trips. A shard's first write with an expiry time waits until the leader has read the clocks.
+A barrier's request has one more byte, which earlier releases ignore.
+
+`gateway` `TestRequestFindsNoExpiredRecordAfterASkippedExpiry`; `shard` `TestRequestsCompleteIfEachExpiryOutlastsTheInterval`. The scripts had 0 wrong writes in 130,354 rounds, and 0 wrong reads in 105,445.

@@ -89,7 +89,7 @@ conditional writes had 1 of 505 samples.
 ## What went wrong
 
 - **The check in `Admit` alone was not enough.** In 2 of 100 simulated runs, an `add` was admitted beside a patch that set a past time, and applied between that and the delete, so it skipped a record that
-  should have been absent. `Apply` now refuses such an append if the time is over 10 s past. A shorter limit would refuse every paced append, so for a time 2 to 10 s past a concurrent write can still find the record.
+  should have been absent. `Apply` now refuses such an append if the time is over 10 s past. A shorter limit would refuse every paced append, so for a time 2 to 10 s past a concurrent write still found the record, until [admission considered the appends in flight](../bugs/j2-add-beside-expired-write.md).
 - A conditional write's own read can log the delete, and so cause its conflict. A reservation therefore delays an expiry that becomes due during it.
 - **That delay had no bound.** Beside a paced bulk load, a delete by a range filter kept records visible for 3.8 s after their time. A reservation now delays no expiry while it waits for paced appends.
   After that, reads pass a due expiry for 0.5 s, and then wait for the reservation. Letting the expiry proceed instead would fail every round that takes over a second.

@@ -1,0 +1,12 @@
+# J2: an add beside a write of a past expiry time was lost
+
+Found by an independent test of the journal's recorded suspicions, by a model. Two clients wrote one new ID at once, one of them with a time 5 s in the past. The other's record must exist in either order, and was absent in 651 of 1,315 rounds.
+
+Admission looked only at applied batches, so the `add` was logged between the expired record and its expiry. `Apply` refused that only for a time over 10 s past.
+
+Admission now also knows the first expiry of the appends in flight ([J1](record-returned-after-expiry.md)). A later append waits for them and for their expiry. In the other order, a batch with an expired record could overtake
+a paced append, so it is refused while one is in flight, and its sender [replaces those records](j3-read-beside-expired-write.md).
+
+The leader keeps one minimum per collection, until no append is in flight. Under continuous writes of expiring records, the appends therefore drain once per lifetime.
+
+Tests: `shard` `TestCheckedAppendFollowsTheExpiryOfAConcurrentWrite`, `TestAppendWaitsForAnAppendInFlightWhoseRecordsHaveExpired` and `TestExpiredRecordDoesNotOvertakeAnAppendInFlight`.
