@@ -19,7 +19,9 @@ const alternativesAnnotation = "alternatives"
 // markAlternatives records that the flags alternatives select a cluster in place of the flag name. If the command
 // line has name, their environment variables are ignored.
 func markAlternatives(flags *pflag.FlagSet, name string, alternatives ...string) {
-	flags.Lookup(name).Annotations = map[string][]string{alternativesAnnotation: alternatives}
+	if err := flags.SetAnnotation(name, alternativesAnnotation, alternatives); err != nil {
+		panic(err) // The flag is not defined.
+	}
 }
 
 // applyEnvironment sets each flag that the command line omits from its environment variable.

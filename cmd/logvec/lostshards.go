@@ -19,8 +19,9 @@ import (
 // unknownBootID stands for an earlier process, so that a founder creates its replica as unconfirmed.
 const unknownBootID = 1
 
-// findLostShards returns the shards of which a rollback has left no replica. It is empty unless every node answers.
-func findLostShards(ctx context.Context, network rpc.Network, addresses []string, points rollback.Points) membership.ShardFounders {
+// addRecordedAddresses adds the members in the commit records. Without the system shard, a client knows no other cell
+// than those of its seeds.
+func addRecordedAddresses(addresses []string, points rollback.Points) []string {
 	addresses = slices.Clone(addresses)
 	for _, point := range points {
 		for _, member := range point.GetLastConfig().Members {
@@ -28,7 +29,12 @@ func findLostShards(ctx context.Context, network rpc.Network, addresses []string
 		}
 	}
 	slices.Sort(addresses)
-	disks, callErrors := callLogNodes(ctx, network, slices.Compact(addresses), multiraft.FetchDiskContent)
+	return slices.Compact(addresses)
+}
+
+// findLostShards returns the shards of which a rollback has left no replica. It is empty unless every node answers.
+func findLostShards(ctx context.Context, network rpc.Network, addresses []string, points rollback.Points) membership.ShardFounders {
+	disks, callErrors := callLogNodes(ctx, network, addresses, multiraft.FetchDiskContent)
 	if errors.Join(callErrors...) != nil {
 		return nil
 	}

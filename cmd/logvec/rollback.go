@@ -18,6 +18,7 @@ import (
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/log/rollback"
+	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -63,23 +64,44 @@ func newResumeCommand(connection *connectionFlags) *cobra.Command {
 			return err
 		}
 		defer log.Close()
-		addresses := log.GetLogNodeAddresses()
-		isResumed, callErrors := callLogNodes(ctx, connection.network, addresses, multiraft.ResumeWithoutRecords)
-		var lines strings.Builder
+		return resumeLogNodes(ctx, log, connection.network, command.OutOrStdout())
+	}
+	return command
+}
+
+// resumeLogNodes asks the seeds' cells first, because only the system shard knows the other nodes.
+func resumeLogNodes(ctx context.Context, log *logclient.Client, network rpc.Network, output io.Writer) error {
+	var lines strings.Builder
+	resumedCount := 0
+	resumeNodes := func(addresses []string) {
+		isResumed, callErrors := callLogNodes(ctx, network, addresses, multiraft.ResumeWithoutRecords)
 		for index, address := range addresses {
 			if callErrors[index] != nil {
 				fmt.Fprintf(&lines, "%s did not answer: %v\n", address, callErrors[index])
 			} else if isResumed[index] {
+				resumedCount++
 				fmt.Fprintf(&lines, "%s resumes without its commit records\n", address)
 			}
 		}
-		_, err = io.WriteString(command.OutOrStdout(), lines.String())
-		if !slices.Contains(isResumed, true) {
-			return errors.New("no log node waits with the reason 'store'; see 'logvec cluster status'")
-		}
-		return err
 	}
-	return command
+	knownAddresses := log.GetLogNodeAddresses()
+	resumeNodes(knownAddresses)
+	if status, err := membership.NewClient(log).GetStatus(ctx); err != nil {
+		fmt.Fprintf(&lines, "The system shard did not answer, so cells without a seed were not asked: %v\n", err)
+	} else {
+		var otherAddresses []string
+		for _, node := range status.Nodes {
+			if node.Role == membership.RoleLog && !slices.Contains(knownAddresses, node.Address) {
+				otherAddresses = append(otherAddresses, node.Address)
+			}
+		}
+		resumeNodes(otherAddresses)
+	}
+	_, err := io.WriteString(output, lines.String())
+	if resumedCount == 0 {
+		return errors.New("no log node waits with the reason 'store'; see 'logvec cluster status'")
+	}
+	return err
 }
 
 func newAcceptLossCommand(connection *connectionFlags) *cobra.Command {
@@ -164,11 +186,12 @@ func (c *connectionFlags) requireStoppedNodes(ctx context.Context) error {
 }
 
 func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup.Cluster, addresses []string) error {
+	points, _, readErr := rollback.ReadPoints(ctx, cluster.Store, slog.New(slog.DiscardHandler)) // startHistory logs the same.
+	addresses = addRecordedAddresses(addresses, points)
 	losses, undecided, err := collectLosses(ctx, func() []multiraft.WaitingReplica {
 		replies, _ := callLogNodes(ctx, cluster.Network, addresses, multiraft.FetchWaitingReplicas)
 		return slices.Concat(replies...)
 	})
-	points, _, readErr := rollback.ReadPoints(ctx, cluster.Store, slog.New(slog.DiscardHandler)) // startHistory logs the same.
 	lostShards := findLostShards(ctx, cluster.Network, addresses, points)
 	if len(lostShards) > 0 && errors.Is(err, errNoRollback) {
 		err = nil // A shard without a replica cannot report its loss.
