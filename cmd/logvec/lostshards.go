@@ -38,16 +38,17 @@ func findLostShards(ctx context.Context, network rpc.Network, addresses []string
 	if errors.Join(callErrors...) != nil {
 		return nil
 	}
-	return selectLostShards(points, disks)
+	return selectLostShards(points, addresses, disks)
 }
 
 // selectLostShards makes the last recorded voters the founders. It omits a shard if the disk of a member was replaced,
-// because that may still have the replica.
-func selectLostShards(points rollback.Points, disks []multiraft.DiskContent) membership.ShardFounders {
-	points, isMounted := maps.Clone(points), map[uint64]bool{}
+// because that may still have the replica. disks has the answer of each of addresses.
+func selectLostShards(points rollback.Points, addresses []string, disks []multiraft.DiskContent) membership.ShardFounders {
+	// The first disks of all nodes have the same incarnation.
+	points, incarnationsByAddress := maps.Clone(points), map[string]uint64{}
 	delete(points, statemachine.SystemShard)
-	for _, disk := range disks {
-		isMounted[disk.Incarnation] = true
+	for index, disk := range disks {
+		incarnationsByAddress[addresses[index]] = disk.Incarnation
 		for _, shard := range disk.Groups {
 			delete(points, shard)
 		}
@@ -56,7 +57,7 @@ func selectLostShards(points rollback.Points, disks []multiraft.DiskContent) mem
 	for shard, point := range points {
 		for _, member := range point.GetLastConfig().Members {
 			process := placement.Process{Incarnation: uint64(member.Incarnation), BootID: unknownBootID}
-			if !isMounted[process.Incarnation] {
+			if incarnationsByAddress[member.Address] != process.Incarnation {
 				delete(lostShards, shard)
 				break
 			}
