@@ -76,6 +76,11 @@ func (c *clusterImage) keepShardTarget(manifest *Manifest) {
 
 // returnSlots moves every collection to its founding shard. It follows the flush of all tails.
 func (c *clusterImage) returnSlots(foundingShardCount int) {
+	for index, dataShard := range c.shards[1:] {
+		if len(c.slots.ListOwnedRuns(statemachine.ShardID(index+1))) == 0 {
+			dataShard.collections.RetainUsage(nil) // An accepted loss can leave counts that another shard has too.
+		}
+	}
 	for _, founding := range slottable.NewFoundingTable(foundingShardCount) {
 		for run := range c.slots.IterateRuns(founding.GetRange()) {
 			if source := run.Owner; source != founding.Owner {

@@ -21,9 +21,9 @@ import (
 func (m *Machine) registerMoveHandlers(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandFreezeSlots, version.SlotMoves, m.freezeSlots)
 	dispatch.AddCommand(table, shardproto.CommandDecideMove, version.SlotMoves, m.decideMove)
-	dispatch.AddCommand(table, shardproto.CommandAssignSlots, version.SlotMoves, m.assignSlots)
+	table.AddCommand(shardproto.CommandAssignSlots, version.SlotMoves, statemachine.HandleControl(m.assignSlots))
 	dispatch.AddCommand(table, shardproto.CommandRetainGrants, version.SlotMoves, m.retainGrants)
-	dispatch.AddCommand(table, shardproto.CommandMergeKeys, version.SlotMoves, m.mergeKeys)
+	table.AddCommand(shardproto.CommandMergeKeys, version.SlotMoves, statemachine.HandleControl(m.mergeKeys))
 	table.AddCommand(shardproto.CommandInstallSlots, version.SlotMoves, m.installSlots)
 	dispatch.AddRead(table, shardproto.ReadKeyPage, m.readKeyPage)
 	dispatch.AddRead(table, shardproto.ReadSlots, m.readSlots)
@@ -74,12 +74,12 @@ func (m *Machine) readTransfer(query *statemachine.Query) (statemachine.Reply, e
 	foundingShardCount := m.slots.GetMovePlan().FoundingShardCount
 	flushedCounts := m.selectFlushedBatches(move.Run.GetRange(), collection.CountHashSlots(foundingShardCount), request.MaxFlushedBytes, query)
 	transfer, batches := m.exportSlots(move.Run, foundingShardCount, query.Time, flushedCounts)
-	transfer.Sequence = move.Sequence
+	transfer.Sequence, transfer.History = move.Sequence, m.blobs.GetHistory()
 	transfer.Databases = m.registry.ExportDatabaseMarks(&request.Target.Digest, query.Time)
 	for _, id := range transfer.ListCollectionIDs() {
 		m.writeKeys.ExportKeys(&transfer.Keys, id, request.Target.KeyCursors, math.MaxInt, query.Time)
 	}
-	if m.isEmptiedBy(move) {
+	if m.isBeingEmptied() {
 		transfer.RecordsWritten = m.registry.ExportRecordsWritten()
 	}
 	uploads := m.uploads.GetSnapshot()
@@ -89,10 +89,11 @@ func (m *Machine) readTransfer(query *statemachine.Query) (statemachine.Reply, e
 	return statemachine.Reply{Complete: complete, PayloadBytes: targetMoveBytes}, nil
 }
 
-// isEmptiedBy reports whether move, which is frozen, has the last slots of the shard. No usage is read from a shard
-// without slots.
-func (m *Machine) isEmptiedBy(move shardproto.Move) bool {
-	return m.slots.GetOwnership().Table.CountSlotsByOwner()[m.shardID] == move.Run.GetRange().GetLength()
+// isBeingEmptied reports whether a frozen move has the last slots of the shard. No usage is read from a shard without
+// slots.
+func (m *Machine) isBeingEmptied() bool {
+	ownership := m.slots.GetOwnership()
+	return ownership.Frozen.GetLength() > 0 && ownership.Table.CountSlotsByOwner()[m.shardID] == ownership.Frozen.GetLength()
 }
 
 func newSlotFilter(run slottable.Run, slotCount int) func(collection.ID) bool {
@@ -125,8 +126,15 @@ func (m *Machine) exportSlots(
 
 func (m *Machine) installSlots(command *statemachine.Command) ([]byte, error) {
 	transfer, tailPosition, err := shardproto.DecodeTransfer(command.Body)
-	if err == nil {
-		err = m.writeKeys.CheckCursors(&transfer.Keys)
+	if err != nil {
+		return nil, err
+	}
+	// The import follows the commit point, so this is the last step that can refuse the copy.
+	err = m.writeKeys.ValidateImport(&transfer.Keys, transfer.ListCollectionIDs(), command.Version)
+	if command.Version >= version.StateValidation {
+		err = cmp.Or(err, m.blobs.ValidateImport(transfer))
+	} else {
+		transfer.History = 0
 	}
 	if err != nil {
 		return nil, err
@@ -142,7 +150,7 @@ func (m *Machine) decideMove(decision shardproto.Decision, now statemachine.Time
 		return move, err
 	}
 	if decision.IsInstalled {
-		if m.isEmptiedBy(move) {
+		if m.isBeingEmptied() {
 			m.registry.RetainUsage(nil)
 		}
 		m.releaseSlots(move.Run, m.slots.GetMovePlan().FoundingShardCount, now)
@@ -170,19 +178,38 @@ func (m *Machine) releaseSlots(run slottable.Run, foundingShardCount int, now st
 	}
 }
 
-func (m *Machine) assignSlots(assignment shardproto.Assignment, now statemachine.Time) (shardproto.Empty, error) {
+func (m *Machine) assignSlots(assignment shardproto.Assignment, command *statemachine.Command) (shardproto.Empty, error) {
+	now, wasEmptying := command.Time, m.isBeingEmptied()
+	previous, _ := m.slots.SelectTable(assignment.FoundingShardCount) // AssignSlots returns the same error.
 	activated, lost, err := m.slots.AssignSlots(&assignment, m.blobs.GetHistory(), now)
+	if err != nil {
+		return shardproto.Empty{}, err
+	}
+	keptSlotCount := previous.CountSlotsByOwner()[m.shardID]
 	for _, run := range lost {
 		m.releaseSlots(run, assignment.FoundingShardCount, now)
+		keptSlotCount -= run.GetRange().GetLength()
+	}
+	if command.Version >= version.StateValidation {
+		// The move of its last slots has passed the counts of a shard, also if a loss has made it forget that move.
+		if keptSlotCount == 0 {
+			m.registry.RetainUsage(nil)
+		}
+		// The copy of a frozen move has the counts exactly if decideMove removes them.
+		if m.slots.GetOwnership().Frozen.GetLength() > 0 && m.isBeingEmptied() != wasEmptying {
+			m.slots.DecideMove(false, now)
+		}
 	}
 	for _, installed := range activated {
-		m.importSlots(installed, now)
+		m.importSlots(installed, now, command.Version)
 	}
-	return shardproto.Empty{}, err
+	return shardproto.Empty{}, nil
 }
 
-func (m *Machine) importSlots(installed *slots.Copy, now statemachine.Time) {
+func (m *Machine) importSlots(installed *slots.Copy, now statemachine.Time, shardVersion version.Version) {
 	transfer, tails, shift := installed.Transfer, installed.Tails, installed.TimeShift
+	// Such a copy needs the changes that startHistory has made to the other collections.
+	precedesHistory := shardVersion >= version.StateValidation && transfer.History < m.blobs.GetHistory()
 	// After an accepted loss the shard can have an earlier state of these slots.
 	m.releaseSlots(slottable.NewRun(transfer.Run.GetRange(), transfer.Source, 0), transfer.FoundingShardCount, now)
 	m.registry.ImportDatabaseMarks(&transfer.Databases, shift)
@@ -200,12 +227,17 @@ func (m *Machine) importSlots(installed *slots.Copy, now statemachine.Time) {
 			m.replaceEntries(c, nil, entries, now)
 			m.queues.UpdateQueues(c, entries)
 			m.expiries.AddCollection(c)
-			m.changeFeeds.ImportFeed(c.ID, moved.ChangeFeed, shift)
+			if !precedesHistory {
+				m.changeFeeds.ImportFeed(c.ID, moved.ChangeFeed, shift)
+			}
 		}
 	})
 	m.registry.ImportDeletions(transfer, shift)
 	m.registry.ImportRecordsWritten(transfer.RecordsWritten)
-	m.writeKeys.ImportKeys(&transfer.Keys, transfer.ListCollectionIDs(), shift)
+	m.writeKeys.ImportKeys(&transfer.Keys, transfer.ListCollectionIDs(), shift, shardVersion)
+	if precedesHistory {
+		m.writeKeys.RenewGenerations(transfer.ListCollectionIDs(), m.shardID, m.blobs.GetHistory())
+	}
 }
 
 // retainGrants ignores a list that the borrower may have made before it activated a later move, or after a loss

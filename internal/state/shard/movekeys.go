@@ -32,10 +32,10 @@ func (m *Machine) readKeyPage(request shardproto.KeyPageRequest, query *statemac
 }
 
 // mergeKeys refuses a delayed page, which could replace keys that a request or an installed copy relies on.
-func (m *Machine) mergeKeys(page shardproto.KeyPage, now statemachine.Time) (shardproto.Empty, error) {
-	err := cmp.Or(m.slots.CheckForeign(page.Order), m.writeKeys.CheckCursors(&page.Keys))
+func (m *Machine) mergeKeys(page shardproto.KeyPage, command *statemachine.Command) (shardproto.Empty, error) {
+	err := cmp.Or(m.slots.CheckForeign(page.Order), m.writeKeys.ValidateImport(&page.Keys, page.IDs, command.Version))
 	if err == nil {
-		m.writeKeys.ImportKeys(&page.Keys, page.IDs, shardproto.TimeShift(now-page.Time))
+		m.writeKeys.ImportKeys(&page.Keys, page.IDs, shardproto.TimeShift(command.Time-page.Time), command.Version)
 	}
 	return shardproto.Empty{}, err
 }

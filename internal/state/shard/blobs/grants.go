@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -28,6 +29,22 @@ func (t *Table) ExportBlob(id collection.ObjectID) shardproto.MovedBlob {
 		moved.DeadRowTime = new(object.deadRowTime)
 	}
 	return moved
+}
+
+// ValidateImport refuses a transfer while the table has an unused blob that ImportBlobs must not revive: one of this
+// shard that awaits its deletion, or a borrowed one that differs from the moved blob with its ID.
+func (t *Table) ValidateImport(transfer *shardproto.Transfer) error {
+	for _, moved := range transfer.Blobs {
+		object := t.objects[moved.ID]
+		if object == nil || object.referenceCount > 0 || len(object.borrowers) > 0 {
+			continue
+		}
+		if object.isBorrowed() && object.size != moved.Size || !object.isBorrowed() && t.heldObjects[moved.ID] == nil {
+			return errcode.Errorf(errcode.Fenced, "shard=%d refuses the moved blob key=%s of size=%d until it has deleted its own of size=%d",
+				t.shardID, moved.ID.FormatKey(), moved.Size, object.size)
+		}
+	}
+	return nil
 }
 
 // ImportBlobs calls addReferences once the table has every blob of transfer.

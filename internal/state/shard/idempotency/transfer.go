@@ -1,10 +1,16 @@
 package idempotency
 
 import (
+	"maps"
+	"math"
+	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -66,6 +72,12 @@ func (t *Table) ExportKeys(
 			moved.Cursors = shardproto.KeyCursors{}
 		}
 		moved.Cursors[id], firstSequence = cursor, cursor.NextSequence
+		if cursor.FirstSequence < clock.firstSequence {
+			if moved.FirstSequences == nil {
+				moved.FirstSequences = map[collection.ID]uint64{}
+			}
+			moved.FirstSequences[id] = clock.firstSequence
+		}
 	}
 	positions := t.listPositions(clock, firstSequence)
 	positions = positions[:min(len(positions), maxKeyCount)]
@@ -88,8 +100,48 @@ func (t *Table) canContinue(clock *collectionClock, cursor shardproto.KeyCursor,
 	return time.Duration(now-lastMissing.storeTime) >= t.config.IdempotencyAge
 }
 
-// CheckCursors returns errcode.Fenced unless the table still has exactly the keys that moved omits.
-func (t *Table) CheckCursors(moved *shardproto.MovedKeys) error {
+// ValidateImport returns an error unless ImportKeys can store all of moved, the keys of the collections ids. Below
+// version.StateValidation it checks only the cursors, and removes the newer fields of moved.
+func (t *Table) ValidateImport(moved *shardproto.MovedKeys, ids []collection.ID, shardVersion version.Version) error {
+	if err := t.checkCursors(moved); err != nil || shardVersion < version.StateValidation {
+		moved.FirstSequences = nil
+		return err
+	}
+	// positions has the generation and the next sequence of each collection, or zeros before its first key.
+	positions := make(map[collection.ID]shardproto.KeyCursor, len(ids))
+	for _, id := range ids {
+		positions[id] = moved.Cursors[id]
+	}
+	isImported := map[shardproto.KeyHash]bool{}
+	for reader := wire.NewReader(moved.Entries); reader.Len() > 0; {
+		imported, generation := decodeEntry(&reader)
+		position, isListed := positions[imported.collectionID]
+		isConsecutive := position.Generation == 0 || position.Generation == generation && position.NextSequence == imported.sequence
+		if reader.Err() != nil || !isListed || imported.isVacant() || generation == 0 || !isConsecutive ||
+			isImported[imported.hash] || t.isKeptByImport(&imported, moved) {
+			return errcode.Errorf(errcode.InvalidArgument,
+				"the moved idempotency key with sequence=%d of collection_id=%s is malformed, out of order or a duplicate",
+				imported.sequence, imported.collectionID)
+		}
+		positions[imported.collectionID] = shardproto.KeyCursor{Generation: generation, NextSequence: imported.sequence + 1}
+		isImported[imported.hash] = true
+	}
+	return nil
+}
+
+// isKeptByImport reports whether the table has a key with the hash of imported that the import of moved does not remove.
+func (t *Table) isKeptByImport(imported *entry, moved *shardproto.MovedKeys) bool {
+	position, isStored := t.positions[imported.hash]
+	if !isStored {
+		return false
+	}
+	stored := &t.queue[position-t.firstPosition]
+	_, isContinued := moved.Cursors[stored.collectionID]
+	return stored.collectionID != imported.collectionID || isContinued && stored.sequence >= moved.FirstSequences[stored.collectionID]
+}
+
+// checkCursors returns errcode.Fenced unless the table still has exactly the keys that moved omits.
+func (t *Table) checkCursors(moved *shardproto.MovedKeys) error {
 	for id, cursor := range moved.Cursors {
 		if clock := t.clocks[id]; clock == nil || clock.getCursor() != cursor {
 			return errcode.Errorf(errcode.Fenced, "the idempotency keys of a moving collection have changed in its target")
@@ -98,24 +150,48 @@ func (t *Table) CheckCursors(moved *shardproto.MovedKeys) error {
 	return nil
 }
 
-// ImportKeys follows CheckCursors. It replaces the keys of each of ids, unless moved continues them. The keys join the
+// ImportKeys follows ValidateImport. It replaces the keys of each of ids, unless moved continues them. The keys join the
 // end of the queue, so they may outlast their retention by as much again.
-func (t *Table) ImportKeys(moved *shardproto.MovedKeys, ids []collection.ID, shift shardproto.TimeShift) {
+func (t *Table) ImportKeys(moved *shardproto.MovedKeys, ids []collection.ID, shift shardproto.TimeShift, shardVersion version.Version) {
 	for _, id := range ids {
-		if _, isContinued := moved.Cursors[id]; !isContinued {
-			t.removeKeys(id)
+		if _, isContinued := moved.Cursors[id]; isContinued {
+			t.removeKeysBelow(id, moved.FirstSequences[id])
+		} else {
+			t.removeKeysBelow(id, math.MaxUint64)
 		}
 		t.UpdateTenant(id)
 	}
 	for reader := wire.NewReader(moved.Entries); reader.Len() > 0; {
 		imported, generation := decodeEntry(&reader)
 		imported.storeTime = shift.ConvertTime(imported.storeTime)
+		if clock := t.clocks[imported.collectionID]; clock != nil && shardVersion >= version.StateValidation {
+			generation = clock.generation // RenewGenerations may have followed the validation.
+		}
 		t.markPosition(t.getEndPosition())
 		if reader.Err() != nil || !t.restoreEntry(imported, generation) {
-			return
+			return // Only a copy that was installed below version.StateValidation can fail.
 		}
 	}
 }
+
+// RenewGenerations follows an accepted loss, after which the sequences of the lost keys are issued again. It invalidates
+// the issue times of the collections ids, and keeps their keys from matching those in any other shard.
+func (t *Table) RenewGenerations(ids []collection.ID, shardID statemachine.ShardID, history statemachine.HistoryNumber) {
+	for _, id := range ids {
+		clock := t.clocks[id]
+		if clock == nil {
+			continue
+		}
+		seed := wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(nil, clock.generation), uint64(shardID)), uint64(history))
+		clock.generation = xxhash.Sum64(seed) | 1
+		for _, position := range t.listPositions(clock, clock.firstSequence) {
+			t.markPosition(position)
+		}
+	}
+}
+
+// ListCollectionIDs returns the collections with keys, also those in other shards, in an unspecified order.
+func (t *Table) ListCollectionIDs() []collection.ID { return slices.Collect(maps.Keys(t.clocks)) }
 
 // UpdateTenant charges the keys of a collection to its tenant, or to none if the collection has left the shard.
 func (t *Table) UpdateTenant(id collection.ID) {
@@ -131,13 +207,16 @@ func (t *Table) UpdateTenant(id collection.ID) {
 	t.countsByTenant[clock.tenantName] += t.CountKeys(id)
 }
 
-func (t *Table) removeKeys(id collection.ID) {
+func (t *Table) removeKeysBelow(id collection.ID, endSequence uint64) {
 	clock := t.clocks[id]
-	if clock == nil {
+	if clock == nil || endSequence <= clock.firstSequence {
 		return
 	}
 	for _, position := range t.listPositions(clock, clock.firstSequence) {
 		removed := &t.queue[position-t.firstPosition]
+		if removed.sequence >= endSequence {
+			return
+		}
 		t.forgetEntry(removed)
 		*removed = entry{storeTime: removed.storeTime}
 		t.markPosition(position)

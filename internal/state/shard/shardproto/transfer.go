@@ -24,6 +24,8 @@ type Transfer struct {
 	FoundingShardCount int
 	// Time is a reading of the source's clock, to which all other times refer.
 	Time statemachine.Time
+	// History is the latest that the source had started. It needs version.StateValidation.
+	History statemachine.HistoryNumber `cbor:",omitempty"`
 
 	Collections []MovedCollection `cbor:",omitempty"`
 	Blobs       []MovedBlob       `cbor:",omitempty"`
@@ -147,6 +149,9 @@ type MovedKeys struct {
 	// Entries has the format of their checkpoint pages. It omits the keys in Cursors.
 	Entries []byte     `cbor:",omitempty"`
 	Cursors KeyCursors `cbor:",omitempty"`
+	// FirstSequences has the source's oldest key of each collection in Cursors whose target has older ones. Those have
+	// expired, and the target removes them. It needs version.StateValidation.
+	FirstSequences map[collection.ID]uint64 `cbor:",omitempty"`
 }
 
 // KeyPageRequest is the request of ReadKeyPage.
