@@ -18,6 +18,10 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [A query node accepted a revoked key after a rollback](bugs/tenant-cache-after-rollback.md)
 - Bug: [A rolled-back catalog reissued intent sequences](bugs/reissued-intent-sequences.md)
 - Bug: [A reused name revealed an unfinished deletion](bugs/reused-name-reveals-deletion.md)
+- Bug: [K10: a new tenant got a lost tenant's databases](bugs/k10-reissued-tenant-incarnations.md)
+- Bug: [K13: creations and undeletes were lost after a clock had been ahead](bugs/k13-reissued-sequences-after-wrong-clock.md)
+- Bug: [K14: an undelete that spanned an accepted loss purged the only copy](bugs/k14-undelete-spans-accepted-loss.md)
+- Bug: [J20: a read found a collection whose deletion an earlier answer had implied](bugs/j20-quota-reveals-deletion.md)
 - Bug: [Three intermittent tests of the log](bugs/three-intermittent-log-tests.md)
 - Bug: [B9: one faulty log node stopped all backups](bugs/b9-backups-stop-on-one-node.md)
 - Bug: [B32: a backup failed if the previous one expired meanwhile](bugs/b32-backup-base-expires.md)

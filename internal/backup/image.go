@@ -185,7 +185,7 @@ func (c *clusterImage) reconcileShards(manifest *Manifest) error {
 	}
 	newTenantNames := map[string]bool{}
 	for name := range tenantNames {
-		if manifest.TenantVersion != 0 && owners[name].Incarnation > manifest.TenantVersion {
+		if manifest.TenantVersion != 0 && owners[name].GetCreationVersion() > manifest.TenantVersion {
 			newTenantNames[name] = true
 		}
 	}

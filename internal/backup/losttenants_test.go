@@ -18,7 +18,7 @@ import (
 func TestAcceptedLossRecyclesTheTenantsThatTheSystemShardHasLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, ctx := startRollbackCluster(t, nil, version.Binary), t.Context()
-		names, lostTenants := startLostSystemShard(t, c.backups.Log)
+		names, lostTenants, bothShards := startLostSystemShard(t, c.backups.Log)
 		tenants := startTenantClient(t, c.backups.Log)
 		getCollectionPath := func(client *tenant.Client, name string) string {
 			owner, err := client.ReadTenant(ctx, name)
@@ -28,8 +28,7 @@ func TestAcceptedLossRecyclesTheTenantsThatTheSystemShardHasLost(t *testing.T) {
 			return "/tenants/" + name + "/databases/private/collections/" + created.ID.String()
 		}
 		for _, name := range []string{"kept", "undeleted"} {
-			createTenantWithDatabase(t, names, lostTenants, name)
-			requireNoError(t, tenants.CreateTenant(ctx, name))
+			createTenantWithDatabase(t, names, bothShards, name)
 		}
 		createTenantWithDatabase(t, names, lostTenants, "acme")
 		_, _, err := tenants.CreateKey(ctx, &tenant.Tenant{Name: "kept"}, tenant.KeyOptions{}) // It skips the lost incarnation.

@@ -46,11 +46,10 @@ func TestAcceptedLossRepeatsTheDatabaseDeletionsThatACatalogHasLost(t *testing.T
 func TestAcceptedLossRepeatsTheTenantDeletionsThatTheSystemShardHasLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, ctx := startRollbackCluster(t, nil, version.Binary), t.Context()
-		lostNames, lostTenants := startLostSystemShard(t, c.backups.Log)
+		lostNames, lostTenants, bothShards := startLostSystemShard(t, c.backups.Log)
 		tenants, secrets := startTenantClient(t, c.backups.Log), map[string]string{}
 		for _, name := range []string{"deleted", "recycled", "kept"} {
-			createTenantWithDatabase(t, lostNames, lostTenants, name)
-			requireNoError(t, tenants.CreateTenant(ctx, name))
+			createTenantWithDatabase(t, lostNames, bothShards, name)
 		}
 		for _, name := range []string{"deleted", "recycled", "kept"} {
 			_, secret, err := tenants.CreateKey(ctx, &tenant.Tenant{Name: name}, tenant.KeyOptions{})
@@ -85,7 +84,7 @@ func TestAcceptedLossRepeatsTheTenantDeletionsThatTheSystemShardHasLost(t *testi
 func TestTenantOfANewHistoryInheritsNoDatabaseOfALostTenant(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, ctx := startRollbackCluster(t, nil, version.Binary), t.Context()
-		lostNames, lostTenants := startLostSystemShard(t, c.backups.Log)
+		lostNames, lostTenants, _ := startLostSystemShard(t, c.backups.Log)
 		createTenantWithDatabase(t, lostNames, lostTenants, "acme")
 		c.acceptRollback(c.disks)
 		tenants := startTenantClient(t, c.backups.Log)
@@ -148,7 +147,8 @@ func TestCreationAndUndeleteAfterARollbackReuseNoIntentSequence(t *testing.T) {
 }
 
 // startLostSystemShard returns clients of a separate system shard that changes the catalogs and data shards of log.
-func startLostSystemShard(t *testing.T, log statemachine.Client) (*catalog.Client, *tenant.Client) {
+// A tenant that bothShards creates has one incarnation in both system shards, like one from before a rollback.
+func startLostSystemShard(t *testing.T, log statemachine.Client) (_ *catalog.Client, lostShard, bothShards *tenant.Client) {
 	service := catalog.NewTenantService(time.Hour)
 	runLeader := service.RunLeader
 	service.RunLeader = func(ctx context.Context, shardID statemachine.ShardID, systemShard statemachine.Client) {
@@ -156,7 +156,20 @@ func startLostSystemShard(t *testing.T, log statemachine.Client) (*catalog.Clien
 	}
 	cluster := statemachinetest.NewCluster(log.GetShardCount(), service)
 	t.Cleanup(cluster.Close)
-	return catalog.NewClient(log), startTenantClient(t, cluster)
+	return catalog.NewClient(log), startTenantClient(t, cluster), startTenantClient(t, mirroredLog{cluster, log})
+}
+
+// mirroredLog also sends each command to mirror.
+type mirroredLog struct {
+	statemachine.Client
+	mirror statemachine.Client
+}
+
+func (l mirroredLog) Propose(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	if _, err := l.mirror.Propose(ctx, address, body); err != nil {
+		return nil, err
+	}
+	return l.Client.Propose(ctx, address, body)
 }
 
 // splitLog sends the tenant service's commands and polls to systemShard.

@@ -4,6 +4,9 @@ package catalog
 func (m *machine) MarkAllKeysChanged() {
 	m.locks.MarkChanged()
 	m.dirtyKeys[checkpointKey{keyHeader}] = struct{}{}
+	if m.history > 0 {
+		m.dirtyKeys[checkpointKey{keyHistory}] = struct{}{}
+	}
 	for hash := range m.configurations {
 		m.markDirty(keyConfiguration, hash)
 	}

@@ -41,10 +41,17 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	}
 	var arguments request
 	awaitsCheckpoint := m.dirtyAttributeBytes >= maxDirtyAttributeBytes
-	if isUnrestricted := m.locks.IsEmpty() && !awaitsCheckpoint && log.DiskUsage < statemachine.SharedDiskUsage; !isUnrestricted {
+	isUnrestricted := m.locks.IsEmpty() && !awaitsCheckpoint && log.DiskUsage < statemachine.SharedDiskUsage
+	if !isUnrestricted || command.Version < version.StateValidation || isUndeleteCommand(command.Kind) {
 		if err := wire.Unmarshal(command.Body, &arguments); err != nil {
 			return statemachine.Admission{}, err
 		}
+	}
+	if err := arguments.checkHistory(command.Kind, log.History); err != nil {
+		return statemachine.Admission{}, err
+	}
+	if m.mustAwaitDeletions(&arguments, command) {
+		return statemachine.Admission{Retry: true, Delay: deletionPollInterval, Tenant: arguments.Tenant}, nil
 	}
 	if admission, err := m.locks.AdmitWrite(command.Time, deletelock.Target{Tenant: arguments.Tenant}); admission.Retry || err != nil {
 		admission.Tenant = arguments.Tenant
@@ -108,8 +115,11 @@ func (m *machine) applyCommand(command *statemachine.Command, execute commandFun
 	arguments.IsQuotaCached = arguments.IsQuotaCached && command.Version >= version.QuotaCopies
 	arguments.dropInactiveFence(command)
 	result := reply{Count: m.finishIntents(arguments.FinishedIntents)}
-	if result.IsDeferred = m.isDeferred(&arguments, command); result.IsDeferred {
+	result.Intents = m.selectPrerequisites(&arguments, command.Kind, command.Version)
+	if result.IsDeferred = len(result.Intents) > 0; result.IsDeferred {
 		result.setError(errcode.Errorf(errcode.Fenced, "the command depends on an unfinished deletion or fork"))
+	} else if err := arguments.checkHistory(command.Kind, m.history); err != nil {
+		result.setError(err)
 	} else {
 		result.setError(execute(&arguments, &result, command))
 	}

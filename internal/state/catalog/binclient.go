@@ -52,18 +52,27 @@ func (c *Client) listBin(ctx context.Context, arguments *request, offset, limit 
 func (c *Client) RestoreCollection(
 	ctx context.Context, owner *tenant.Tenant, database string, id collection.ID, name string,
 ) (Collection, error) {
-	arguments := newCollectionBinRequest(owner, database, id)
-	arguments.MaxCollections = owner.Quota.MaxCollections
-	found, err := c.lookUpCollection(ctx, readRecycledCollection, *arguments)
-	if err == nil {
-		_, err = c.requireReconciliation(ctx, owner.Name, id)
+	for {
+		arguments := newCollectionBinRequest(owner, database, id)
+		arguments.MaxCollections = owner.Quota.MaxCollections
+		found, err := c.lookUpCollection(ctx, readRecycledCollection, *arguments)
+		if err != nil {
+			return Collection{}, err
+		}
+		history, err := c.requireReconciliation(ctx, owner.Name, id)
+		if err != nil {
+			return Collection{}, err
+		}
+		source := found.Collections[0]
+		if err := c.requireSource(ctx, readRecycledCollection, arguments, source.ID); err != nil {
+			return Collection{}, err
+		}
+		arguments.History = &history
+		c.describeFork(arguments, source, cmp.Or(name, source.Name))
+		if restored, err := c.proposeFork(ctx, commandRestoreCollection, arguments); errcode.GetCode(err) != errcode.Fenced {
+			return restored, err
+		}
 	}
-	if err != nil {
-		return Collection{}, err
-	}
-	source := found.Collections[0]
-	c.describeFork(arguments, source, cmp.Or(name, source.Name))
-	return c.proposeFork(ctx, commandRestoreCollection, arguments)
 }
 
 // RestoreDatabase gives a deleted database the name, or its old name if that is empty. The database and its
@@ -71,27 +80,32 @@ func (c *Client) RestoreCollection(
 func (c *Client) RestoreDatabase(
 	ctx context.Context, owner *tenant.Tenant, id collection.DatabaseID, name string,
 ) (Database, error) {
-	err := c.requireVersion(ctx, c.selectShard(owner.Name), version.RecycleBin)
-	if err == nil {
-		_, err = c.requireReconciliation(ctx, owner.Name, collection.ID{})
-	}
-	if err != nil {
+	if err := c.requireVersion(ctx, c.selectShard(owner.Name), version.RecycleBin); err != nil {
 		return Database{}, err
 	}
-	arguments := newRequest(owner, name)
-	arguments.ListedID, arguments.DatabaseID = id, collection.DatabaseID(uuid.New())
-	arguments.MaxCollections = owner.Quota.MaxCollections
-	result, err := c.proposeCommand(ctx, commandRestoreDatabase, arguments)
-	if err != nil {
-		return Database{}, err
+	for {
+		history, err := c.requireReconciliation(ctx, owner.Name, collection.ID{})
+		if err != nil {
+			return Database{}, err
+		}
+		arguments := newRequest(owner, name)
+		arguments.ListedID, arguments.DatabaseID = id, collection.DatabaseID(uuid.New())
+		arguments.MaxCollections, arguments.History = owner.Quota.MaxCollections, &history
+		if result, err := c.proposeCommand(ctx, commandRestoreDatabase, arguments); err == nil {
+			return result.Intents[0].Database, nil
+		} else if errcode.GetCode(err) != errcode.Fenced {
+			return Database{}, err
+		}
 	}
-	return result.Intents[0].Database, nil
 }
 
 // RestoreTenant restores a deleted tenant with its databases and its recycle bin.
 func (c *Client) RestoreTenant(
 	ctx context.Context, tenants *tenant.Client, restore tenant.RestoreRequest,
 ) (*tenant.Tenant, error) {
+	if err := c.prepareIncarnation(ctx, tenants); err != nil {
+		return nil, err
+	}
 	return tenants.RestoreTenant(ctx, restore, restoreTenantData)
 }
 

@@ -33,8 +33,10 @@ import (
 //	10 fork tree     collection ID       -> fork count (uvarint)
 //	11 lineage       collection ID       -> lineage (CBOR)
 //	12 quota copy    incarnation         -> max_collections (uvarint), sequence (uvarint)
+//	13 history       0                   -> history (uvarint)
 //
-// Kinds 9 to 11, the bin ID and the latest replacement need version.RecycleBin, and kind 12 version.QuotaCopies.
+// Kinds 9 to 11, the bin ID and the latest replacement need version.RecycleBin, kind 12 version.QuotaCopies, and
+// kind 13 version.StateValidation.
 const formatVersion = 1
 
 const (
@@ -50,6 +52,7 @@ const (
 	keyForkTree
 	keyLineage
 	keyQuotaCopy
+	keyHistory
 )
 
 const identifierLength = 16
@@ -91,6 +94,7 @@ func (m *machine) registerKeyTypes() {
 		m.AddKeyType(kind, version.RecycleBin, nil, m.loadKey)
 	}
 	m.AddKeyType(keyQuotaCopy, version.QuotaCopies, nil, m.loadKey)
+	m.AddKeyType(keyHistory, version.StateValidation, nil, m.loadKey)
 }
 
 func (m *machine) writeChangedKeys(writer statemachine.ChangeWriter) {
@@ -157,6 +161,10 @@ func (m *machine) appendValue(value []byte, kind byte, identifier [identifierLen
 	case keyQuotaCopy:
 		if stored, exists := m.quotaCopies[decodeKeyNumber(identifier)]; exists {
 			value = wire.AppendUvarint(wire.AppendUvarint(value, uint64(stored.MaxCollections)), stored.Sequence)
+		}
+	case keyHistory:
+		if m.history > 0 {
+			value = wire.AppendUvarint(value, uint64(m.history))
 		}
 	case keyBinEntry:
 		if recycled := m.bin.byDatabaseID[identifier]; recycled != nil {
@@ -230,6 +238,8 @@ func (m *machine) loadValue(reader *wire.Reader, kind byte, identifier [identifi
 		m.deletionEpochs[decodeKeyNumber(identifier)] = deletelock.Epoch(reader.ReadUvarint())
 	case keyQuotaCopy:
 		m.quotaCopies[decodeKeyNumber(identifier)] = quotaCopy{MaxCollections: int64(reader.ReadUvarint()), Sequence: reader.ReadUvarint()}
+	case keyHistory:
+		m.history = statemachine.HistoryNumber(reader.ReadUvarint())
 	case keyLocks:
 		if m.locks.LoadLocks(reader.PeekRemaining()) != nil {
 			reader.Fail()

@@ -101,7 +101,11 @@ func (c *Client) createCollection(
 		return result.Collections[0], err
 	}
 	// If the collection is already deleted, this creation still succeeded: it precedes that deletion.
-	if _, err := c.createInDataShard(ctx, owner.Name, Database{ID: result.DatabaseID, Name: database}, &created, result.NextIntent); err != nil {
+	recorded := &intent{
+		Sequence: result.Sequence, Kind: intentCreateCollection, Tenant: owner.Name, Database: Database{ID: result.DatabaseID, Name: database},
+		CollectionID: created.ID, Space: created.Space, HasTTL: HasTTL(created.Metadata),
+	}
+	if err := c.executeCreation(ctx, recorded); err != nil {
 		return Collection{}, newIncompleteError(true, err)
 	}
 	c.deferred.addSequence(c.selectShard(owner.Name), result.Sequence)

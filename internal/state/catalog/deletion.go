@@ -131,7 +131,7 @@ func deleteTenantDatabases(ctx context.Context, log statemachine.Client, owner *
 
 // purgeTenantData is tenant.DataOperations.Purge.
 func purgeTenantData(ctx context.Context, log statemachine.Client, job *tenant.BinEntry) error {
-	if err := newIntentClient(log).admitBinJob(ctx, job); err != nil {
+	if _, err := newIntentClient(log).admitBinJob(ctx, job); err != nil {
 		return err
 	}
 	return deleteTenantDatabases(ctx, log, job.Tenant, true)

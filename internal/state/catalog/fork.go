@@ -208,6 +208,9 @@ func (c *Client) attemptFork(
 		}
 	}
 	if err == nil {
+		err = c.requireSource(ctx, readCollection, arguments, source)
+	}
+	if err == nil {
 		err = c.data.AdmitFork(ctx, source)
 	}
 	if err != nil {
@@ -245,7 +248,12 @@ func (c *Client) proposeFork(ctx context.Context, kind statemachine.Kind, argume
 		return Collection{}, err
 	}
 	result.Collections = []Collection{arguments.Collection}
-	if _, err := c.describeCollections(ctx, arguments, &result); err != nil {
+	missing, err := c.describeCollections(ctx, arguments, &result)
+	if len(missing) > 0 {
+		// The fork was deleted since, or a loss has removed its source after requireSource.
+		err = c.ConfirmAbsence(ctx, &tenant.Tenant{Name: arguments.Tenant, Incarnation: arguments.Incarnation}, arguments.Database, missing[0])
+	}
+	if err != nil {
 		return Collection{}, newIncompleteError(true, err)
 	}
 	return result.Collections[0], nil

@@ -97,6 +97,10 @@ func (i *Image) ListDatabasesOfDeletedTenants(deletions Deletions) (ids []collec
 func (i *Image) ApplyDeletions(shardID statemachine.ShardID, deletions Deletions) (specs []shardproto.ForkSpec) {
 	m := i.machine
 	m.locks.RemoveAllLocks()
+	if m.history > 0 {
+		m.history = 0 // The restored cluster has accepted no loss.
+		m.markDirty(keyHistory, [identifierLength]byte{})
+	}
 	i.removeCreationIntents()
 	position := shardproto.IntentPosition{Catalog: shardID, Sequence: uint64(m.nextIntent)}
 	// A later checkpoint of a data shard refuses the sequences that it has seen finished.

@@ -51,7 +51,7 @@ type intent struct {
 	HasTTL bool `cbor:"20,keyasint,omitempty"`
 }
 
-// intentSequence identifies an intent within one shard. It is never reused (see rollback.go).
+// intentSequence identifies an intent within one shard. Only a rollback can repeat it (see rollback.go).
 type intentSequence uint64
 
 // intentKind values are stored.
@@ -74,6 +74,8 @@ const (
 	intentConcurrency = 64
 	// maxDeferredIntents bounds the sequences that wait for a client's next command. The leader finishes the excess.
 	maxDeferredIntents = 4096
+	// After maxDeferredAge the leader has finished an intent itself, and a rollback may have given its sequence to another.
+	maxDeferredAge = 2 * resumeInterval
 )
 
 // NewService returns the catalog service of the data shards. While this node leads a shard, it purges the bin entries
@@ -201,13 +203,8 @@ func (c *Client) executeIntent(ctx context.Context, executed *intent) error {
 		return err
 	}
 	switch executed.Kind {
-	case intentCreateCollection:
-		created := &Collection{ID: executed.CollectionID, Space: executed.Space}
-		if executed.HasTTL {
-			created.Metadata = []byte{TTLMarker}
-		}
-		_, err := c.createInDataShard(ctx, executed.Tenant, executed.Database, created, executed.Sequence+1)
-		return err
+	case intentCreateCollection, intentForkCollection:
+		return c.executeCreation(ctx, executed)
 	case intentDeleteCollection, intentHideCollection:
 		execute := c.data.ExecuteDeleteIntent
 		if executed.Kind == intentHideCollection {
@@ -221,15 +218,6 @@ func (c *Client) executeIntent(ctx context.Context, executed *intent) error {
 	case intentHideDatabase:
 		hidden := shardproto.DatabaseSpec{ID: executed.Database.ID, Tenant: executed.Tenant, Name: executed.Database.Name}
 		return c.data.HideDatabase(ctx, hidden)
-	case intentForkCollection:
-		spec := c.createSpec(executed.Tenant, executed.Database, executed.CollectionID, executed.Space, executed.Sequence+1)
-		err := c.data.ForkCollections(ctx, []shardproto.ForkSpec{
-			{CollectionSpec: spec, Source: executed.Source, Origin: executed.Origin, StaysHidden: executed.IsSalvage},
-		})
-		if errcode.GetCode(err) == errcode.NotFound {
-			return nil // The fork or its database was deleted in the meantime.
-		}
-		return err
 	case intentRestoreDatabase:
 		return c.runRestore(ctx, executed)
 	default:
@@ -241,20 +229,20 @@ func (c *Client) getPosition(tenantName string, sequence intentSequence) shardpr
 	return shardproto.IntentPosition{Catalog: c.selectShard(tenantName), Sequence: uint64(sequence)}
 }
 
-// createInDataShard returns false if the collection or its database was deleted in the meantime. nextIntent is the
-// catalog's next sequence at some time when it held the collection.
-func (c *Client) createInDataShard(
-	ctx context.Context, tenantName string, database Database, created *Collection, nextIntent intentSequence,
-) (bool, error) {
-	spec := c.createSpec(tenantName, database, created.ID, created.Space, nextIntent)
-	spec.HasTTL = HasTTL(created.Metadata)
-	err := c.data.CreateCollection(ctx, spec)
-	if errcode.GetCode(err) == errcode.NotFound {
-		return false, nil
-	}
-	return err == nil, err
+// executeCreation executes a creation or a fork. It also succeeds if the collection or its database was deleted in the meantime.
+func (c *Client) executeCreation(ctx context.Context, executed *intent) error {
+	return ignoreNotFound(c.createWithValidPosition(ctx, executed, []collection.ID{executed.CollectionID}, func(position intentSequence) error {
+		spec := c.createSpec(executed.Tenant, executed.Database, executed.CollectionID, executed.Space, position)
+		if spec.HasTTL = executed.HasTTL; executed.Kind == intentCreateCollection {
+			return c.data.CreateCollection(ctx, spec)
+		}
+		return c.data.ForkCollections(ctx, []shardproto.ForkSpec{
+			{CollectionSpec: spec, Source: executed.Source, Origin: executed.Origin, StaysHidden: executed.IsSalvage},
+		})
+	}))
 }
 
+// createSpec takes the catalog's next sequence at some time when it held the collection.
 func (c *Client) createSpec(
 	tenantName string, database Database, id collection.ID, space collection.Space, nextIntent intentSequence,
 ) shardproto.CollectionSpec {
@@ -264,27 +252,39 @@ func (c *Client) createSpec(
 	}
 }
 
-// deferredIntents holds executed intents until the next command to their shard.
+// deferredIntents holds executed intents until the next command to their shard. It drops them after maxDeferredAge.
 type deferredIntents struct {
-	mutex     sync.Mutex
-	sequences map[statemachine.ShardID][]intentSequence
+	mutex   sync.Mutex
+	batches map[statemachine.ShardID]deferredBatch
+}
+
+type deferredBatch struct {
+	sequences []intentSequence
+	startTime time.Time
 }
 
 func (d *deferredIntents) addSequence(shardID statemachine.ShardID, sequence intentSequence) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.sequences == nil {
-		d.sequences = map[statemachine.ShardID][]intentSequence{}
+	if d.batches == nil {
+		d.batches = map[statemachine.ShardID]deferredBatch{}
 	}
-	if len(d.sequences[shardID]) < maxDeferredIntents {
-		d.sequences[shardID] = append(d.sequences[shardID], sequence)
+	batch := d.batches[shardID]
+	if len(batch.sequences) == 0 {
+		batch.startTime = time.Now()
+	}
+	if len(batch.sequences) < maxDeferredIntents {
+		batch.sequences = append(batch.sequences, sequence)
+		d.batches[shardID] = batch
 	}
 }
 
 func (d *deferredIntents) takeSequences(shardID statemachine.ShardID) []intentSequence {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	sequences := d.sequences[shardID]
-	delete(d.sequences, shardID)
-	return sequences
+	batch := d.batches[shardID]
+	if delete(d.batches, shardID); time.Since(batch.startTime) > maxDeferredAge {
+		return nil
+	}
+	return batch.sequences
 }

@@ -1,9 +1,14 @@
 package catalog
 
 import (
+	"time"
+
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 )
+
+// deletionPollInterval is the interval at which a command that waits for a deletion asks for admission again.
+const deletionPollInterval = 10 * time.Millisecond
 
 // recordIntent adds an intent for a database, or for one of its entries if target is not nil. The caller may set
 // further fields of the result within the same command.
@@ -97,16 +102,30 @@ func (m *machine) selectRevealedIntents(arguments *request, includesAllCollectio
 	})
 }
 
-// isDeferred reports that a command must be repeated after the intents that its answer reveals. These commands also
-// change something that is found without the name that they take: another name, a bin entry or a fork count. A request
-// for that would reveal the deletion that freed the name, but would not execute it.
-func (m *machine) isDeferred(arguments *request, command *statemachine.Command) bool {
-	switch command.Kind {
+// selectPrerequisites returns the intents after which a command must be repeated. Its effect would imply them to a
+// request that does not execute them.
+//
+//   - Some commands also change something that is found without the name that they take: another name, a bin entry or a
+//     fork count. That implies the deletion that freed the name.
+//   - A new collection of a tenant at max_collections implies a deletion under any name.
+func (m *machine) selectPrerequisites(arguments *request, kind statemachine.Kind, shardVersion version.Version) []*intent {
+	switch kind {
 	case commandUpdateCollection, commandSwapCollections, commandForkCollection, commandRestoreCollection, commandRestoreDatabase:
-		return command.Version >= version.RecycleBin && len(m.selectRevealedIntents(arguments, false)) > 0
-	default:
-		return false
+		if revealed := m.selectRevealedIntents(arguments, false); len(revealed) > 0 && shardVersion >= version.RecycleBin {
+			return revealed
+		}
 	}
+	if shardVersion < version.StateValidation {
+		return nil
+	}
+	return m.selectDeletionsAboveQuota(arguments, kind)
+}
+
+// mustAwaitDeletions delays a command whose prerequisites Apply ignores at the shard's version. Unlike Apply, it misses
+// a deletion that is proposed and not yet applied.
+func (m *machine) mustAwaitDeletions(arguments *request, command *statemachine.Command) bool {
+	return command.Version < version.StateValidation && len(m.selectPrerequisites(arguments, command.Kind, command.Version)) == 0 &&
+		len(m.selectPrerequisites(arguments, command.Kind, version.StateValidation)) > 0
 }
 
 func (m *machine) selectBlockingIntents(incarnation uint64, isSelected func(*intent) bool) (selected []*intent) {

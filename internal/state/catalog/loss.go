@@ -12,6 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // finishCreations executes the unfinished intents that create the collections ids. The ID of a database selects
@@ -61,8 +62,27 @@ func (c *Client) ConfirmAbsence(ctx context.Context, owner *tenant.Tenant, datab
 	if exists, err := isInCatalog(); !exists {
 		return err
 	}
+	return newLostError(id)
+}
+
+func newLostError(id collection.ID) error {
 	return errcode.Errorf(errcode.Unavailable,
 		"the records of collection [%s] were lost in a rollback; restore it from a backup, or delete it", id)
+}
+
+// requireSource refuses the fork or the undelete of a lost collection. The read of kind with selector has found id.
+func (c *Client) requireSource(ctx context.Context, kind statemachine.Kind, selector *request, id collection.ID) error {
+	if found, err := c.data.FindCollection(ctx, id); found != nil || err != nil {
+		return err
+	}
+	listed := ListedCollection{Reference: collection.Reference{Tenant: selector.Tenant, ID: id}, IsInRecycleBin: true}
+	if isMissing, err := c.isMissingAfterCreation(ctx, listed); !isMissing || err != nil {
+		return err
+	}
+	if _, err := c.lookUpCollection(ctx, kind, *selector); err != nil {
+		return err
+	}
+	return newLostError(id)
 }
 
 // ListedCollection is a collection as the catalog has it.

@@ -89,12 +89,12 @@ func TestLostCollectionNeverReturnsEmpty(t *testing.T) {
 		}
 
 		_, err = f.ForkCollection(ctx, defaultTenant, DefaultDatabaseName, lost.ID, "fork")
-		requireCode(t, err, errcode.OK)
+		requireCode(t, err, errcode.Unavailable)
 		_, err = f.RestoreCollection(ctx, defaultTenant, DefaultDatabaseName, recycled.ID, "")
-		requireCode(t, err, errcode.OK)
+		requireCode(t, err, errcode.Unavailable)
 		requireCode(t, f.DeleteCollection(ctx, defaultTenant, DefaultDatabaseName, "lost"), errcode.OK)
 		f.createCollection(defaultTenant, "lost", errcode.OK)
-		f.requireLostCollections(defaultTenant, "fork is_in_bin=false", "recycled is_in_bin=false")
+		f.requireLostCollections(defaultTenant, "recycled is_in_bin=true")
 	})
 }
 

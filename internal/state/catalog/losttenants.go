@@ -63,6 +63,9 @@ func (r *reconciliation) reconcileTenants(ctx context.Context) error {
 		}
 		owners = appendTenants(owners, result.NamesByIncarnation)
 	}
+	if err := r.skipLostIncarnations(ctx, r.tenants); err != nil {
+		return err
+	}
 	// The system shard is read last, so no concurrent creation counts as lost.
 	incarnations, err := r.tenants.ReadIncarnations(ctx)
 	if err != nil {

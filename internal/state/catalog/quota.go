@@ -44,16 +44,56 @@ func (m *machine) checkCachedQuota(arguments *request) error {
 	return nil
 }
 
-// checkCollectionQuota also counts the collections of unfinished restores.
+// countQuotaCollections also counts the collections of unfinished restores. The tenant must have a tenantState.
+func (m *machine) countQuotaCollections(incarnation uint64) int64 {
+	collectionCount := m.tenants[incarnation].collectionCount
+	for _, running := range m.listRestores(incarnation) {
+		collectionCount += running.Restore.CollectionCount
+	}
+	return collectionCount
+}
+
+// selectDeletionsAboveQuota returns the tenant's unfinished deletions if the command fits max_collections only without
+// their collections.
+func (m *machine) selectDeletionsAboveQuota(arguments *request, kind statemachine.Kind) []*intent {
+	if arguments.MaxCollections <= 0 {
+		return nil
+	}
+	var addedCount, deletedCount int64
+	switch kind {
+	case commandCreateCollection, commandForkCollection, commandRestoreCollection:
+		addedCount = 1
+	case commandRestoreDatabase:
+		if source, err := m.findBinEntry(arguments); err == nil {
+			addedCount = int64(m.databases[source.DatabaseID].entries.Len())
+		}
+	default:
+		return nil
+	}
+	deletions := m.selectBlockingIntents(arguments.Incarnation, func(unfinished *intent) bool {
+		return unfinished.Kind != intentForkCollection && !unfinished.IsPurge
+	})
+	for _, deletion := range deletions {
+		if deletion.Kind == intentDeleteCollection || deletion.Kind == intentHideCollection {
+			deletedCount++
+		} else if database := m.databases[deletion.Database.ID]; database != nil {
+			deletedCount += int64(database.entries.Len())
+		}
+	}
+	if deletedCount == 0 {
+		return nil
+	}
+	if spareCount := arguments.MaxCollections - m.countQuotaCollections(arguments.Incarnation) - addedCount; spareCount < 0 || spareCount >= deletedCount {
+		return nil
+	}
+	return deletions
+}
+
 func (m *machine) checkCollectionQuota(arguments *request, addedCount int64) error {
 	if arguments.MaxCollections <= 0 || addedCount == 0 {
 		return nil
 	}
-	collectionCount := m.tenants[arguments.Incarnation].collectionCount
-	for _, running := range m.listRestores(arguments.Incarnation) {
-		collectionCount += running.Restore.CollectionCount
-	}
-	switch {
+	switch collectionCount := m.countQuotaCollections(arguments.Incarnation); {
 	case collectionCount >= arguments.MaxCollections:
 		return errcode.Errorf(errcode.QuotaExceeded,
 			"Quota exceeded: tenant [%s] has reached max_collections=%d", arguments.Tenant, arguments.MaxCollections)

@@ -84,6 +84,9 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		result.NamesByIncarnation = m.listDatabaseOwners()
 	case readIntents:
 		result.SkipTarget = m.getSkipTarget(query.Log, query.Version)
+		if arguments.NeedsLastIncarnation {
+			result.LastIncarnation = m.findLastIncarnation()
+		}
 		result.IsBinCommandDue = m.isBinCommandDue(query)
 		result.HasExpiredResults = m.hasExpiredResults(query.Time)
 		m.intents.Ascend(arguments.StartIntent, func(sequence intentSequence, unfinished *intent) bool {

@@ -196,7 +196,11 @@ func (c *lifecycleCluster) listDatabaseOperations(owner *tenant.Tenant, database
 	items, err := c.ListDeletedCollections(ctx, owner, database, 0, -1)
 	c.requireNoError(err)
 	operations = append(operations, c.describeBinOperations("collection", path, items, func(id, name string) error {
-		_, err := c.RestoreCollection(ctx, owner, database, collection.ID(uuid.MustParse(id)), name)
+		listedID := collection.ID(uuid.MustParse(id))
+		_, err := c.RestoreCollection(ctx, owner, database, listedID, name)
+		if strings.Contains(fmt.Sprint(err), "lost in a rollback") {
+			return c.PurgeCollection(ctx, owner, database, listedID)
+		}
 		return err
 	}, func(id string) error {
 		return c.PurgeCollection(ctx, owner, database, collection.ID(uuid.MustParse(id)))

@@ -27,32 +27,24 @@ func (c *Client) runRestore(ctx context.Context, running *intent) error {
 	defer cancel()
 	for job := running.Restore; job != nil; {
 		// Step 2 of the reconciliation may still recreate a source that this page would find missing.
-		if _, err := c.requireReconciliation(ctx, running.Tenant, collection.ID{}); err != nil {
+		history, err := c.requireReconciliation(ctx, running.Tenant, collection.ID{})
+		if err != nil {
 			return err
 		}
 		arguments := &request{
 			Tenant: running.Tenant, Incarnation: running.Incarnation, Database: running.Database.Name,
-			StartIntent: running.Sequence, AfterName: job.AfterName,
+			StartIntent: running.Sequence, AfterName: job.AfterName, History: &history,
 		}
 		// The source is missing if another caller has finished the restore, or if an imported entry has expired.
 		forkErr := c.forkPage(ctx, running, arguments)
-		if forkErr == nil {
-			// The forks may have waited for a data shard until a loss was accepted, and so have preceded step 2.
-			hasLoss, err := c.requireReconciliation(ctx, running.Tenant, collection.ID{})
-			if err != nil {
-				return err
-			}
-			if hasLoss {
-				arguments.Page, arguments.IsLastPage = nil, false
-				forkErr = c.forkPage(ctx, running, arguments)
-			}
-		}
 		arguments.IsSourceMissing = errcode.GetCode(forkErr) == errcode.NotFound
 		if forkErr != nil && !arguments.IsSourceMissing {
 			return forkErr
 		}
 		result, err := c.proposeCommand(ctx, commandRestorePage, arguments)
-		if err != nil {
+		if errcode.GetCode(err) == errcode.Fenced {
+			continue // A loss was accepted since the wait.
+		} else if err != nil {
 			return err
 		}
 		job = result.Restore
@@ -75,16 +67,23 @@ func (c *Client) forkPage(ctx context.Context, running *intent, command *request
 		return err
 	}
 	var page []restoredCollection
-	var forks []shardproto.ForkSpec
+	var forkIDs []collection.ID
 	for index, source := range sources.Collections {
 		fork := source
 		fork.Origin = source.Origin.CountUndelete(source.ID)
 		fork.ID = deriveForkID(source.ID, job.Seed, running.Incarnation, c.log.GetShardCount())
-		page = append(page, restoredCollection{Collection: fork, Source: source.ID, Tree: sources.ForkTrees[index]})
-		spec := c.createSpec(running.Tenant, running.Database, fork.ID, fork.Space, running.Sequence+1)
-		forks = append(forks, shardproto.ForkSpec{CollectionSpec: spec, Source: source.ID, StaysHidden: job.StaysInBin, Origin: fork.Origin})
+		page, forkIDs = append(page, restoredCollection{Collection: fork, Source: source.ID, Tree: sources.ForkTrees[index]}), append(forkIDs, fork.ID)
 	}
-	if err := c.data.ForkCollections(ctx, forks); err != nil {
+	err = c.createWithValidPosition(ctx, running, forkIDs, func(position intentSequence) error {
+		forks := make([]shardproto.ForkSpec, len(page))
+		for index := range page {
+			fork := &page[index].Collection
+			spec := c.createSpec(running.Tenant, running.Database, fork.ID, fork.Space, position)
+			forks[index] = shardproto.ForkSpec{CollectionSpec: spec, Source: page[index].Source, StaysHidden: job.StaysInBin, Origin: fork.Origin}
+		}
+		return c.data.ForkCollections(ctx, forks)
+	})
+	if err != nil {
 		return err
 	}
 	if job.StaysInBin {
@@ -116,20 +115,21 @@ func (c *Client) visitTenantBin(ctx context.Context, owner *tenant.Tenant, visit
 // restoreTenantData is tenant.DataOperations.Restore.
 func restoreTenantData(ctx context.Context, log statemachine.Client, restored *tenant.BinEntry) error {
 	client := newIntentClient(log)
-	if err := client.admitBinJob(ctx, restored); err != nil {
+	history, err := client.admitBinJob(ctx, restored)
+	if err != nil {
 		return err
 	}
 	// The catalog may have lost the deletion, and only its bin is imported.
 	if err := client.recycleTenantDatabases(ctx, restored.Tenant); err != nil {
 		return err
 	}
-	err := client.visitTenantBin(ctx, restored.Tenant, func(page *reply) error {
+	err = client.visitTenantBin(ctx, restored.Tenant, func(page *reply) error {
 		var imports errgroup.Group
 		imports.SetLimit(importConcurrency)
 		for _, source := range page.BinEntries {
 			// The clocks of two shards are unrelated, so the command has the time relative to the present.
 			source.DeleteTime -= page.Time
-			imports.Go(func() error { return client.importBinEntry(ctx, restored, source) })
+			imports.Go(func() error { return client.importBinEntry(ctx, restored, source, history) })
 		}
 		return imports.Wait()
 	})
@@ -139,8 +139,9 @@ func restoreTenantData(ctx context.Context, log statemachine.Client, restored *t
 	return err
 }
 
-func (c *Client) importBinEntry(ctx context.Context, restored *tenant.BinEntry, source *binEntry) error {
+func (c *Client) importBinEntry(ctx context.Context, restored *tenant.BinEntry, source *binEntry, history statemachine.HistoryNumber) error {
 	arguments := newRequest(restored.Successor, source.Name)
+	arguments.History = &history
 	arguments.Restore = &restoreJob{
 		Source: *source, SourceTenant: restored.Tenant.Name, Seed: restored.Seed, StaysInBin: !source.BelongsToTenant,
 	}

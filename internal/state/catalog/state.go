@@ -43,6 +43,8 @@ type machine struct {
 	forkPauses        forkPauses
 	// recycleAge is this node's policy, so only reads use it.
 	recycleAge time.Duration
+	// history is the latest one whose reconciliation has begun. It is 0 below version.StateValidation.
+	history statemachine.HistoryNumber
 	// nextIntent is zero only before the load.
 	nextIntent intentSequence
 	dirtyKeys  map[checkpointKey]struct{}

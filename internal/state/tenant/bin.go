@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -93,13 +94,14 @@ func (m *machine) startPurge(incarnation uint64) error {
 }
 
 // startRestore reserves the name and the incarnation of the successor. A repetition joins the unfinished restore.
-func (m *machine) startRestore(arguments *request) (*BinEntry, error) {
+func (m *machine) startRestore(arguments *request, clusterVersion version.Version) (*BinEntry, error) {
 	found, err := m.findBinEntry(arguments.DeletedIncarnation)
 	if err != nil {
 		return nil, err
 	}
 	successor := *found.Tenant
-	successor.Name, successor.Incarnation, successor.AbortVersion = cmp.Or(arguments.Name, successor.Name), m.version+1, 0
+	successor.Name, successor.AbortVersion = cmp.Or(arguments.Name, successor.Name), 0
+	m.assignIncarnation(&successor, arguments.Seed, clusterVersion)
 	if !arguments.RestoresKeys {
 		successor.Keys = nil
 	}

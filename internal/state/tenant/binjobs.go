@@ -135,5 +135,13 @@ func (c *Client) RestoreTenant(
 		return nil, errcode.Errorf(errcode.UnknownOutcome,
 			"the restore is committed and continues in the background: %v", err)
 	}
+	// commandFinishRestore also succeeds without a BinEntry, as after an abort and a purge.
+	remaining, err := findBinEntry(ctx, c.config.Client, incarnation)
+	if err == nil && remaining == nil {
+		_, err = c.ReadLatestVersion(ctx, restored.Successor)
+	}
+	if err != nil {
+		return nil, errcode.Errorf(errcode.UnknownOutcome, "the restore may have been aborted, or its tenant deleted since: %v", err)
+	}
 	return restored.Successor, nil
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/google/uuid"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -199,7 +200,7 @@ func (c *Client) ListTenants(ctx context.Context, offset, limit int) ([]*Tenant,
 
 // CreateTenant creates a tenant without keys, databases or quotas.
 func (c *Client) CreateTenant(ctx context.Context, name string) error {
-	_, err := c.proposeCommand(ctx, commandCreate, request{Name: name})
+	_, err := c.proposeCommand(ctx, commandCreate, request{Name: name, Seed: uuid.New()})
 	return err
 }
 

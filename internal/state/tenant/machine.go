@@ -22,7 +22,7 @@ type machine struct {
 	// updatingTenants has the names of the tenants with a commandSetResourceName in flight. It is not replicated.
 	updatingTenants sync.Map
 
-	// version counts changes. A new tenant's incarnation is the version that creates it.
+	// version counts changes.
 	version uint64
 	// A name is in at most one of live and deleting.
 	live     btree.Map[string, *Tenant]
@@ -77,7 +77,7 @@ func (m *machine) applyCommand(command *statemachine.Command) ([]byte, error) {
 	}
 	switch command.Kind {
 	case commandCreate:
-		return nil, m.createTenant(arguments.Name)
+		return nil, m.createTenant(&arguments, command.Version)
 	case commandStartDeletion:
 		return nil, m.startDeletion(&arguments, command)
 	case commandAbortDeletion:
@@ -89,7 +89,7 @@ func (m *machine) applyCommand(command *statemachine.Command) ([]byte, error) {
 		}
 		return nil, nil
 	case commandStartRestore:
-		restored, err := m.startRestore(&arguments)
+		restored, err := m.startRestore(&arguments, command.Version)
 		if err != nil {
 			return nil, err
 		}
@@ -113,10 +113,12 @@ func (m *machine) applyCommand(command *statemachine.Command) ([]byte, error) {
 	}
 }
 
-func (m *machine) createTenant(name string) error {
-	err := m.checkName(name)
+func (m *machine) createTenant(arguments *request, clusterVersion version.Version) error {
+	err := m.checkName(arguments.Name)
 	if err == nil {
-		m.storeTenant(&Tenant{Name: name, Incarnation: m.version + 1})
+		created := &Tenant{Name: arguments.Name}
+		m.assignIncarnation(created, arguments.Seed, clusterVersion)
+		m.storeTenant(created)
 	}
 	return err
 }
@@ -152,7 +154,7 @@ func (m *machine) startDeletion(arguments *request, command *statemachine.Comman
 	}
 	m.live.Delete(name)
 	m.deleting[name] = &Tenant{
-		Name: name, Incarnation: tenant.Incarnation, AbortVersion: tenant.AbortVersion, IsRecycled: isRecycled,
+		Name: name, Incarnation: tenant.Incarnation, CreationVersion: tenant.CreationVersion, AbortVersion: tenant.AbortVersion, IsRecycled: isRecycled,
 	}
 	m.recordChange(name, tenant, nil)
 	if isRecycled {

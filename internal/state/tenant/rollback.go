@@ -2,15 +2,34 @@ package tenant
 
 import (
 	"context"
+	"encoding/binary"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// A rollback lowers machine.version, while the catalogs may keep the databases and tombstones of the lost incarnations.
+// MinRandomIncarnation exceeds every version. The incarnations from it on derive from a random seed, so neither a
+// rollback nor a restore repeats one.
+const MinRandomIncarnation = 1 << 62
+
+// DeriveIncarnation takes a UUID with a random or hashed content. It combines both halves, which each have constant bits.
+func DeriveIncarnation(seed [16]byte) uint64 {
+	return MinRandomIncarnation + (binary.BigEndian.Uint64(seed[:])^binary.LittleEndian.Uint64(seed[8:]))%MinRandomIncarnation
+}
+
+// assignIncarnation precedes the recordChange that adds created.
+func (m *machine) assignIncarnation(created *Tenant, seed [16]byte, clusterVersion version.Version) {
+	created.Incarnation, created.CreationVersion = m.version+1, 0
+	if clusterVersion >= version.StateValidation && seed != [16]byte{} {
+		created.Incarnation, created.CreationVersion = DeriveIncarnation(seed), m.version+1
+	}
+}
+
+// A rollback lowers machine.version, which also gives the deletion epochs, and below version.StateValidation the incarnations.
 // So each restart of a majority raises it to RestartTerm * versionsPerTerm. That term is at least the Unix time in
 // milliseconds, and no shard applies versionsPerTerm commands in one.
 const versionsPerTerm = 1 << 16
@@ -40,6 +59,27 @@ func (m *machine) skipVersions(command *statemachine.Command) ([]byte, error) {
 	return nil, nil
 }
 
+// RaiseVersion returns once the machine's version is at least minVersion.
+func (c *Client) RaiseVersion(ctx context.Context, minVersion uint64) error {
+	for minVersion > DefaultIncarnation {
+		current, err := ReadVersion(ctx, c.config.Client)
+		if err != nil || current >= minVersion {
+			return err
+		}
+		err = c.versions.RequireVersion(ctx, c.config.Client, statemachine.SystemShard, version.Histories, "a skip of versions")
+		if errcode.GetCode(err) == errcode.VersionNotActive {
+			// This adds one version, and has no other effect, because that tenant cannot be deleted.
+			_, err = c.proposeCommand(ctx, commandAbortDeletion, request{Name: DefaultName, Epoch: deletelock.Epoch(current)})
+		} else if err == nil {
+			_, err = c.proposeCommand(ctx, commandSkipVersions, request{Version: minVersion})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // IncarnationSet has the incarnations that are live, being deleted, recycled or being restored at Version.
 type IncarnationSet struct {
 	Version uint64          `cbor:"1,keyasint"`
@@ -47,9 +87,6 @@ type IncarnationSet struct {
 	// RecycledNames has the names of the known incarnations with a BinEntry.
 	RecycledNames map[uint64]string `cbor:"3,keyasint"`
 }
-
-// MinRecoveredIncarnation exceeds every version. The incarnations from it on own data whose tenant no shard knows.
-const MinRecoveredIncarnation = 1 << 62
 
 // IsDeleted reports whether incarnation is recycled or unowned. It then never becomes live.
 func (s *IncarnationSet) IsDeleted(incarnation uint64) bool {
@@ -59,7 +96,7 @@ func (s *IncarnationSet) IsDeleted(incarnation uint64) bool {
 
 // IsUnowned reports whether no tenant has incarnation, and no later creation or restore can get it.
 func (s *IncarnationSet) IsUnowned(incarnation uint64) bool {
-	return (incarnation <= s.Version || incarnation >= MinRecoveredIncarnation) && !s.IsKnown[incarnation]
+	return (incarnation <= s.Version || incarnation >= MinRandomIncarnation) && !s.IsKnown[incarnation]
 }
 
 func (m *machine) readIncarnations(query *statemachine.Query) (statemachine.Reply, error) {
@@ -114,15 +151,20 @@ func (c *Client) AbortRestores(ctx context.Context) error {
 
 // CheckBinJob is a linearizable read. It returns errcode.Fenced if AbortRestores has canceled job.
 func CheckBinJob(ctx context.Context, client statemachine.Client, job *BinEntry) error {
-	var current *BinEntry
-	body, err := client.Read(ctx, getAddress(readBinEntry), wire.Marshal(request{DeletedIncarnation: job.Tenant.Incarnation}))
-	if err == nil {
-		err = wire.Unmarshal(body, &current)
-	}
+	current, err := findBinEntry(ctx, client, job.Tenant.Incarnation)
 	if err != nil {
 		return err
 	}
 	return current.checkSeed(job.Seed)
+}
+
+// findBinEntry is a linearizable read. It returns nil after the entry's purge.
+func findBinEntry(ctx context.Context, client statemachine.Client, incarnation uint64) (found *BinEntry, _ error) {
+	body, err := client.Read(ctx, getAddress(readBinEntry), wire.Marshal(request{DeletedIncarnation: incarnation}))
+	if err == nil {
+		err = wire.Unmarshal(body, &found)
+	}
+	return found, err
 }
 
 // PurgeIncarnation is PurgeTenant for the BinEntry of incarnation.

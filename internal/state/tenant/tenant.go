@@ -12,6 +12,7 @@
 package tenant
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -28,7 +29,7 @@ const (
 // Tenant is one immutable version of a tenant's record.
 type Tenant struct {
 	Name string `cbor:"1,keyasint"`
-	// Incarnation differs between two tenants that had the same name.
+	// Incarnation differs between any two tenants. It is random, or below version.StateValidation the version that created it.
 	Incarnation  uint64 `cbor:"2,keyasint"`
 	ResourceName string `cbor:"3,keyasint,omitempty"`
 	Quota        Quota  `cbor:"4,keyasint"`
@@ -39,14 +40,19 @@ type Tenant struct {
 	IsRecycled bool `cbor:"7,keyasint,omitempty"`
 	// IsSuspended disables all Keys. It needs version.KeyRestrictions.
 	IsSuspended bool `cbor:"8,keyasint,omitempty"`
+	// CreationVersion is set for a random Incarnation.
+	CreationVersion uint64 `cbor:"9,keyasint,omitempty"`
 
 	// usage is set only in a Client's cache, and is shared by all versions of one incarnation.
 	usage *usage
 }
 
+// GetCreationVersion returns the version of the machine that issued Incarnation.
+func (t *Tenant) GetCreationVersion() uint64 { return cmp.Or(t.CreationVersion, t.Incarnation) }
+
 // getDeletionEpoch is a version of the machine, so it also grows from one incarnation of a name to the next.
 func (t *Tenant) getDeletionEpoch() deletelock.Epoch {
-	return deletelock.Epoch(max(t.Incarnation, t.AbortVersion))
+	return deletelock.Epoch(max(t.GetCreationVersion(), t.AbortVersion))
 }
 
 // isSuccessorOf reports whether t, which may be nil, has replaced that incarnation of its name. Zero matches any incarnation.

@@ -77,7 +77,7 @@ func (s *sampler) takeSample(ctx context.Context) error {
 	changedSamples := make([][]entry[Storage], countLedgerShards(s.log))
 	for _, owner := range tenants {
 		sample := Storage(totals[owner.Name])
-		if stored, isStored := s.storedSamples[owner.Incarnation]; owner.Incarnation <= earlierVersion && (!isStored || stored != sample) {
+		if stored, isStored := s.storedSamples[owner.Incarnation]; owner.GetCreationVersion() <= earlierVersion && (!isStored || stored != sample) {
 			key := createKey(owner, s.day)
 			index := selectShard(s.log, key.NameHash) - 1
 			changedSamples[index] = append(changedSamples[index], entry[Storage]{key, sample})

@@ -23,6 +23,7 @@ func (r *Registry) Register(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandMergeDatabases, version.SlotMoves, r.mergeDatabases)
 	dispatch.AddRead(table, shardproto.ReadDatabaseMarks, r.readDatabaseMarks)
 	dispatch.AddRead(table, shardproto.ReadDatabaseDigest, r.readDatabaseDigest)
+	dispatch.AddRead(table, shardproto.ReadFinishedBefore, r.readFinishedBefore)
 	dispatch.AddRead(table, shardproto.ReadDescriptions, r.describeCollections)
 	dispatch.AddRead(table, shardproto.ReadUsage, r.GetUsage)
 	dispatch.AddRead(table, shardproto.ReadStoredBytes, r.getStoredBytes)

@@ -3,6 +3,7 @@ package registry
 import (
 	"bytes"
 	"cmp"
+	"maps"
 
 	"github.com/google/btree"
 
@@ -57,6 +58,10 @@ func (t *tombstoneTable) isDeleted(spec *shardproto.CollectionSpec) bool {
 // GetFinishedBefore returns the highest DeleteIntent.FinishedBefore of catalogID.
 func (r *Registry) GetFinishedBefore(catalogID statemachine.ShardID) uint64 {
 	return r.tombstones.finishedBefore[catalogID]
+}
+
+func (r *Registry) readFinishedBefore(shardproto.Empty, *statemachine.Query) (map[statemachine.ShardID]uint64, error) {
+	return maps.Clone(r.tombstones.finishedBefore), nil
 }
 
 // RecordDeletion adds the tombstone of a collection that the registry does not have, and releases its deletion lock.
