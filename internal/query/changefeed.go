@@ -105,7 +105,28 @@ func (s *Service) readChangePage(ctx context.Context, request *FeedRequest, resu
 		}
 		changes, page.NextCursor.ChangesAfter = changes[:request.Limit], changes[request.Limit-1].Key
 	}
-	return overload.RunStep(ctx, time.Duration(len(changes))*idLookupCost, func() { page.DeletedIDs = listFinalDeletions(changes) })
+	err = overload.RunStep(ctx, time.Duration(len(changes))*idLookupCost, func() { page.DeletedIDs = listFinalDeletions(changes) })
+	if err != nil || !page.HasMore || len(page.DeletedIDs) == 0 {
+		return err
+	}
+	return s.omitLiveDeletions(ctx, request.Collection, page)
+}
+
+// omitLiveDeletions removes the deleted IDs that were added again after the end of the page. A later page has the
+// record, or its next deletion.
+func (s *Service) omitLiveDeletions(ctx context.Context, reference collection.Reference, page *FeedPage) error {
+	var live Result
+	if err := s.Get(ctx, &GetRequest{Collection: reference, Selector: Selector{IDs: page.DeletedIDs}, Limit: NoLimit}, &live); err != nil {
+		return err
+	}
+	return overload.RunStep(ctx, time.Duration(len(page.DeletedIDs))*idLookupCost, func() {
+		isLive := make(map[string]bool, len(live.Lists[0]))
+		for _, row := range live.Lists[0] {
+			isLive[string(row.ID)] = true
+		}
+		// An abandoned hedge may still read the selector's IDs.
+		page.DeletedIDs = slices.DeleteFunc(slices.Clone(page.DeletedIDs), func(id []byte) bool { return isLive[string(id)] })
+	})
 }
 
 // listFinalDeletions returns the IDs whose last element of changes is a deletion.

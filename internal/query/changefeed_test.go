@@ -35,6 +35,9 @@ func (c *feedConsumer) readPage(node *testNode, limit int) (hasMore bool, _ erro
 	for _, id := range page.DeletedIDs {
 		delete(c.vectors, string(id))
 		pageIDs[string(id)] = true
+		if _, isLive := c.model.rows[string(id)]; isLive {
+			c.model.t.Fatalf("the page deletes the live record %q", id)
+		}
 	}
 	if length := len(result.Lists[0]) + len(page.DeletedIDs); length != len(pageIDs) || length > limit {
 		c.model.t.Fatalf("page has length=%d and distinct_id_count=%d for limit=%d", length, len(pageIDs), limit)
