@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"math"
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/slab"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/blobs"
 	"github.com/nerola/logvec/internal/state/shard/jobs"
@@ -128,6 +130,21 @@ func (m *Machine) decodeOutputs(request *shardproto.CommitRequest, taskCount int
 		)
 	}
 	return outputs, nil
+}
+
+// applyCommit refuses segments without write offsets once clients can see those, because they would change the versions
+// and the order of records that nobody has written.
+func (m *Machine) applyCommit(request shardproto.CommitRequest, command *statemachine.Command) (shardproto.CommitResult, error) {
+	if request.LacksWriteOffsets && command.Version >= version.StateValidation && m.jobs.FindJob(request.Epoch) != nil {
+		return shardproto.CommitResult{}, errcode.Errorf(errcode.Fenced,
+			"commit job: epoch=%d has written the format of an earlier version than shard_version=%d", request.Epoch, command.Version)
+	}
+	result, err := m.CommitJob(request, command.Time)
+	if command.Version < version.ConditionalWrites {
+		// A view that folded these batches later would have other write offsets than their segments. This state is not stored.
+		m.registry.TrimHistory(command.Location.Index, command.Time, math.MaxInt)
+	}
+	return result, err
 }
 
 func (m *Machine) CommitJob(request shardproto.CommitRequest, now statemachine.Time) (shardproto.CommitResult, error) {

@@ -114,6 +114,7 @@ func newMachine(shardID statemachine.ShardID, config *policy.Config, metrics *me
 		slots: slots.NewTable(shardID), jobs: jobs.NewTable(shardID), uploads: &uploads.Table{}, feed: feed.New(config),
 	}
 	m.registry = registry.New(m.slots)
+	m.registry.GetHistoryKey = m.computeHistoryKey
 	m.blobs = blobs.NewTable(shardID, config, m.jobs, m.feed)
 	m.queues = planner.NewQueues(config, m.registry)
 	m.writeKeys = idempotency.NewTable(config, m.registry)
@@ -226,7 +227,7 @@ func (m *Machine) registerHandlers(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandDeleteCollection, version.Base, m.DeleteCollection)
 	dispatch.AddCommand(table, shardproto.CommandExecuteDeleteIntent, version.Base, m.executeDeleteIntent)
 	dispatch.AddCommand(table, shardproto.CommandAcquireJob, version.Base, m.AcquireJob)
-	dispatch.AddCommand(table, shardproto.CommandCommitJob, version.Base, m.CommitJob)
+	table.AddCommand(shardproto.CommandCommitJob, version.Base, statemachine.HandleControl(m.applyCommit))
 	dispatch.AddCommand(table, shardproto.CommandRevokeJob, version.Base, m.revokeJob)
 	dispatch.AddCommand(table, shardproto.CommandStartHistory, version.Histories, m.startHistory)
 	dispatch.AddCommand(table, shardproto.CommandFinishReconciliation, version.RecycleBin, m.finishReconciliation)

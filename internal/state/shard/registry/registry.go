@@ -16,6 +16,9 @@ import (
 
 // Registry holds a shard's tenants, databases and collections, and what has been deleted. It knows no job and no blob.
 type Registry struct {
+	// GetHistoryKey must be set before the first read.
+	GetHistoryKey func(*statemachine.Query) shardproto.HistoryKey
+
 	collections collectionTable
 	tenants     *slab.Table[string, Tenant]
 	databases   *slab.Table[collection.DatabaseID, Database]
@@ -262,9 +265,9 @@ func (r *Registry) releaseDatabase(database *Database) {
 
 func (r *Registry) describeCollections(
 	references []collection.Reference,
-	_ *statemachine.Query,
+	query *statemachine.Query,
 ) ([]shardproto.Description, error) {
-	descriptions := make([]shardproto.Description, len(references))
+	descriptions, historyKey := make([]shardproto.Description, len(references)), r.GetHistoryKey(query)
 	for index, reference := range references {
 		c, err := r.ResolveReference(
 			&shardproto.EncodedReference{
@@ -282,6 +285,7 @@ func (r *Registry) describeCollections(
 				HeadOffset: c.Stored.HeadOffset, CompactedOffset: c.Stored.CompactedOffset, BacklogRecords: c.GetBacklog().Records,
 				StoredBytes:        c.getCountedBytes() + c.GetTailSize(c.Stored.CompactedOffset).Bytes,
 				CanRequestIndexing: c.Derived.DeltaSize.Records > 0 && !c.GetSchedule().IsIndexingRequested,
+				HistoryKey:         historyKey,
 			}
 		}
 	}

@@ -32,6 +32,8 @@ type CommitRequest struct {
 	BlobSizes []uint64
 	// Segments holds, per task, a uvarint count and that many segments.
 	Segments []byte
+	// LacksWriteOffsets says that the job was read below version.ConditionalWrites. It needs version.StateValidation.
+	LacksWriteOffsets bool `cbor:",omitempty"`
 }
 
 type JobReply struct {
