@@ -15,4 +15,7 @@ The receipt file of a query node ignored a failed sync. The node now logs it and
 **Tests.** A failed sync of the simulated disk now leaves its bytes readable and unwritten, until they are written again. The earlier tests restarted after a power loss, which hid the bug.
 `TestRestartAfterAFailedSyncLeavesNoGap` and `TestReceiptsAreWrittenAgainAfterAFailedSync` fail without the fix.
 
-**Cost.** A start after a power loss or a failed sync writes the last batch again, rounded to 2 MiB at both ends. No start syncs the other WAL files any more.
+**A wrong first attempt.** The simulated disk turned the bytes of a failed sync into zeros, and the rewrite was rounded to 2 MiB. A failed rewrite then erased synced batches in the simulation.
+A disk keeps the previous content of a sector that it has not written, and the model now does too. The rewrite is rounded to pages.
+
+**Cost.** A start after a power loss or a failed sync writes the pages of the last batch again. No start syncs the other WAL files any more.

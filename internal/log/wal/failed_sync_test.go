@@ -23,6 +23,9 @@ func TestRestartAfterAFailedSyncLeavesNoGap(t *testing.T) {
 		if _, _, err := openLog(t, disk, nil); err == nil {
 			t.Fatal("Open succeeded while syncs fail")
 		}
+		if _, locations := mustOpenLog(t, disk.CloneAfterPowerLoss(nil, 0)); len(locations) != 1 {
+			t.Errorf("record_length=%d: locations=%v after a failed rewrite, expected the synced record", recordLength, locations)
+		}
 		disk.FailsSync.Store(false)
 		l, expectedLocations := mustOpenLog(t, disk)
 		location, _ := appendRecord(l, []byte("after the restart"))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -99,14 +100,15 @@ func findUnsealedBatch(f *file, contents []byte) *unsealedBatch {
 	if _, isSealed := decodeBatchHeader(contents[f.usedBytes:], f.usedBytes, f.salt); isSealed {
 		return nil
 	}
-	start, end := f.lastBatchOffset&^(evictionBytes-1), min((f.usedBytes+evictionBytes-1)&^(evictionBytes-1), len(contents))
+	pageMask := os.Getpagesize() - 1
+	start, end := f.lastBatchOffset&^pageMask, min((f.usedBytes+pageMask)&^pageMask, len(contents))
 	return &unsealedBatch{file: f, pages: slices.Clone(contents[start:end]), offset: start}
 }
 
 // rewritePages evicts first, because the cached pages also hold the block mapping of the failed write.
 func (b *unsealedBatch) rewritePages() error {
 	handle := b.file.handle
-	EvictCachedPages(handle, int64(b.offset), 0)
+	EvictCachedPages(handle, int64(b.offset&^(evictionBytes-1)), 0)
 	if _, err := handle.WriteAt(b.pages, int64(b.offset)); err != nil {
 		return err
 	}

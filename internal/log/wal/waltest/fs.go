@@ -124,17 +124,18 @@ func (f *walFile) WriteAt(data []byte, offset int64) (int, error) {
 
 func (f *walFile) SyncData() error {
 	time.Sleep(time.Duration(f.disk.SyncDelay.Load()))
-	hasFailed := f.disk.FailsSync.Load()
-	if f.disk.writeback.recordSync(f.path, hasFailed); hasFailed {
+	if f.disk.FailsSync.Load() {
+		f.disk.writeback.recordFailedSync(f.path, f.disk.CloneAfterPowerLoss(nil, 0).ReadFiles(f.disk.PathDir(f.path))[f.path])
 		return syscall.EIO
 	}
+	f.disk.writeback.recordSync(f.path)
 	return f.Sync()
 }
 
 // CloneAfterPowerLoss returns a disk with the synced data, and unsyncedPercent of the other blocks.
 func (d *Disk) CloneAfterPowerLoss(random *rand.Rand, unsyncedPercent int) *Disk {
 	clone := wrapMemory(d.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: random}))
-	d.writeback.zeroFailedRanges(clone.memory)
+	d.writeback.revertFailedRanges(clone.memory)
 	clone.SyncDelay.Store(d.SyncDelay.Load())
 	return clone
 }

@@ -11,14 +11,16 @@ import (
 type byteRange struct{ start, end int64 }
 
 // writebackTable models a failed fdatasync as Linux handles it: the dirty pages become clean and stay readable, and no
-// later sync writes them unless they are written again. Both maps are keyed by path.
+// later sync writes them unless they are written again. The maps are keyed by path.
 type writebackTable struct {
 	mutex                     sync.Mutex
 	dirtyRanges, failedRanges map[string][]byteRange
+	// durableContents is what the disk had at the last failed sync.
+	durableContents map[string][]byte
 }
 
 func newWritebackTable() *writebackTable {
-	return &writebackTable{dirtyRanges: map[string][]byteRange{}, failedRanges: map[string][]byteRange{}}
+	return &writebackTable{dirtyRanges: map[string][]byteRange{}, failedRanges: map[string][]byteRange{}, durableContents: map[string][]byte{}}
 }
 
 func (t *writebackTable) recordWrite(path string, written byteRange) {
@@ -27,12 +29,17 @@ func (t *writebackTable) recordWrite(path string, written byteRange) {
 	t.dirtyRanges[path] = append(t.dirtyRanges[path], written)
 }
 
-func (t *writebackTable) recordSync(path string, hasFailed bool) {
+func (t *writebackTable) recordFailedSync(path string, durableContents []byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if hasFailed {
-		t.failedRanges[path] = append(t.failedRanges[path], t.dirtyRanges[path]...)
-	} else if len(t.failedRanges[path]) > 0 {
+	t.failedRanges[path], t.durableContents[path] = append(t.failedRanges[path], t.dirtyRanges[path]...), durableContents
+	delete(t.dirtyRanges, path)
+}
+
+func (t *writebackTable) recordSync(path string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.failedRanges[path]) > 0 {
 		for _, written := range t.dirtyRanges[path] {
 			t.failedRanges[path] = subtractRange(t.failedRanges[path], written)
 		}
@@ -47,8 +54,8 @@ func subtractRange(ranges []byteRange, removed byteRange) (remaining []byteRange
 	return slices.DeleteFunc(remaining, func(r byteRange) bool { return r.start >= r.end })
 }
 
-// zeroFailedRanges durably overwrites the bytes of clone that have never reached the disk.
-func (t *writebackTable) zeroFailedRanges(clone *vfs.MemFS) {
+// revertFailedRanges gives the bytes of clone that have never reached the disk their previous content, or zeros.
+func (t *writebackTable) revertFailedRanges(clone *vfs.MemFS) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for path, ranges := range t.failedRanges {
@@ -58,9 +65,11 @@ func (t *writebackTable) zeroFailedRanges(clone *vfs.MemFS) {
 		}
 		sizeBytes := info.Size()
 		file, _ := clone.OpenReadWrite(path, vfs.WriteCategoryUnspecified) // a memory file does not fail
+		contents := make([]byte, sizeBytes)
+		copy(contents, t.durableContents[path])
 		for _, r := range ranges {
 			if end := min(r.end, sizeBytes); r.start < end {
-				_, _ = file.WriteAt(make([]byte, end-r.start), r.start)
+				_, _ = file.WriteAt(contents[r.start:end], r.start)
 			}
 		}
 		_, _ = file.Sync(), file.Close()
