@@ -51,13 +51,16 @@ func requiresHistory(kind statemachine.Kind) bool {
 
 // startHistory follows an accepted loss. The lost entries may have committed the running jobs, issued further epochs
 // and opened holds, and a stored backup may depend on all of that. The planner starts no job before this command.
-func (m *Machine) startHistory(history statemachine.HistoryNumber, now statemachine.Time) (shardproto.Empty, error) {
-	if current := m.blobs.GetHistory(); history > current {
+func (m *Machine) startHistory(history statemachine.HistoryNumber, command *statemachine.Command) (shardproto.Empty, error) {
+	if current, now := m.blobs.GetHistory(), command.Time; history > current {
 		m.revokeAllJobs(now)
 		m.jobs.SkipToEpoch(m.jobs.GetNextEpoch() + collection.FencingEpoch(history-current)*epochsPerHistory)
 		m.blobs.StartHistory(history, now)
 		m.blobs.SetNeedsReconciliation(m.registry.GetCollectionCount() > 0)
 		m.changeFeeds.RemoveAllFeeds()
+		if command.Version >= version.StateValidation {
+			m.writeKeys.RenewGenerations(m.writeKeys.ListCollectionIDs(), m.shardID, history)
+		}
 	}
 	return shardproto.Empty{}, nil
 }

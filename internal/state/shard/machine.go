@@ -229,7 +229,7 @@ func (m *Machine) registerHandlers(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandAcquireJob, version.Base, m.AcquireJob)
 	table.AddCommand(shardproto.CommandCommitJob, version.Base, statemachine.HandleControl(m.applyCommit))
 	dispatch.AddCommand(table, shardproto.CommandRevokeJob, version.Base, m.revokeJob)
-	dispatch.AddCommand(table, shardproto.CommandStartHistory, version.Histories, m.startHistory)
+	table.AddCommand(shardproto.CommandStartHistory, version.Histories, statemachine.HandleControl(m.startHistory))
 	dispatch.AddCommand(table, shardproto.CommandFinishReconciliation, version.RecycleBin, m.finishReconciliation)
 	dispatch.AddCommand(table, shardproto.CommandMaintain, version.Base, m.applyMaintenance)
 	dispatch.AddCommand(table, shardproto.CommandForkCollections, version.RecycleBin, m.ForkCollections)

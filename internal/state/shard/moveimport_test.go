@@ -172,6 +172,47 @@ func (f *moveFixture) acceptLoss(disks []statemachinetest.Disk) {
 	}
 }
 
+func TestAcceptedLossInvalidatesIssueTimesAndKeepsKeys(t *testing.T) {
+	for shardVersion, expected := range map[version.Version]errcode.Code{
+		version.CreationFences: errcode.OK, version.StateValidation: errcode.Expired,
+	} {
+		f := newManualMoveFixture(t, shardVersion)
+		reference := f.createCollection(1, "tenant")
+		f.expectCode(f.appendWithKey(reference, "kept", shardproto.IssueTime{}), errcode.OK)
+		disks := f.cluster.CopyDisks()
+		lostTime := requireResult(f.cancelKey(reference, "lost")).IssueTime
+		f.acceptLoss(disks)
+		requireResult(f.cancelKey(reference, "new"))
+		f.cluster.Restart()
+		f.expectCode(f.appendWithKey(reference, "late", lostTime), expected)
+		f.expectCode(f.appendWithKey(reference, "kept", shardproto.IssueTime{}), errcode.AlreadyExists)
+	}
+}
+
+func TestMoveAfterAcceptedLossReplacesTheKeysOfTheLostPeriod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newManualMoveFixture(t, version.Binary)
+		reference := f.createCollection(1, "tenant")
+		source, target := f.findOwner(reference.ID), f.getNextShard(reference.ID)
+		f.expectCode(f.appendWithKey(reference, "kept", shardproto.IssueTime{}), errcode.OK)
+		earlierDisks := f.cluster.CopyDisks()
+		f.expectCode(f.appendWithKey(reference, "lost", shardproto.IssueTime{}), errcode.OK)
+		f.finishMove(source, f.installSlots(source, f.makeOrder(reference.ID, target)))
+		time.Sleep(statemachine.RequestTimeout)
+		f.finishMove(target, f.installSlots(target, f.makeOrder(reference.ID, source)))
+		time.Sleep(statemachine.RequestTimeout)
+		disks := f.cluster.CopyDisks()
+		disks[source] = earlierDisks[source]
+		f.acceptLoss(disks)
+		f.expectCode(f.appendWithKey(reference, "new", shardproto.IssueTime{}), errcode.OK)
+		f.finishMove(source, f.installSlots(source, f.makeOrder(reference.ID, target)))
+		f.cluster.Restart()
+		for name, expected := range map[string]errcode.Code{"kept": errcode.AlreadyExists, "new": errcode.AlreadyExists, "lost": errcode.OK} {
+			f.expectCode(f.appendWithKey(reference, name, shardproto.IssueTime{}), expected)
+		}
+	})
+}
+
 func TestMoveThatSpansAcceptedLossInvalidatesIssueTimesAndCursors(t *testing.T) {
 	// With the larger count, the copy continues keys that the target has received before the loss.
 	for _, keyCount := range []int{1, keyPageLength + 1} {
