@@ -42,7 +42,7 @@ func (m *Machine) planMaintenance(_ shardproto.Empty, query *statemachine.Query)
 			m.uploads.HasExpiredUpload(query.Time) || m.trackedWrites.HasExpiredHistory(query.Time) ||
 			m.planner.IsClockEntryDue(query),
 		Gauges:         m.readGauges(query.Time),
-		HasMoveWork:    m.slots.GetMovePlan().Move != nil || m.moveOrder.hasOrder(query.Time) || m.blobs.HasGrants(),
+		HasMoveWork:    m.slots.GetMovePlan().Move != nil || m.moveOrder.hasOrder(query.Time) || m.blobs.HasGrants() || m.hasUnusedDatabases(query),
 		PendingHistory: m.getPendingHistory(query),
 	}, nil
 }

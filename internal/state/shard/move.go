@@ -24,6 +24,7 @@ func (m *Machine) registerMoveHandlers(table *dispatch.Table) {
 	table.AddCommand(shardproto.CommandAssignSlots, version.SlotMoves, statemachine.HandleControl(m.assignSlots))
 	dispatch.AddCommand(table, shardproto.CommandRetainGrants, version.SlotMoves, m.retainGrants)
 	table.AddCommand(shardproto.CommandMergeKeys, version.SlotMoves, statemachine.HandleControl(m.mergeKeys))
+	dispatch.AddCommand(table, shardproto.CommandRemoveDatabases, version.StateValidation, m.removeDatabases)
 	table.AddCommand(shardproto.CommandInstallSlots, version.SlotMoves, m.installSlots)
 	dispatch.AddRead(table, shardproto.ReadKeyPage, m.readKeyPage)
 	dispatch.AddRead(table, shardproto.ReadSlots, m.readSlots)
@@ -35,9 +36,10 @@ func (m *Machine) registerMoveHandlers(table *dispatch.Table) {
 func (m *Machine) readTargetStatus(order shardproto.MoveOrder, query *statemachine.Query) (shardproto.TargetStatus, error) {
 	table, err := m.slots.SelectTable(order.FoundingShardCount)
 	status := shardproto.TargetStatus{
-		Version:    query.Version,
-		Digest:     m.registry.ComputeDatabaseDigest(),
-		KeyCursors: m.writeKeys.ListCursors(func(id collection.ID) bool { return order.Slots.ContainsSlot(table.GetSlot(id)) }),
+		Version:      query.Version,
+		RemovalCount: m.slots.GetRemovalCount(),
+		Digest:       m.registry.ComputeDatabaseDigest(),
+		KeyCursors:   m.writeKeys.ListCursors(func(id collection.ID) bool { return order.Slots.ContainsSlot(table.GetSlot(id)) }),
 	}
 	return status, cmp.Or(
 		err, version.CheckActive(query.Version, slottable.MinMoveVersion, "a slot move"),
@@ -76,6 +78,7 @@ func (m *Machine) readTransfer(query *statemachine.Query) (statemachine.Reply, e
 	transfer, batches := m.exportSlots(move.Run, foundingShardCount, query.Time, flushedCounts)
 	transfer.Sequence, transfer.History = move.Sequence, m.blobs.GetHistory()
 	transfer.Databases = m.registry.ExportDatabaseMarks(&request.Target.Digest, query.Time)
+	transfer.TargetRemovalCount = request.Target.RemovalCount
 	for _, id := range transfer.ListCollectionIDs() {
 		m.writeKeys.ExportKeys(&transfer.Keys, id, request.Target.KeyCursors, math.MaxInt, query.Time)
 	}
@@ -134,7 +137,7 @@ func (m *Machine) installSlots(command *statemachine.Command) ([]byte, error) {
 	if command.Version >= version.StateValidation {
 		err = cmp.Or(err, m.blobs.ValidateImport(transfer))
 	} else {
-		transfer.History = 0
+		transfer.History, transfer.TargetRemovalCount = 0, 0
 	}
 	if err != nil {
 		return nil, err
@@ -238,6 +241,18 @@ func (m *Machine) importSlots(installed *slots.Copy, now statemachine.Time, shar
 	if precedesHistory {
 		m.writeKeys.RenewGenerations(transfer.ListCollectionIDs(), m.shardID, m.blobs.GetHistory())
 	}
+}
+
+func (m *Machine) hasUnusedDatabases(query *statemachine.Query) bool {
+	return query.Version >= version.StateValidation && m.slots.IsUnused() && m.registry.HasOnlyEmptyTenants()
+}
+
+func (m *Machine) removeDatabases(foundingShardCount int, _ statemachine.Time) (shardproto.Empty, error) {
+	err := m.slots.CountRemoval(foundingShardCount)
+	if err == nil {
+		m.registry.RemoveEmptyTenants()
+	}
+	return shardproto.Empty{}, err
 }
 
 // retainGrants ignores a list that the borrower may have made before it activated a later move, or after a loss

@@ -80,7 +80,7 @@ func (m *Machine) readSlots(poll shardproto.SlotPoll, query *statemachine.Query)
 
 func (m *Machine) planMove(request shardproto.MovePlanRequest, query *statemachine.Query) (shardproto.MovePlan, error) {
 	plan, o := m.slots.GetMovePlan(), &m.moveOrder
-	plan.Borrowers = m.blobs.ListBorrowers()
+	plan.Borrowers, plan.HasUnusedDatabases = m.blobs.ListBorrowers(), m.hasUnusedDatabases(query)
 	// A shard that may have lost entries must not repeat their sequences and epochs.
 	if plan.Move != nil || !o.hasOrder(query.Time) || query.Log.HasRollback || m.getPendingHistory(query) != 0 ||
 		query.Version < slottable.MinMoveVersion {

@@ -62,7 +62,7 @@ func (m *mover) runMoves(ctx context.Context) {
 			_ = m.flow.AcquireBytesWithin(ctx, plan.ByteCount, maxMovePause) // It fails only if ctx has ended.
 			delay = m.executeMove(ctx, *plan.Next)
 		default:
-			if m.updateGrants(ctx, &plan); !plan.HasOrder {
+			if m.releaseUnusedState(ctx, &plan); !plan.HasOrder {
 				return
 			}
 		}
@@ -156,8 +156,9 @@ func (m *mover) reportStep(step policy.MoveStep) {
 	}
 }
 
-// updateGrants needs a plan without a move, which shows that each borrower has activated all of its copies.
-func (m *mover) updateGrants(ctx context.Context, plan *shardproto.MovePlan) {
+// releaseUnusedState needs a plan without a move, which shows that each borrower has activated all of its copies. A
+// removal of databases can abort a move to this shard, so it has the interval of the grants too.
+func (m *mover) releaseUnusedState(ctx context.Context, plan *shardproto.MovePlan) {
 	if time.Now().Before(m.nextGrantTime) {
 		return
 	}
@@ -166,6 +167,9 @@ func (m *mover) updateGrants(ctx context.Context, plan *shardproto.MovePlan) {
 	for _, borrower := range plan.Borrowers {
 		// The next interval repeats a failed update.
 		updates.Go(func() { _ = m.shards.UpdateGrants(ctx, m.shardID, borrower, plan.LastSequence) })
+	}
+	if plan.HasUnusedDatabases {
+		_ = m.shards.RemoveDatabases(ctx, m.shardID)
 	}
 	updates.Wait()
 }

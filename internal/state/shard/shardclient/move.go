@@ -151,6 +151,11 @@ func (c *Client) FinishMove(ctx context.Context, source statemachine.ShardID, se
 	return c.proposeToShard(ctx, source, shardproto.CommandFinishMove, sequence)
 }
 
+// RemoveDatabases returns errcode.Fenced if the shard has slots or their copy.
+func (c *Client) RemoveDatabases(ctx context.Context, shardID statemachine.ShardID) error {
+	return c.proposeToShard(ctx, shardID, shardproto.CommandRemoveDatabases, c.log.GetShardCount())
+}
+
 // UpdateGrants ends the grants of lender for the blobs that borrower has forgotten. The move lastSequence of lender
 // must be finished.
 func (c *Client) UpdateGrants(

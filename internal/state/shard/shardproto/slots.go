@@ -23,6 +23,10 @@ const (
 	CommandMergeKeys                                    // KeyPage
 )
 
+// CommandRemoveDatabases takes the founding shard count, and needs version.StateValidation. No deletion reaches a shard
+// without slots, so this removes its names of databases and tenants. It has no effect on any other shard.
+const CommandRemoveDatabases statemachine.Kind = 80
+
 // The reads of a slot move.
 const (
 	ReadSlots          statemachine.Kind = iota + 70 // SlotPoll -> SlotStatus
@@ -140,6 +144,8 @@ type MovePlan struct {
 	Borrowers          []statemachine.ShardID `cbor:",omitempty"`
 	LastSequence       MoveSequence
 	FoundingShardCount int
+	// HasUnusedDatabases asks for CommandRemoveDatabases.
+	HasUnusedDatabases bool `cbor:",omitempty"`
 }
 
 // BorrowedBlobs lists the blobs of Borrower that it has from one lender, or whose keys name that lender.

@@ -26,6 +26,8 @@ type Transfer struct {
 	Time statemachine.Time
 	// History is the latest that the source had started. It needs version.StateValidation.
 	History statemachine.HistoryNumber `cbor:",omitempty"`
+	// TargetRemovalCount is the TargetStatus.RemovalCount whose digest Databases complements.
+	TargetRemovalCount uint64 `cbor:",omitempty"`
 
 	Collections []MovedCollection `cbor:",omitempty"`
 	Blobs       []MovedBlob       `cbor:",omitempty"`
@@ -136,6 +138,8 @@ type TargetStatus struct {
 	Version    version.Version `cbor:",omitempty"`
 	Digest     DatabaseDigest
 	KeyCursors KeyCursors `cbor:",omitempty"`
+	// RemovalCount counts CommandRemoveDatabases, after which the target has fewer marks than Digest.
+	RemovalCount uint64 `cbor:",omitempty"`
 }
 
 // KeyCursor describes the idempotency keys of one collection.

@@ -49,6 +49,8 @@ type storedState struct {
 	// Copies and DecidedSequences are keyed by the source.
 	Copies           map[statemachine.ShardID]*Copy                   `cbor:",omitempty"`
 	DecidedSequences map[statemachine.ShardID]shardproto.MoveSequence `cbor:",omitempty"`
+	// RemovalCount is shardproto.TargetStatus.RemovalCount. It needs version.StateValidation.
+	RemovalCount uint64 `cbor:",omitempty"`
 }
 
 type timedRange struct {
@@ -154,6 +156,36 @@ func (t *Table) storeTable(table slottable.Table, foundingShardCount int) {
 	t.state.Table, t.state.FoundingShardCount, t.isDirty = table, foundingShardCount, true
 }
 
+// IsUnused reports whether the shard has neither a slot nor a copy.
+func (t *Table) IsUnused() bool {
+	if !t.HasTable() {
+		return t.hostShardCount > 0 && int(t.shardID) > t.hostShardCount
+	}
+	return t.isUnusedIn(t.state.Table)
+}
+
+func (t *Table) isUnusedIn(table slottable.Table) bool {
+	return len(t.state.Copies) == 0 && !slices.ContainsFunc(table, func(run slottable.Run) bool { return run.Owner == t.shardID })
+}
+
+// GetRemovalCount returns the number of successful calls of CountRemoval.
+func (t *Table) GetRemovalCount() uint64 { return t.state.RemovalCount }
+
+// CountRemoval returns errcode.Fenced unless the shard IsUnused. It makes InstallSlots refuse the copies that rely on
+// the shard's present databases.
+func (t *Table) CountRemoval(foundingShardCount int) error {
+	table, err := t.SelectTable(foundingShardCount)
+	if err != nil {
+		return err
+	}
+	if !t.isUnusedIn(table) {
+		return errcode.Errorf(errcode.Fenced, "shard=%d has slots or their copy, and keeps its databases", t.shardID)
+	}
+	t.state.RemovalCount++
+	t.storeTable(table, foundingShardCount)
+	return nil
+}
+
 // FreezeSlots is step 1.
 func (t *Table) FreezeSlots(order shardproto.MoveOrder, history statemachine.HistoryNumber) (shardproto.Move, error) {
 	table, err := t.SelectTable(order.FoundingShardCount)
@@ -217,7 +249,8 @@ func (t *Table) InstallSlots(transfer *shardproto.Transfer, tails statemachine.P
 	if err = cmp.Or(err, t.CheckInstallable(transfer.Run.GetRange(), now)); err != nil {
 		return err
 	}
-	if t.state.Copies[transfer.Source] != nil || transfer.Sequence <= t.state.DecidedSequences[transfer.Source] {
+	if t.state.Copies[transfer.Source] != nil || transfer.Sequence <= t.state.DecidedSequences[transfer.Source] ||
+		transfer.TargetRemovalCount != t.state.RemovalCount {
 		return errcode.Errorf(errcode.Fenced,
 			"shard=%d refuses the copy with sequence=%d of shard=%d", t.shardID, transfer.Sequence, transfer.Source)
 	}
