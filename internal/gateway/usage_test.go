@@ -96,6 +96,9 @@ func TestUsageOutlastsItsTenantWithoutTheName(t *testing.T) {
 		s.requireResponse(testAdminKey, "DELETE", deleted.path, "", 200)
 		s.createTenant(deleted.name)
 		records := s.listUsage("tenant=" + url.QueryEscape(deleted.name))
+		if len(records) == 2 && records[1].IsDeleted {
+			records[0], records[1] = records[1], records[0] // Tenant IDs are random.
+		}
 		if len(records) != 2 || !records[0].IsDeleted || records[0].Tenant != nil || records[0].ReadCount != 1 || records[0].WriteCount != 1 ||
 			records[1].IsDeleted || *records[1].Tenant != deleted.name || records[1].ReadCount != 0 || records[1].WriteCount != 1 {
 			t.Fatalf("records=%+v, expected the deleted tenant and its successor", records)
