@@ -58,7 +58,7 @@ var mutations = []mutation{
 	{"barrier_shared_before_its_round", "log/logclient/attempt.go", []string{"l.sent.isRoundPending != nil {", "l.sent.isRoundPending != nil && isPending {"}},
 	{"orphan_of_ended_job", "state/shard/blobs/deletions.go", []string{".jobs.FindJob(id.Epoch) == nil", ".jobs != nil"}},
 	{"idempotency_key", "state/shard/append.go", []string{"err == nil && key != nil", "false"}},
-	{"issue_time", "state/shard/idempotency/idempotency.go", []string{"!t.clocks[c.ID].isValid(key.IssueTime)", "false"}},
+	{"issue_time", "state/shard/idempotency/idempotency.go", []string{"!t.clocks[id].isValid(key.IssueTime)", "false"}},
 	{"deletion_lock", "state/deletelock/table.go", []string{"if !exists {\n\t\t\tcontinue", "if true || !exists {\ncontinue"}},
 	{"body_release_after_apply", "log/lognode/proposals.go", []string{
 		"pending.call.ReleaseBody()", "", "l.proposals[attempt.envelope.ID] = attempt", "l.proposals[attempt.envelope.ID] = attempt; attempt.call.ReleaseBody()",
