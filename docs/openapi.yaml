@@ -881,7 +881,9 @@ components:
     Swap:
       type: object
       required: [names]
-      properties: {names: {type: array, items: {type: string}, minItems: 2, maxItems: 2, uniqueItems: true}}
+      properties:
+        names: {type: array, items: {type: string}, minItems: 2, maxItems: 2, uniqueItems: true}
+        ids: {type: array, description: The ID that each name must have, items: {type: string, format: uuid}, minItems: 2, maxItems: 2}
     ForkCount:
       type: object
       properties: {count: {type: integer}}

@@ -188,9 +188,9 @@ func (g *Gateway) countForks(ctx context.Context, e *exchange) error {
 }
 
 func (g *Gateway) swapCollections(ctx context.Context, e *exchange) error {
-	names, err := e.parser.ParseSwapNames(e.requestBody)
+	swap, err := e.parser.ParseSwap(e.requestBody)
 	if err != nil {
 		return err
 	}
-	return g.config.Catalog.SwapCollections(ctx, e.owner, e.reference.Database, names)
+	return g.config.Catalog.SwapCollections(ctx, e.owner, e.reference.Database, swap.Names, swap.IDs)
 }

@@ -39,7 +39,7 @@ func parseByRoute(p *Parser, routeName, body string) (err error) {
 	case "fork":
 		_, err = p.ParseForkName(data)
 	case "swap":
-		_, err = p.ParseSwapNames(data)
+		_, err = p.ParseSwap(data)
 	case "restore":
 		_, err = p.ParseRestoreName(data)
 	case "restore_tenant":

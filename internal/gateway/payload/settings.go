@@ -8,6 +8,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/tenant"
 )
@@ -83,22 +84,41 @@ func (p *Parser) ParseForkName(body []byte) (string, error) {
 	return p.parseRequiredField(body, "new_name", p.readName)
 }
 
-// ParseSwapNames decodes the body that exchanges the names of two collections.
-func (p *Parser) ParseSwapNames(body []byte) ([2]string, error) {
+// Swap is the body that exchanges the names of two collections.
+type Swap struct {
+	Names [2]string
+	// IDs is nil, or has the ID that each name must have.
+	IDs *[2]collection.ID
+}
+
+// ParseSwap decodes a Swap.
+func (p *Parser) ParseSwap(body []byte) (swap Swap, _ error) {
 	var names []string
-	_, err := p.parseRequiredField(body, "names", func() string {
-		for range p.decoder.IterateArray() {
-			names = append(names, p.readName())
+	err := p.parseSettings(body, []string{"names", "ids"}, func(name []byte) bool {
+		switch string(name) {
+		case "names":
+			for range p.decoder.IterateArray() {
+				names = append(names, p.readName())
+			}
+		case "ids":
+			if ids := p.readCollectionIDs(); len(ids) == 2 {
+				swap.IDs = (*[2]collection.ID)(ids)
+			} else {
+				p.decoder.Failf("expected two collection IDs, got %d", len(ids))
+			}
+		default:
+			return false
 		}
-		return ""
+		return true
 	})
 	if err != nil {
-		return [2]string{}, err
+		return swap, err
 	}
 	if len(names) != 2 || names[0] == names[1] {
-		return [2]string{}, newInvalidError("names: expected two different names, got %.40q", names[:min(len(names), 3)])
+		return swap, newInvalidError("names: expected two different names, got %.40q", names[:min(len(names), 3)])
 	}
-	return [2]string(names), nil
+	swap.Names = [2]string(names)
+	return swap, nil
 }
 
 // ParseRestoreName decodes the optional body that restores a collection or a database. The name may be empty.

@@ -415,7 +415,7 @@ func TestUnfinishedForkIsNeverEmpty(t *testing.T) {
 				requireCode(t, f.DeleteCollection(t.Context(), owner, DefaultDatabaseName, "notes0"), errcode.OK)
 				expected = nil
 			case "swap":
-				requireCode(t, f.SwapCollections(t.Context(), owner, DefaultDatabaseName, [2]string{"notes0", "fork"}), errcode.OK)
+				requireCode(t, f.SwapCollections(t.Context(), owner, DefaultDatabaseName, [2]string{"notes0", "fork"}, nil), errcode.OK)
 			}
 			f.requireContents("acme", append([]collectionContent{fork}, expected...))
 		})

@@ -48,7 +48,7 @@ var nameReuses = []nameReuse{
 		name: "create and swap", scope: collectionScope,
 		reuseName: func(ctx context.Context, f *reuseFixture) error {
 			_, _ = f.CreateCollection(ctx, f.owner, DefaultDatabaseName, CreateRequest{Name: "notes0"})
-			return f.SwapCollections(ctx, f.owner, DefaultDatabaseName, [2]string{"notes0", "notes1"})
+			return f.SwapCollections(ctx, f.owner, DefaultDatabaseName, [2]string{"notes0", "notes1"}, nil)
 		},
 		isObserved: isOtherNameChanged,
 	},

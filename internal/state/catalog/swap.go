@@ -3,11 +3,14 @@ package catalog
 import (
 	"context"
 
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-func (m *machine) swapCollections(arguments *request, _ *reply, _ *statemachine.Command) error {
+func (m *machine) swapCollections(arguments *request, _ *reply, command *statemachine.Command) error {
 	first, err := m.findEntry(arguments)
 	if err != nil {
 		return err
@@ -15,6 +18,11 @@ func (m *machine) swapCollections(arguments *request, _ *reply, _ *statemachine.
 	second := m.findEntryByName(first.database, arguments.OtherName)
 	if second == nil {
 		return newCollectionNotFoundError(arguments.OtherName)
+	}
+	if expected := arguments.SwappedIDs; expected != nil && command.Version >= version.StateValidation &&
+		*expected != [...]collection.ID{first.id, second.id} {
+		return errcode.Errorf(errcode.Conflict, "the names [%s] and [%s] have the IDs %s and %s, expected %s and %s",
+			arguments.Collection.Name, arguments.OtherName, first.id, second.id, expected[0], expected[1])
 	}
 	if first.id == second.id {
 		return nil
@@ -31,10 +39,18 @@ func (m *machine) swapCollections(arguments *request, _ *reply, _ *statemachine.
 	return nil
 }
 
-// SwapCollections exchanges the names of two collections atomically.
-func (c *Client) SwapCollections(ctx context.Context, owner *tenant.Tenant, database string, names [2]string) error {
+// SwapCollections exchanges the names of two collections atomically. Unless expectedIDs is nil, it returns
+// errcode.Conflict if the names have other IDs.
+func (c *Client) SwapCollections(
+	ctx context.Context, owner *tenant.Tenant, database string, names [2]string, expectedIDs *[2]collection.ID,
+) error {
 	arguments := newRequest(owner, database)
-	arguments.Collection.Name, arguments.OtherName = names[0], names[1]
+	arguments.Collection.Name, arguments.OtherName, arguments.SwappedIDs = names[0], names[1], expectedIDs
+	if expectedIDs != nil {
+		if err := c.requireVersion(ctx, c.selectShard(arguments.Tenant), version.StateValidation); err != nil {
+			return err
+		}
+	}
 	_, err := c.proposeCommand(ctx, commandSwapCollections, arguments)
 	return err
 }
