@@ -142,6 +142,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [M2: a Python transaction committed later values of its arguments](bugs/m2-python-transaction-later-values.md)
 - Bug: [M3: the Python package stored new documents with old vectors](bugs/m3-python-old-vectors.md)
 - Bug: [M4, M19: the change of the embedding model lost fields and locked out keys](bugs/m4-model-change-loses-fields.md)
+- Bug: [M5: a second `swap_names` renamed the wrong collections](bugs/m5-second-swap-renames-other-collections.md)
 
 ## Log and replication
 
@@ -294,6 +295,11 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [A read got 503 if its three owners had just stopped](bugs/read-fails-on-three-stopped-owners.md)
 - Bug: [A panic in one read ended each node that took it](bugs/recovered-panics.md)
 - Bug: [One distant vector repeated a whole batch query](bugs/second-round-of-batch-queries.md)
+- Bug: [J7: a version or a read token had two meanings](bugs/j7-version-with-two-meanings.md)
+- Bug: [J10: a guessed read token returned deleted records](bugs/j10-guessed-read-token.md)
+- Bug: [J15: after an upgrade, a cursor over `#written` skipped records](bugs/j15-write-offsets-differ-between-views.md)
+- Bug: [J16: a feed page reported a live record as deleted](bugs/j16-feed-deletes-live-record.md)
+- Bug: [J18: a commit without operations ignored its conflicts](bugs/j18-empty-commit-ignores-conflicts.md)
 
 ## Tenants and overload
 

@@ -1,0 +1,28 @@
+# J7: a version or a read token had two meanings
+
+**Found by** independent tests of a collection's lifecycle and of restores, and a review of their finds, by models.
+
+**Symptom.** After a swap, a restore or an accepted loss, a stale `if_versions` or `read_token` got 200 and overwrote another client's write. Every version above the record's passed too.
+
+**Cause.** Both were bare offsets, which another collection, a restored cluster and a new history use again. The comparison accepted higher versions, because views disagreed on old rows ([J15](j15-write-offsets-differ-between-views.md)).
+
+**Fix.** A shard reports a history key: a hash of the cluster ID, which a restore replaces, and the history's number. `mutation.Codec` derives from it and the collection's ID a base of 51 bits, which it adds to each version,
+a MAC for each token ([J10](j10-guessed-read-token.md)), and a scope for the digest of an ordered `get`'s cursor. Versions must be equal. Nothing is stored, and all shards have the same key, so a slot move changes nothing.
+A read gets the key before its rows, and a condition gets it after them, so a history that starts during a request only causes a refusal.
+
+| Rejected | Why |
+|---|---|
+| Equality alone | The next write often gets the offset of the stale version |
+| Raising the offsets | Manifests have no gaps, and the backlog is a difference of offsets |
+| A tag in the upper bits | Offsets need 40 of the 53 bits, so one pair of histories in 8,192 would share a tag. A random base collides at 2^-51 |
+| Keeping the versions of existing collections | Two of those could still be swapped |
+| The query node's own cluster ID | It is empty on a node that started before the log nodes were upgraded from `52382ff` |
+
+**What remains.** Below version 23 values stay bare, because a node of `7af6b8b` would accept every encoded version. Only the equality applies there. A cursor from that time stays valid, also after a restore.
+A rollback that nobody accepts starts no history, and a bucket that returns to one copy twice gives two histories the same number. An append that is in flight across an accepted loss is checked only by its offset.
+
+**Tests.** `TestVersionAndTokenOfAnotherCollectionAreRefused`, `TestVersionTokenAndCursorOfAnEarlierHistoryAreRefused`, `TestRestoredClusterRefusesTheVersionsAndTokensOfItsSource`,
+`TestHistoryKeyDependsOnTheClusterAndNotOnTheShard`, `TestEveryRouteReportsTheSameVersion`, `TestVersionsAcrossTheFinalization`.
+
+**Cost.** One more quorum read for a request with versions, a token or an ordered cursor, and for each further round of a conditional write. It was not measured. A version has 16 digits.
+Every version changes once at the finalization, so the conditional writes and transactions that span it are refused and must be repeated.
