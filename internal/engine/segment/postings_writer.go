@@ -38,21 +38,28 @@ type fieldBuilder struct {
 // maxCountedFieldCount bounds the fields among which the most frequent ones get their own section.
 const maxCountedFieldCount = 1 << 16
 
+// expiryFieldName always gets its own section, because each expiry evaluates a range on it.
+const expiryFieldName = string(rune(classNumber)) + record.HiddenExpiryKey
+
 // planFields returns the fields to write, by name.
 func (w *indexedWriter) planFields() map[string]*fieldBuilder {
 	builders, overflow := map[string]*fieldBuilder{}, &fieldBuilder{}
 	w.visitFieldValues(func(name []byte, _ uint32, _ record.Value) {
 		builder := builders[string(name)]
-		if builder == nil && len(builders) < maxCountedFieldCount && len(name) <= maxFieldKeySize {
+		if builder == nil && (len(builders) < maxCountedFieldCount || string(name) == expiryFieldName) && len(name) <= maxFieldKeySize {
 			builder = &fieldBuilder{}
 			builders[string(name)] = builder
 		}
 		cmp.Or(builder, overflow).postingCount++
 	})
 	fieldCount, maxPostingCount := 0, max(maxPassPostingCount, maxPostingsPerRow*w.directory.rowCount)
-	for _, name := range slices.SortedFunc(maps.Keys(builders), func(left, right string) int {
+	names := slices.SortedFunc(maps.Keys(builders), func(left, right string) int {
 		return cmp.Or(builders[right].postingCount-builders[left].postingCount, cmp.Compare(left, right))
-	}) {
+	})
+	if index := slices.Index(names, expiryFieldName); index > 0 {
+		names = slices.Insert(slices.Delete(names, index, index+1), 0, expiryFieldName)
+	}
+	for _, name := range names {
 		if postingCount := builders[name].postingCount; fieldCount == maxFieldCount || postingCount > maxPostingCount {
 			overflow.postingCount += postingCount
 			delete(builders, name)

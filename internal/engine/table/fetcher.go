@@ -98,6 +98,8 @@ type openSegment struct {
 	termIndexes termIndexCache
 	// needsTextIndex is set once a read has scanned or indexed the documents, because the segment lacks a text index.
 	needsTextIndex atomic.Bool
+	// expiringRows is set by the first expiry that finds no postings.
+	expiringRows atomic.Pointer[[]expiringRow]
 }
 
 // prepareSearch sets s.vectors. The segment must have rows.

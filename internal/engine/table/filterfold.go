@@ -33,7 +33,7 @@ func (t *Table) foldFilterDetached(ctx context.Context, locked *version, batch [
 }
 
 func (v *version) applyDeleteWhere(ctx context.Context, config *Config, s *scratch, batch *record.Batch) error {
-	var selector Selector
+	selector := Selector{isExpiry: filter.IsExpiry(batch.Filter)}
 	var err error
 	if selector.Filter, err = filter.Decode(batch.Filter); err != nil {
 		return err

@@ -137,7 +137,7 @@ func (p *part) getMemoryBytes() int64 {
 	if p.memtable != nil {
 		return size + p.memtable.getMemoryBytes() + int64(p.memtable.termIndexes.getMemoryBytes())
 	}
-	size += int64(p.segment.keyColumns.Load().getMemoryBytes() + p.segment.termIndexes.getMemoryBytes())
+	size += int64(p.segment.keyColumns.Load().getMemoryBytes() + p.segment.termIndexes.getMemoryBytes() + p.segment.getExpiringRowBytes())
 	if p.segment.isShared {
 		return size + p.segment.GetMemoryBytes()/2 + p.segment.vectorMemoryBytes
 	}

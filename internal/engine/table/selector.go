@@ -23,6 +23,8 @@ type Selector struct {
 	HasOffset bool
 	// InsertionOffsets restricts Get and Count to the rows inserted in the range. An End of 0 is no upper bound.
 	InsertionOffsets collection.OffsetRange
+	// isExpiry says that Filter is a result of filter.EncodeExpiry, and that the selection is at the table's offset.
+	isExpiry bool
 }
 
 // selectRows returns the selected rows of each part. They may include rows outside InsertionOffsets.
@@ -68,6 +70,10 @@ func (v *version) selectRows(ctx context.Context, s *scratch, selector *Selector
 			p.selectIDs(s, selection, selector.IDs, hashes)
 		} else if selector.Filter != nil && selector.InsertionOffsets.End != 0 {
 			p.selectInsertionRange(s, selection, selector.InsertionOffsets)
+		} else if selector.isExpiry && p.segment != nil {
+			if err := p.selectExpiryCandidates(ctx, s, selection, selector.Filter); err != nil {
+				return nil, err
+			}
 		}
 		if selector.Filter != nil && !isConcurrent {
 			if err := p.applyFilter(ctx, s, selection, selector.Filter); err != nil {

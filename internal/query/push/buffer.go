@@ -23,6 +23,9 @@ const (
 	maxBufferBytes = 192 << 20
 	// maxEntryCount bounds the indexes of one collection's batches.
 	maxEntryCount = 4096
+	// MaxUnawaitedOffsetCount is the length of a gap that a view reads from the log at once. No gateway sends an expiry
+	// or a delete by filter, each of which has one offset.
+	MaxUnawaitedOffsetCount = 16
 )
 
 // Message is a batch or its offsets, for one hash range of a collection.
@@ -162,7 +165,7 @@ func (b *Buffer) RemoveBefore(reference collection.Reference, endTime time.Time)
 }
 
 // WaitForBatch returns the logged batch that starts at offset, with at least the records of hashes. It returns
-// nil once ctx ends, or at once if the node has no earlier batch and so does not expect that one.
+// nil once ctx ends or FindGapEnd would succeed, or at once if the node has no earlier batch and so does not expect that one.
 func (b *Buffer) WaitForBatch(ctx context.Context, reference collection.Reference, hashes collection.HashRange, offset collection.Offset) []byte {
 	for {
 		batch, changed := b.findBatch(reference, hashes, offset)
@@ -194,10 +197,32 @@ func (b *Buffer) findBatch(reference collection.Reference, hashes collection.Has
 	if newest != nil {
 		return newest.Batch, nil
 	}
+	if _, isFound := received.findGapEnd(hashes, offset); isFound {
+		return nil, nil
+	}
 	for _, e := range received.entries {
 		if e.Offsets.End != e.Offsets.Start && e.Offsets.Start <= offset && e.Hashes.ContainsRange(hashes) {
 			return nil, received.changed
 		}
 	}
 	return nil, nil
+}
+
+// FindGapEnd returns the start of the next buffered batch of hashes, if that is within MaxUnawaitedOffsetCount after offset.
+func (b *Buffer) FindGapEnd(reference collection.Reference, hashes collection.HashRange, offset collection.Offset) (collection.Offset, bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if received := b.streams[reference]; received != nil {
+		return received.findGapEnd(hashes, offset)
+	}
+	return 0, false
+}
+
+func (s *stream) findGapEnd(hashes collection.HashRange, offset collection.Offset) (collection.Offset, bool) {
+	for endOffset := offset + 1; endOffset <= offset+MaxUnawaitedOffsetCount; endOffset++ {
+		if slices.ContainsFunc(s.entriesByOffset[endOffset], func(e *entry) bool { return e.Hashes.ContainsRange(hashes) }) {
+			return endOffset, true
+		}
+	}
+	return 0, false
 }

@@ -23,16 +23,39 @@ func (v *View) applyPushedBatches(ctx context.Context, rows *table.Table, headOf
 	// A log that was rolled back assigns the offsets of earlier batches again.
 	v.cache.pushed.RemoveBefore(v.key.Collection, v.getLineage().instanceTime)
 	for offset := rows.GetOffset(); offset < headOffset; offset = rows.GetOffset() {
-		waitContext, cancel := context.WithTimeout(ctx, pushTimeout)
+		timeout := pushTimeout
+		if headOffset-offset <= push.MaxUnawaitedOffsetCount {
+			timeout = 0
+		}
+		waitContext, cancel := context.WithTimeout(ctx, timeout)
 		batch := v.cache.pushed.WaitForBatch(waitContext, v.key.Collection, v.key.Hashes, offset)
 		cancel()
+		v.cache.pushedCount.Add(float64(min(len(batch), 1)))
+		if batch == nil && rows.GetOffset() == offset {
+			batch = v.readGap(ctx, offset, headOffset)
+		}
 		// The log read that follows a failed fold reports the error.
 		if (batch == nil && rows.GetOffset() == offset) || rows.ApplyBatches(ctx, offset, batch) != nil {
 			return false
 		}
-		v.cache.pushedCount.Add(float64(min(len(batch), 1)))
 	}
 	return true
+}
+
+// readGap returns the log from offset to the next pushed batch, or nil unless that is near and precedes headOffset.
+func (v *View) readGap(ctx context.Context, offset, headOffset collection.Offset) []byte {
+	endOffset, isFound := v.cache.pushed.FindGapEnd(v.key.Collection, v.key.Hashes, offset)
+	if !isFound || endOffset >= headOffset {
+		return nil
+	}
+	tail, err := v.readTail(ctx, shardproto.TailRequest{
+		Reference: v.key.Collection, Hashes: v.key.Hashes, Cursor: offset, EndOffset: endOffset, MinHeadOffset: endOffset,
+		OmitManifest: true, IsHint: true, MaxBytes: firstPageBytes, OnLargeReply: func() error { return errPageTooLarge },
+	})
+	if err != nil || tail.IsReset || len(tail.Batches) == 0 {
+		return nil
+	}
+	return tail.Batches
 }
 
 // readPushedPage is readCommittedPage that takes only the head and the manifest from the log, if gateways have sent the records.

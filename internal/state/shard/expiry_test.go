@@ -185,3 +185,18 @@ func TestFirstExpiringWriteOfAShardWaitsForNoMaintenancePoll(t *testing.T) {
 		}
 	})
 }
+
+func TestPurgeRequestLogsTheExpiryOfAnIdleCollection(t *testing.T) {
+	runWithExpiryFixture(t, Config{}, func(f expiryFixture) {
+		time.Sleep(time.Hour + 2*time.Minute)
+		request := shardproto.TailRequest{Reference: f.reference, IsHint: true}
+		headOffset := f.readTail(request).HeadOffset
+		for range 3 {
+			f.expectCode(f.client.RequestPurge(f.Context(), 1, "tenant"), errcode.OK)
+			time.Sleep(5 * time.Second)
+		}
+		if expiryCount := f.readTail(request).HeadOffset - headOffset; expiryCount != 1 {
+			f.Errorf("expiry_count=%d, expected 1", expiryCount)
+		}
+	})
+}

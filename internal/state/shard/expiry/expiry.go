@@ -40,6 +40,8 @@ const (
 	// Without a request, the delete follows after 1/idleDivisor of the purge age.
 	idleDivisor     = 32
 	maxOverdueCount = 256
+	// maxTenantVisitCount bounds the time for which listDueExpiries holds the machine's lock to about a millisecond.
+	maxTenantVisitCount = 16384
 	// maxUnloggedDuration bounds the shard time that an election loses, which only confirmed clocks can restore.
 	maxUnloggedDuration = time.Minute
 )
@@ -86,6 +88,7 @@ func (t *Table) Register(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandEnableTTL, version.Expiry, t.enableTTL)
 	dispatch.AddRead(table, shardproto.ReadExpiryStatus, t.readStatus)
 	dispatch.AddRead(table, shardproto.ReadAnnounceClock, t.announceClock)
+	dispatch.AddRead(table, shardproto.ReadDueExpiries, t.listDueExpiries)
 	table.AddLoader(checkpoint.KeyWallClock, version.Expiry, 0, func(_, value []byte) error {
 		return wire.Unmarshal(value, &t.clock)
 	})
@@ -264,4 +267,22 @@ func (t *Table) readStatus(_ shardproto.Empty, query *statemachine.Query) (shard
 		return isListed
 	})
 	return status, nil
+}
+
+// listDueExpiries omits a collection that had an expiry within the flush age, so that repeated calls reach the others.
+func (t *Table) listDueExpiries(tenantName string, query *statemachine.Query) (ids []collection.ID, _ error) {
+	visitCount := 0
+	for c := range t.registry.IterateTenant(tenantName) {
+		dueTime := query.Time
+		if c.Stored.HeadOffset > c.Stored.CompactedOffset {
+			dueTime -= statemachine.Time(t.config.FlushAge)
+		}
+		if t.IsDue(c, dueTime) {
+			ids = append(ids, c.ID)
+		}
+		if visitCount++; visitCount == maxTenantVisitCount || len(ids) == maxOverdueCount {
+			break
+		}
+	}
+	return ids, nil
 }

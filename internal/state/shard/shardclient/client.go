@@ -184,8 +184,8 @@ func (c *Client) readCollectionPage(
 	return infos, nil
 }
 
-// RequestPurge brings forward the merges that free a tenant's deleted and overwritten rows, which count as stored
-// until then. A collection forgets the request at its next flush, so repeat it while the space is needed.
+// RequestPurge brings forward the merges that free a tenant's deleted, expired and overwritten rows, which count as
+// stored until then. A collection forgets the request at its next flush, so repeat it while the space is needed.
 func (c *Client) RequestPurge(ctx context.Context, shardID statemachine.ShardID, tenant string) error {
 	ids, err := shardproto.CallControl[[]collection.ID](
 		ctx,
@@ -196,6 +196,9 @@ func (c *Client) RequestPurge(ctx context.Context, shardID statemachine.ShardID,
 	)
 	if err == nil && len(ids) > 0 {
 		_, err = shardproto.CallControl[shardproto.Empty](ctx, c.log.Propose, shardID, shardproto.CommandRequestPurge, ids)
+	}
+	if err == nil {
+		err = c.expireTenantRecords(ctx, shardID, tenant)
 	}
 	return err
 }

@@ -1,7 +1,10 @@
 package shardclient
 
 import (
+	"cmp"
 	"context"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -23,6 +26,19 @@ func (c *Client) expireRecords(ctx context.Context, shardID statemachine.ShardID
 	default:
 		return err
 	}
+}
+
+// expireTenantRecords logs due expiries of a tenant's collections, which would otherwise wait for a request.
+func (c *Client) expireTenantRecords(ctx context.Context, shardID statemachine.ShardID, tenant string) error {
+	ids, err := shardproto.CallControl[[]collection.ID](ctx, c.log.ReadHint, shardID, shardproto.ReadDueExpiries, tenant)
+	if errcode.GetCode(err) == errcode.InvalidArgument { // A leader of an earlier release lacks this read.
+		return nil
+	}
+	var proposals errgroup.Group
+	for _, id := range ids {
+		proposals.Go(func() error { return c.expireRecords(ctx, shardID, id) })
+	}
+	return cmp.Or(err, proposals.Wait())
 }
 
 // PrepareCheckedAppend follows errcode.CheckRequired. It returns the checks that the caller must make.

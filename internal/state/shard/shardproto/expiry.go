@@ -23,6 +23,8 @@ const (
 	ReadExpiryStatus statemachine.Kind = 42
 	// ReadAnnounceClock takes the ClockUpdate that the leader is about to propose, and keeps it in that leader's memory.
 	ReadAnnounceClock statemachine.Kind = 44
+	// ReadDueExpiries takes a tenant's name, and returns IDs of its collections whose expiry no request has logged.
+	ReadDueExpiries statemachine.Kind = 45
 )
 
 // WallClock holds the differences between Unix time and shard time. The zero value is an unset clock.
