@@ -49,7 +49,6 @@ func (n *Node) runMembership() {
 		GetStatistics: n.collectStatistics, GetLogReport: n.collectLogReport, OnMap: n.applyMap, OnRefused: n.setFailure,
 	})
 	n.member.Store(member)
-	n.goroutines.Go(n.runQuarantineDeletion)
 	n.goroutines.Go(n.runShardCreation)
 	// HasRecovered must not depend on the time of the first probe.
 	for awaitedShards := map[statemachine.ShardID]bool{}; clock.SleepFor(n.ctx, membership.HeartbeatInterval); {

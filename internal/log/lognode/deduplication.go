@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/logproto"
@@ -55,6 +56,8 @@ type deduplicationTable struct {
 	// expiredKeys holds the chunks that the next checkpoint deletes.
 	expiredKeys [][]byte
 	resultCount int
+	// rewritesChunks makes the next writeChanges repeat the stored chunks. Their positions stay, because its output may be dropped.
+	rewritesChunks bool
 }
 
 func newDeduplicationTable() *deduplicationTable {
@@ -136,11 +139,23 @@ func (t *deduplicationTable) writeChanges(writer statemachine.ChangeWriter) {
 	}
 	t.expiredKeys = nil
 	for number, bucket := range t.buckets {
+		if t.rewritesChunks {
+			bucket.writeStoredChunks(number, writer)
+		}
 		if bucket.storedLength < len(bucket.records) {
 			writer.SetKey(encodeChunkKey(number, bucket.storedLength), bucket.records[bucket.storedLength:])
 			bucket.chunkPositions = append(bucket.chunkPositions, bucket.storedLength)
 			bucket.storedLength = len(bucket.records)
 		}
+	}
+	t.rewritesChunks = false
+}
+
+func (b *resultBucket) writeStoredChunks(number bucketNumber, writer statemachine.ChangeWriter) {
+	end := b.storedLength
+	for _, position := range slices.Backward(b.chunkPositions) {
+		writer.SetKey(encodeChunkKey(number, position), b.records[position:end])
+		end = position
 	}
 }
 
@@ -149,7 +164,12 @@ func (t *deduplicationTable) loadChunk(key, chunk []byte) error {
 	if len(key) != 16 {
 		return errcode.Errorf(errcode.Corruption, "deduplication key=%x is not 16 bytes long", key)
 	}
-	bucket := t.getOrCreateBucket(bucketNumber(binary.BigEndian.Uint64(key)))
+	number := bucketNumber(binary.BigEndian.Uint64(key))
+	if number < t.firstLiveBucket { // Release 7af6b8b leaves such chunks after a failed rebuild of the checkpoint store.
+		t.expiredKeys = append(t.expiredKeys, slices.Clone(key))
+		return nil
+	}
+	bucket := t.getOrCreateBucket(number)
 	if binary.BigEndian.Uint64(key[8:]) != uint64(bucket.storedLength) {
 		return errcode.Errorf(errcode.Corruption, "deduplication key=%x does not continue at position=%d", key, bucket.storedLength)
 	}

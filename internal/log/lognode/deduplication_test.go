@@ -124,3 +124,47 @@ func FuzzLoadChunk(f *testing.F) {
 		}
 	})
 }
+
+// createReplicaWithChunks returns a replica whose bucket 3 has two chunks in keys.
+func createReplicaWithChunks(keys storedKeys) *replica {
+	created := createDetachedReplica(&countingMachine{})
+	for range 2 {
+		created.results.recordResult(3, logproto.NewRequestID(), nil, nil)
+		created.results.writeChanges(keys)
+	}
+	return created
+}
+
+func TestExpiryDeletesAllChunksWhetherAnImageIsStoredOrDropped(t *testing.T) {
+	for _, isImageStored := range []bool{true, false} {
+		keys, image := storedKeys{}, storedKeys{}
+		source := createReplicaWithChunks(keys)
+		source.MarkAllKeysChanged()
+		source.results.writeChanges(image)
+		if isImageStored {
+			keys = image
+		}
+		if count := loadTable(t, keys).resultCount; count != 2 {
+			t.Errorf("is_image_stored=%t: result_count=%d, expected 2", isImageStored, count)
+		}
+		source.results.expireBuckets(statemachine.Time(4*bucketDuration + resultRetention))
+		if source.results.writeChanges(keys); len(keys) != 0 {
+			t.Errorf("is_image_stored=%t: chunk_count=%d after the expiry, expected 0", isImageStored, len(keys))
+		}
+	}
+}
+
+func TestLeftoverChunkOfAnExpiredBucketIsDeleted(t *testing.T) {
+	keys, table := storedKeys{}, newDeduplicationTable()
+	createReplicaWithChunks(keys)
+	keys.DeleteKey(encodeChunkKey(3, 0))
+	table.expireBuckets(statemachine.Time(4*bucketDuration + resultRetention))
+	for key, chunk := range keys {
+		if err := table.loadChunk([]byte(key), chunk); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if table.writeChanges(keys); len(keys) != 0 {
+		t.Errorf("chunk_count=%d, expected 0", len(keys))
+	}
+}

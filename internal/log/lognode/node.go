@@ -177,7 +177,7 @@ func Start(config Config) (*Node, error) {
 		Node:      multiraft.Node{Name: config.Name, Address: config.Address},
 		Directory: config.Directory, FS: config.FS, Network: config.Network, Seeds: config.Seeds, Server: node.server, Store: config.ObjectStore,
 		InitialGroups: listDesiredNodes(node.initialMap), LoadInitialKeys: node.loadInitialKeys, StagedBodies: &node.stagedBodies, Elider: &node.elider,
-		ClaimFounding: config.ClaimFounding, CheckRedundancy: node.checkRedundancy, MayStoreNotice: node.mayStoreNotice,
+		ClaimFounding: config.ClaimFounding, MayStoreNotice: node.mayStoreNotice,
 		NewApplication: func(handle *multiraft.Replica) multiraft.Application { return newReplica(node, handle) },
 		WALBytes:       config.WALBytes, CacheBytes: config.CacheBytes,
 		CheckpointInterval: config.CheckpointInterval, RetentionPeriod: config.RetentionPeriod, PurgeInterval: config.PurgeInterval,

@@ -46,9 +46,7 @@ func (c *testCluster) checkKeptReplicas(n *testNode) {
 	if err := n.host.session.Load().store.VerifyTables(); err != nil {
 		c.t.Errorf("node=%s: %v", n.Name, err)
 	}
-	if files := n.disk.ReadFiles("/data/quarantine"); len(files) != 0 {
-		c.t.Errorf("node=%s has file_count=%d in its quarantine", n.Name, len(files))
-	}
+	c.waitUntilQuarantineIsDeleted(n)
 }
 
 func TestAllRunningNodesRebuildTheirCheckpointStores(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/platform/atomicfile"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 // checkpointDamageError marks damage that a start has found in the checkpoint store. It says nothing about the WAL.
@@ -22,32 +23,30 @@ func markCheckpointDamage(err error) error {
 	return err
 }
 
+// markStaleCheckpoint takes a mismatch between the WAL and state. It blames the checkpoint store if the copy of the node
+// state is from a later commit: Pebble takes a damaged record of its manifest for the end, and opens an earlier commit.
+func (h *Host) markStaleCheckpoint(state *nodeState, mismatch error) error {
+	if copied, err := h.readNodeStateCopy(h.getPath(stateDirectoryName)); err == nil && copied.SyncedSequence > state.SyncedSequence {
+		return markCheckpointDamage(mismatch)
+	}
+	return mismatch
+}
+
 // replaceCheckpointStore moves the checkpoint store to the quarantine, and creates one in which each replica has
 // its salvaged keys, or only missingKeysMarker. A crash leaves the damaged store or an empty one, and the next start
 // repeats this.
 func (h *Host) replaceCheckpointStore() error {
 	fs, path := h.config.FS, h.getPath(stateDirectoryName, checkpointDirectoryName)
-	encodedState, err := raftstore.ReadNodeStateCopy(fs, path)
+	state, err := h.readNodeStateCopy(h.getPath(stateDirectoryName))
 	if err != nil {
 		return err
 	}
-	state, err := decodeNodeState(encodedState)
-	if err != nil {
-		return err
-	}
+	encodedState := wire.Marshal(&state)
 	ctx, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
-	firstPath := h.getPath(quarantineDirectoryName, "damaged-checkpoint")
-	laterPath := firstPath + "-2"
-	if _, err = fs.Stat(firstPath); err != nil {
-		err = cmp.Or(atomicfile.CreateDirectory(fs, fs.PathDir(firstPath)), fs.Rename(path, firstPath))
-	} else if source, _ := h.openSalvageSource(ctx, path); source != nil {
-		source.Close() // No snapshot has arrived since the first damage, so firstPath may be the last copy of a replica.
-		err = cmp.Or(fs.RemoveAll(laterPath), fs.Rename(path, laterPath))
-	} else {
-		err = fs.RemoveAll(path)
-	}
-	if err := cmp.Or(err, atomicfile.CreateDirectory(fs, path)); err != nil {
+	damagedPaths, nextPath := h.listQuarantinePaths(damagedStoreName)
+	err = cmp.Or(atomicfile.CreateDirectory(fs, fs.PathDir(nextPath)), fs.Rename(path, nextPath), atomicfile.CreateDirectory(fs, path))
+	if err != nil {
 		return err
 	}
 	store, err := raftstore.OpenCheckpointStore(ctx, fs, path, h.config.Logger, fail, func() {})
@@ -56,27 +55,26 @@ func (h *Host) replaceCheckpointStore() error {
 	}
 	defer store.Close()
 	missing := state.Replicas
-	if err := cmp.Or(h.salvageKeys(ctx, store, firstPath, missing), h.salvageKeys(ctx, store, laterPath, missing)); err != nil {
-		return err
+	for _, damagedPath := range append(damagedPaths, nextPath) {
+		if err := h.salvageKeys(ctx, store, damagedPath, missing); err != nil {
+			return err
+		}
 	}
 	batch := store.NewBatch()
 	for _, replica := range missing {
 		batch.SelectInstance(replica.Instance)
 		missingApplication{}.WriteChanges(batch)
 	}
-	if err := store.CommitBatch(batch, encodedState); err != nil || len(missing) > 0 {
-		return err
-	}
-	return cmp.Or(fs.RemoveAll(firstPath), fs.RemoveAll(laterPath)) // No snapshot will delete them.
+	return store.CommitBatch(batch, encodedState)
 }
 
 // openAfterDamage opens a session on state in which reason was found. It keeps the WAL if it can.
 func (h *Host) openAfterDamage(reason error) (*session, error) {
-	if err := h.checkStateIsReplaceable(reason); err != nil {
-		return nil, err
-	}
 	if _, isCheckpoint := errors.AsType[checkpointDamageError](reason); !isCheckpoint {
 		return h.discardState(reason)
+	}
+	if err := h.checkStateIsReplaceable(reason); err != nil {
+		return nil, err
 	}
 	if err := h.replaceCheckpointStore(); err != nil {
 		return h.discardState(errors.Join(reason, err))
@@ -87,9 +85,6 @@ func (h *Host) openAfterDamage(reason error) (*session, error) {
 	s, err := openSession(h, 0)
 	if errcode.GetCode(err) != errcode.Corruption {
 		return s, err
-	}
-	if err := h.checkStateIsReplaceable(err); err != nil {
-		return nil, err
 	}
 	return h.discardState(err)
 }

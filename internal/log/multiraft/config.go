@@ -49,9 +49,6 @@ type Config struct {
 	// LoadInitialKeys, if not nil, writes the keys that a replica of InitialGroups starts with. They must be
 	// equal on all nodes, and refer to no entry. An error is fatal.
 	LoadInitialKeys func(ctx context.Context, group statemachine.ShardID, writer statemachine.ChangeWriter) error
-	// CheckRedundancy, if not nil, is called while the replicas are stopped after a read error. If it fails, the other nodes may
-	// be unable to replace the state, so the error is fatal and the state stays. checkDisk fails for a node that cannot write.
-	CheckRedundancy func(checkDisk func(ctx context.Context, address string) error) error
 	// relocationChunkBytes, if not 0, replaces maxRelocatedBytes in a test.
 	relocationChunkBytes int64
 	// ClaimFounding, if not nil, is called before the replicas of InitialGroups are stored. If it returns false, the

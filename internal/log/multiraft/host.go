@@ -30,7 +30,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/platform/atomicfile"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -64,7 +63,7 @@ const (
 const (
 	stateDirectoryName      = "state"
 	checkpointDirectoryName = "checkpoint"
-	// quarantineDirectoryName holds discarded state for manual recovery, until a snapshot arrives or DeleteUnneededQuarantine deletes it.
+	// quarantineDirectoryName holds discarded state while it may be the last copy of a shard (quarantine.go).
 	quarantineDirectoryName = "quarantine"
 
 	// finalCheckpointTimeout bounds Close on a stalled or full disk. The checkpoint only shortens the next replay.
@@ -205,38 +204,6 @@ func (h *Host) superviseSessions(s *session) {
 func (h *Host) reportFatal(err error) {
 	h.config.Logger.Error("Raft host stopped", "error", err)
 	go h.config.OnFatal(err) // it may call Close, which waits for this goroutine
-}
-
-// checkStateIsReplaceable keeps state whose read error may be transient, unless the other nodes can replace it.
-func (h *Host) checkStateIsReplaceable(reason error) error {
-	if errors.Is(reason, wal.ErrUnreadable) && h.config.CheckRedundancy != nil {
-		if err := h.config.CheckRedundancy(h.checkPeerDisk); err != nil {
-			return fmt.Errorf("%w; the state is kept, because the other nodes may be unable to replace it: %w", reason, err)
-		}
-	}
-	return nil
-}
-
-// discardState moves the state directory away in one atomic step, and opens an empty one.
-func (h *Host) discardState(reason error) (*session, error) {
-	fs, quarantinePath := h.config.FS, h.getPath(quarantineDirectoryName)
-	if _, err := fs.Stat(quarantinePath); err == nil { // No snapshot has arrived since, so it may be the last copy.
-		quarantinePath = fs.PathJoin(quarantinePath, "later")
-	}
-	h.config.Logger.Error("discarding local state; replicas rejoin as learners", "reason", reason, "quarantine", quarantinePath)
-	h.metrics.stateDiscards.Inc()
-	var lostIncarnation incarnation
-	if superseded, ok := errors.AsType[*supersededDiskError](reason); ok {
-		lostIncarnation = superseded.incarnation
-	}
-	err := fs.RemoveAll(quarantinePath)
-	if err == nil {
-		err = fs.Rename(h.getPath(stateDirectoryName), quarantinePath)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("discard state in directory=%q: %w", h.config.Directory, err)
-	}
-	return openSession(h, lostIncarnation)
 }
 
 func (h *Host) getPath(names ...string) string {

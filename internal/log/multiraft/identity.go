@@ -23,7 +23,7 @@ type peerRecord struct {
 	Address string
 	// ConfiguredAddress is the one in Config.InitialGroups at the last start. The node may have announced another since.
 	ConfiguredAddress string `cbor:",omitempty"`
-	// Incarnation is the highest that this node has seen.
+	// Incarnation is the highest that this node has seen since the last acceptReturnedDisk.
 	Incarnation incarnation
 }
 
@@ -34,6 +34,17 @@ func (p *peer) acceptIdentity(identity nodeIdentity) bool {
 	}
 	p.Incarnation, p.bootID = identity.Incarnation, identity.BootID
 	return true
+}
+
+// acceptReturnedDisk lets a group without a leader hear a voter again whose node has run on a later disk meanwhile, as
+// after a start without its volume. Only a poll can show that: a frame of the earlier disk may be a delayed one.
+// A replica ID belongs to one disk, so the voter has merely restarted, and the restart rule covers it.
+func (r *Replica) acceptReturnedDisk(name string, answer replicaSummary) {
+	p, m := r.session.transport.peers[name], r.getNewestConfig().FindMember(answer.ReplicaID)
+	if m != nil && m.Name == name && !m.IsLearner && m.Incarnation < p.Incarnation && !r.hasLiveLeader() {
+		r.session.logger.Warn("a voter has returned on an earlier disk; accepting it", "group", r.group, "peer", name)
+		p.Incarnation = m.Incarnation
+	}
 }
 
 func (s *session) getIdentity() nodeIdentity {
@@ -100,7 +111,7 @@ func (s *session) handleRejection(body []byte) {
 	if wire.Unmarshal(body, &message) == nil && message.BootID == s.bootID {
 		s.rejectionOnce.Do(func() {
 			s.startTask(func() error {
-				s.waitUntilDiscardIsSafe()
+				s.waitUntilDiskIsReplaceable()
 				return newSupersededDiskError("node "+message.Sender, message.Seen.Incarnation)
 			})
 		})

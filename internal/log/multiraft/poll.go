@@ -39,6 +39,8 @@ type pollReply struct {
 	// SilentNodes names the peers that the node has not heard within the election timeout, or only beyond maxElectionRoundTrip.
 	SilentNodes []string                   `cbor:",omitempty"`
 	History     statemachine.HistoryNumber `cbor:",omitempty"`
+	// IsDiscarding is set while methodRepairIntent fails. Releases up to 7af6b8b omit it.
+	IsDiscarding bool `cbor:",omitempty"`
 }
 
 type replicaSummary = restart.Answer
@@ -52,6 +54,8 @@ type poller struct {
 	skipRecords map[statemachine.ShardID]rollback.SkipRecords
 	// storedSkipRecords is the immutable copy in the checkpoint.
 	storedSkipRecords map[statemachine.ShardID]rollback.SkipRecords
+	// These are redundancy.missingVoters of the last check of a superseded disk, and of the quarantine.
+	supersededGroups, quarantinedGroups map[statemachine.ShardID][]Node
 }
 
 // learnConfig records a committed configuration of a group of which this node has a replica.
@@ -92,7 +96,7 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 				reply.SilentNodes = append(reply.SilentNodes, name)
 			}
 		}
-		reply.SyncDuration = s.getSyncDuration()
+		reply.SyncDuration, reply.IsDiscarding = s.getSyncDuration(), s.host.checkRepairIntent() != nil
 		for group, config := range request.Configs {
 			s.detectLostVoter(group, config)
 		}

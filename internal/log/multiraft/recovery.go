@@ -99,7 +99,7 @@ func (s *session) recoverState() (err error) {
 	}
 	for _, r := range s.replicas {
 		if err := r.log.FinishRecovery(r.checkpoint.getNeededEntries()); err != nil {
-			return fmt.Errorf("recover group=%d: %w", r.group, err)
+			return s.host.markStaleCheckpoint(&s.checkpointer.state, fmt.Errorf("recover group=%d: %w", r.group, err))
 		}
 		r.commitIndex, r.restart.Rule = min(r.commitIndex, r.log.GetLastIndex()), restart.NewUnconfirmedRule()
 	}
@@ -134,8 +134,9 @@ func (s *session) recoverWAL(path string, instances map[raftstore.InstanceID]*Re
 			"WAL has sequence=%d, but there is no checkpoint", lastSequence))
 	}
 	if lastSequence < s.checkpointer.state.SyncedSequence || firstSequence > s.checkpointer.state.ReplaySequence+1 {
-		return errcode.Errorf(errcode.Corruption, "WAL has sequences %d to %d, but the checkpoint needs %d to %d",
-			firstSequence, lastSequence, s.checkpointer.state.ReplaySequence+1, s.checkpointer.state.SyncedSequence)
+		return s.host.markStaleCheckpoint(&s.checkpointer.state, errcode.Errorf(errcode.Corruption,
+			"WAL has sequences %d to %d, but the checkpoint needs %d to %d",
+			firstSequence, lastSequence, s.checkpointer.state.ReplaySequence+1, s.checkpointer.state.SyncedSequence))
 	}
 	return nil
 }

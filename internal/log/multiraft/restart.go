@@ -51,6 +51,7 @@ func (r *Replica) recordAnswer(name string, answer replicaSummary) {
 	r.recordReleasePoint(answer.Release)
 	needsNewRound := r.observeAnswer(answer)
 	r.session.poller.learnConfig(r.group, answer.GetNewestConfig())
+	r.acceptReturnedDisk(name, answer)
 	if needsNewRound {
 		r.executeRestartActions(r.restart.StartFirstRound(r.observeRestart()))
 		return

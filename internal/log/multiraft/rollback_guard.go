@@ -183,16 +183,18 @@ func (s *session) isBlockedByRollback(isMajorityRestart bool) bool {
 // waitUntilDiscardIsSafe lets the replicas of a superseded disk finish their polls, for up to rollback.ReadTimeout.
 // It also waits while one reports a loss, because the disk may be the last one with acknowledged entries.
 func (s *session) waitUntilDiscardIsSafe() {
-	for deadline := time.Now().Add(rollback.ReadTimeout); ; {
-		isWaiting := false
-		s.runLocked(func() {
-			for _, r := range s.replicas {
-				isPolling := r.restart.IsUnconfirmed() && !r.isRemoved && (time.Now().Before(deadline) || r.awaitsSkipRecords())
-				isWaiting = isWaiting || isPolling || r.restart.checker.HasLoss()
-			}
-		})
-		if !isWaiting || !clock.SleepFor(s.ctx, tickInterval) {
-			return
-		}
+	for deadline := time.Now().Add(rollback.ReadTimeout); !s.isDiscardSafe(deadline) && clock.SleepFor(s.ctx, tickInterval); {
 	}
+}
+
+// isDiscardSafe ignores an unfinished poll after pollDeadline, unless it awaits skip records.
+func (s *session) isDiscardSafe(pollDeadline time.Time) bool {
+	isWaiting := false
+	s.runLocked(func() {
+		for _, r := range s.replicas {
+			isPolling := r.restart.IsUnconfirmed() && !r.isRemoved && (time.Now().Before(pollDeadline) || r.awaitsSkipRecords())
+			isWaiting = isWaiting || isPolling || r.restart.checker.HasLoss()
+		}
+	})
+	return !isWaiting
 }

@@ -1,10 +1,13 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/platform/clock"
@@ -59,8 +62,7 @@ func (s *session) runScrubs(verify func(pace func(sizeBytes int) bool) error) er
 // claimRepair reports whether this node may discard its state. It announces that before it asks its peers, so of two
 // damaged nodes at most one proceeds. The random delay keeps them from refusing each other in every pass.
 func (s *session) claimRepair() (isClaimed bool) {
-	if err := s.rewriteMarker(); err != nil {
-		s.logger.Warn("keeping the damaged state, because a rejoin needs to write the node marker to the object store", "error", err)
+	if !s.checkMarkerIsWritable() {
 		return false
 	}
 	commitIndexes := map[*Replica]uint64{}
@@ -95,6 +97,14 @@ func (s *session) claimRepair() (isClaimed bool) {
 	return isClaimed
 }
 
+func (s *session) checkMarkerIsWritable() bool {
+	err := s.rewriteMarker()
+	if err != nil {
+		s.logger.Warn("keeping the damaged state, because a rejoin needs to write the node marker to the object store", "error", err)
+	}
+	return err == nil
+}
+
 // probeSync times the sync of a record without effect, up to syncProbeTimeout. An idle node has no other sample.
 func (s *session) probeSync() time.Duration {
 	if !s.isRunning.Load() {
@@ -125,12 +135,25 @@ func (s *session) checkDisk() (err error) {
 	return err
 }
 
-// checkPeerDisk returns the error of checkDisk at address. An unreachable node passes.
-func (h *Host) checkPeerDisk(ctx context.Context, address string) error {
-	if _, err := h.client.Call(ctx, address, methodCheckDisk); errcode.GetCode(err) == errcode.Overloaded {
-		return err
+// checkPeerDisks returns an error of checkDisk at addresses. An unreachable node passes.
+func (h *Host) checkPeerDisks(addresses []string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), discoveryInterval)
+	defer cancel()
+	var checks errgroup.Group
+	for _, address := range addresses {
+		checks.Go(func() error {
+			if _, err := h.client.Call(ctx, address, methodCheckDisk); errcode.GetCode(err) == errcode.Overloaded {
+				return err
+			}
+			return nil
+		})
 	}
-	return nil
+	return checks.Wait()
+}
+
+// verifyCheckpointStore returns damage to the manifest, because a rebuild from memory only appends to that.
+func (s *session) verifyCheckpointStore(pace func(sizeBytes int) bool) error {
+	return cmp.Or(s.store.ScrubTables(pace), markCheckpointDamage(s.store.VerifyManifest(pace)))
 }
 
 func (s *session) verifyWAL(pace func(sizeBytes int) bool) error {

@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"bytes"
-	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
@@ -13,8 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/log/wal/waltest"
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 func (c *testCluster) checkDiscardCount(n *testNode, expected float64) {
@@ -84,7 +83,7 @@ func TestDiskThatFailsEveryReadStopsTheNodeAndKeepsTheQuarantine(t *testing.T) {
 		n, payload := c.nodes[0], encodeCommand(c.lastCommandID.Load(), 64)
 		c.network.Isolate(n.Address)
 		for count := 0; count < 10 && len(n.fatalErrors) == 0; count++ {
-			n.host.session.Load().fail(fmt.Errorf("%w: %w", wal.ErrUnreadable, syscall.EIO))
+			n.host.session.Load().fail(errcode.Errorf(errcode.Corruption, "verify WAL: read_error=%v", syscall.EIO))
 			time.Sleep(time.Second)
 		}
 		if len(n.fatalErrors) == 0 {

@@ -56,8 +56,8 @@ type session struct {
 	taskMutex sync.Mutex // orders addTask with the end of ctx
 	tasks     sync.WaitGroup
 
-	loopSignal        signal
-	snapshotSendSlots semaphore
+	loopSignal, quarantineSignal signal
+	snapshotSendSlots            semaphore
 	// lostIncarnation is the highest incarnation of this node that a previous session found to be lost.
 	lostIncarnation incarnation
 	rejectionOnce   sync.Once
@@ -95,7 +95,8 @@ type session struct {
 func newSession(h *Host, lostIncarnation incarnation) *session {
 	s := &session{
 		host: h, config: &h.config, logger: h.config.Logger,
-		loopSignal: make(signal, 1), loopLock: make(semaphore, 1), snapshotSendSlots: make(semaphore, maxSnapshotSendCount),
+		loopSignal: make(signal, 1), quarantineSignal: make(signal, 1),
+		loopLock: make(semaphore, 1), snapshotSendSlots: make(semaphore, maxSnapshotSendCount),
 		lostIncarnation: lostIncarnation, bootID: generateRandomID(),
 		replicas:          map[statemachine.ShardID]*Replica{},
 		destroyedReplicas: map[statemachine.ShardID]uint64{},
@@ -189,7 +190,8 @@ func (s *session) run() error {
 	s.startTask(s.retention.runRetention)
 	s.startTask(s.checkpointer.runPurges)
 	s.startTask(func() error { return s.runScrubs(s.verifyWAL) })
-	s.startTask(func() error { return s.runScrubs(s.store.ScrubTables) })
+	s.startTask(func() error { return s.runScrubs(s.verifyCheckpointStore) })
+	s.startTask(s.runQuarantineDeletion)
 	s.runLoop()
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"reflect"
-	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -33,8 +32,6 @@ type stagedSnapshot struct {
 type snapshotReceiver struct {
 	session         *session
 	stagedSnapshots map[raftstore.InstanceID]*stagedSnapshot // guarded by the loopLock
-	// quarantineMutex is not the storageLock, which a checkpoint holds while it waits for free space.
-	quarantineMutex sync.Mutex
 }
 
 func (receiver *snapshotReceiver) handleSnapshotChunk(body []byte) ([]byte, error) {
@@ -48,9 +45,7 @@ func (receiver *snapshotReceiver) handleSnapshotChunk(body []byte) ([]byte, erro
 		return nil, err
 	}
 	if header.ChunkNumber == 0 {
-		if err := receiver.deleteQuarantine(&header); err != nil {
-			return nil, err
-		}
+		s.quarantineSignal.send() // The quarantine may be what fills the disk.
 	}
 	var staged *stagedSnapshot
 	var err error = errHostClosed
@@ -83,24 +78,6 @@ func (receiver *snapshotReceiver) handleSnapshotChunk(body []byte) ([]byte, erro
 	return nil, nil
 }
 
-// deleteQuarantine deletes discarded state if header shows that a leader has the data. It precedes the checks of
-// the free space, because the quarantine may be what fills the disk.
-func (receiver *snapshotReceiver) deleteQuarantine(header *snapshotHeader) error {
-	s := receiver.session
-	var err error = errHostClosed
-	if s.runLocked(func() { err = receiver.checkHeader(header) }); err != nil {
-		return err
-	}
-	return receiver.removeQuarantineDirectory()
-}
-
-func (receiver *snapshotReceiver) removeQuarantineDirectory() error {
-	s := receiver.session
-	receiver.quarantineMutex.Lock()
-	defer receiver.quarantineMutex.Unlock()
-	return s.config.FS.RemoveAll(s.host.getPath(quarantineDirectoryName))
-}
-
 // validateState refuses what no leader sends. Installing it would make the Raft library panic, at every start.
 func (h *snapshotHeader) validateState() error {
 	isInRange := func(value, limit uint64) bool { return value >= 1 && value <= limit }
@@ -122,15 +99,10 @@ func (h *snapshotHeader) validateState() error {
 
 // checkSnapshot returns an error if this node must not accept the snapshot.
 func (receiver *snapshotReceiver) checkSnapshot(header *snapshotHeader) error {
-	if receiver.session.isRunning.Load() && receiver.session.isDiskFull() {
+	s := receiver.session
+	if s.isRunning.Load() && s.isDiskFull() {
 		return errcode.Errorf(errcode.Unavailable, "refused snapshot for group=%d: the node's disk is full", header.Group)
 	}
-	return receiver.checkHeader(header)
-}
-
-// checkHeader is checkSnapshot without the check of the free space.
-func (receiver *snapshotReceiver) checkHeader(header *snapshotHeader) error {
-	s := receiver.session
 	state, current := &header.State, s.replicas[header.Group]
 	own := state.Config.FindMember(state.ReplicaID)
 	isExisting := current != nil && current.id == state.ReplicaID

@@ -22,7 +22,7 @@ type WaitReason string
 const (
 	// WaitForMembers needs an answer from every awaited node.
 	WaitForMembers WaitReason = "member"
-	// WaitForData means that every other member has answered from an empty disk.
+	// WaitForData means that a majority of the voters has answered from disks without their replicas.
 	WaitForData WaitReason = "data"
 	// WaitForLostEntries means that a shard of the node has lost committed entries, or that the commit records
 	// were deleted.
@@ -31,6 +31,10 @@ const (
 	WaitForStore WaitReason = "store"
 	// WaitForCheckpoint means that the replica has lost its keys, and no other one has sent them.
 	WaitForCheckpoint WaitReason = "checkpoint"
+	// WaitWithSupersededDisk means that the node has had a later disk, and that the shard has no majority without this one.
+	WaitWithSupersededDisk WaitReason = "superseded"
+	// WaitWithQuarantine means that the node's quarantine may be the last copy of the shard.
+	WaitWithQuarantine WaitReason = "quarantine"
 )
 
 const rollbackRemedy = "a majority of a shard's disks has lost committed writes, or the commit records were deleted; " +
@@ -81,7 +85,14 @@ func (w WaitingReplica) FormatRemedy() string {
 	awaited := strings.Join(descriptions, ", ")
 	switch w.Reason {
 	case WaitForData:
-		return fmt.Sprintf("the disks of %s are empty, so the shard has lost its majority; restore the cluster from a backup", awaited)
+		return fmt.Sprintf("the disks of %s are empty or older than their replicas, so the shard has lost its majority; "+
+			"restart those nodes on their latest disks, or restore the cluster from a backup", awaited)
+	case WaitWithSupersededDisk:
+		return fmt.Sprintf("%s has had a later disk, and keeps this one because the shard has no majority without it; "+
+			"start all nodes of the shard on their latest disks, or restore the cluster from a backup", w.Node)
+	case WaitWithQuarantine:
+		return fmt.Sprintf("%s keeps its quarantine directory, which may be the last copy of the shard; start all nodes of the shard, "+
+			"or follow docs/internals/log.md, The quarantine, or restore the cluster from a backup", w.Node)
 	case WaitForLostEntries:
 		return rollbackRemedy
 	case WaitForCheckpoint:
@@ -114,6 +125,10 @@ func (poller *poller) listWaitingReplicas() (replicas []WaitingReplica) {
 			continue
 		}
 		round := r.restart.GetRound()
+		if nodes := r.listLostMajority(); len(nodes) > 0 {
+			replicas = append(replicas, WaitingReplica{Node: s.config.Node.Name, Shard: r.group, Reason: WaitForData, AwaitedNodes: nodes})
+			continue
+		}
 		if round == nil || s.tickCount-round.StartTick < waitReportTicks || !r.restart.NeedsRounds() || r.hasLiveLeader() {
 			continue
 		}
@@ -131,7 +146,48 @@ func (poller *poller) listWaitingReplicas() (replicas []WaitingReplica) {
 		}
 		replicas = append(replicas, waiting)
 	}
+	replicas = poller.appendKeptGroups(replicas, WaitWithSupersededDisk, poller.supersededGroups)
+	return poller.appendKeptGroups(replicas, WaitWithQuarantine, poller.quarantinedGroups)
+}
+
+// appendKeptGroups omits the groups that have another reason to wait, or a leader.
+func (poller *poller) appendKeptGroups(
+	replicas []WaitingReplica, reason WaitReason, missingVoters map[statemachine.ShardID][]Node,
+) []WaitingReplica {
+	s := poller.session
+	for group, nodes := range missingVoters {
+		isListed := slices.ContainsFunc(replicas, func(w WaitingReplica) bool { return w.Shard == group })
+		if r := s.replicas[group]; isListed || r != nil && r.hasLiveLeader() {
+			continue
+		}
+		if len(nodes) == 0 {
+			nodes = []Node{s.config.Node}
+		}
+		replicas = append(replicas, WaitingReplica{Node: s.config.Node.Name, Shard: group, Reason: reason, AwaitedNodes: nodes})
+	}
 	return replicas
+}
+
+// listLostMajority returns the voters that have answered a confirmed replica from disks without their replicas, if the
+// others are no majority. Those nodes have no replica that could report it.
+func (r *Replica) listLostMajority() (nodes []Node) {
+	round, config := r.restart.GetRound(), r.getNewestConfig()
+	if round == nil || r.restart.NeedsRounds() || r.hasLiveLeader() || !config.IsVoter(r.id) {
+		return nil
+	}
+	isLost := func(m member) bool {
+		answer, hasAnswered := round.Answers[m.Name]
+		return hasAnswered && !m.IsLearner && answer.ReplicaID < m.ReplicaID
+	}
+	if config.HasMajority(func(m member) bool { return !isLost(m) }) {
+		return nil
+	}
+	for _, m := range config.Members {
+		if isLost(m) {
+			nodes = append(nodes, r.session.transport.getPeer(m.Node).getNode())
+		}
+	}
+	return nodes
 }
 
 // getGateReason returns "" unless the replica waits for the start gate. hasLoss is set if any replica of the node has one.

@@ -13,7 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/atomicfile"
 )
 
-const pebbleMarkerPrefix = "marker."
+const pebbleMarkerPrefix, pebbleManifestPrefix = "marker.", "MANIFEST-"
 
 // checkpointFS makes Pebble's writes wait for disk space, because Pebble cannot continue after a failed
 // write to its manifest.
@@ -23,6 +23,8 @@ type checkpointFS struct {
 	logger *slog.Logger
 	// hasBeenFull is set by each write that finds the disk full.
 	hasBeenFull atomic.Bool
+	// syncedManifest is the manifest as of its last sync, at which it ends with a complete record.
+	syncedManifest atomic.Pointer[manifestExtent]
 }
 
 func (c *checkpointFS) retryWhileFull(operation func() error) error {
@@ -63,6 +65,9 @@ func (c *checkpointFS) createFile(name string, category vfs.DiskWriteCategory) (
 		return err
 	}); err != nil {
 		return nil, err
+	}
+	if strings.HasPrefix(c.PathBase(name), pebbleManifestPrefix) {
+		return &manifestFile{checkpointFile: checkpointFile{File: file, fs: c}, written: manifestExtent{path: name}}, nil
 	}
 	return checkpointFile{File: file, fs: c}, nil
 }
