@@ -120,7 +120,9 @@ groups:
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} wait for {{ $labels.awaited_nodes }} to confirm their restart (reason {{ $labels.reason }})."
           description: >-
-            {{ if eq $labels.reason "data" }}The other members have empty disks. Restore the cluster from a backup.
+            {{ if eq $labels.reason "data" }}A majority runs on empty or earlier disks. Restart those nodes on their latest disks, or restore the cluster from a backup.
+            {{ else if eq $labels.reason "superseded" }}The node has had a later disk. Start all nodes on their latest disks, or restore the cluster from a backup.
+            {{ else if eq $labels.reason "quarantine" }}The node's quarantine may be a shard's last copy. Start all nodes, or return the quarantines (docs/internals/log.md), or restore the cluster from a backup.
             {{ else if eq $labels.reason "rollback" }}A majority of the disks has lost committed writes. Restart the nodes on their latest disks, restore a backup, or run logvec cluster accept-loss (docs/operations/rollback.md).
             {{ else if eq $labels.reason "checkpoint" }}No other replica has replaced the damaged checkpoint. Start all nodes, or else restore the cluster from a backup.
             {{ else if eq $labels.reason "store" }}Restore the node's access to the object store. If no log disk was restored from a copy, logvec cluster resume --without-records also ends the wait.
