@@ -225,7 +225,7 @@ func (c *Client) describeCollections(ctx context.Context, arguments *request, re
 	var references []collection.Reference
 	for index := range result.Collections {
 		listed := &result.Collections[index]
-		if listed.Dimension = c.dimensions.getDimension(listed.ID); listed.Dimension == 0 {
+		if listed.Dimension = c.dimensions.getDimension(listed.ID, result.History); listed.Dimension == 0 {
 			uncached = append(uncached, listed)
 			references = append(references, collection.Reference{Tenant: arguments.Tenant, Database: arguments.Database, ID: listed.ID})
 		}
@@ -240,7 +240,7 @@ func (c *Client) describeCollections(ctx context.Context, arguments *request, re
 	for index, description := range descriptions {
 		described := uncached[index]
 		described.Dimension = description.Dimension
-		c.dimensions.storeDimension(described.ID, described.Dimension)
+		c.dimensions.storeDimension(described.ID, result.History, described.Dimension)
 		if !description.Exists {
 			missing = append(missing, described.ID)
 		}
