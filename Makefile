@@ -4,9 +4,10 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := $(abspath $(TOOLS))/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 SEAWEEDFS_VERSION := 4.18
 SEAWEEDFS := $(abspath $(TOOLS))/seaweedfs-$(SEAWEEDFS_VERSION)
-LATEST_RELEASE := 52382ff
+# Earlier releases are upgraded with the cluster stopped.
+ROLLING_RELEASES := 52382ff 7af6b8b
 # A shallow clone or an archive lacks these commits.
-RELEASES := $(foreach commit,49a45f1 e462288 $(LATEST_RELEASE),$(shell git cat-file -e $(commit) 2>/dev/null && echo $(commit)))
+RELEASES := $(foreach commit,49a45f1 e462288 $(ROLLING_RELEASES),$(shell git cat-file -e $(commit) 2>/dev/null && echo $(commit)))
 RELEASE_PREFIX := $(abspath $(TOOLS))/logvec-
 PYTHON_BIN := $(abspath $(TOOLS))/python/bin
 PYTHON_READY := $(TOOLS)/python/installed
@@ -74,12 +75,11 @@ test-real-time:
 	$(GO_TEST) $(addprefix ./,$(REAL_TIME_PACKAGES))
 
 test-upgrades: $(addprefix test-upgrade-,$(RELEASES))
-	$(if $(word 3,$(RELEASES)),,@echo "Upgrade tests are skipped: the Git history lacks a released commit.")
+	$(if $(word 4,$(RELEASES)),,@echo "Upgrade tests are skipped: the Git history lacks a released commit.")
 
-# Releases before the latest are upgraded with the cluster stopped.
 .PRECIOUS: $(RELEASE_PREFIX)%
 test-upgrade-%: $(RELEASE_PREFIX)%
-	go test -count=1 -timeout 20m ./test/chaos -run $(if $(filter $(LATEST_RELEASE),$*),Upgrade,UpgradeAfterACrash) -chaos.previous-binary $<
+	go test -count=1 -timeout 20m ./test/chaos -run $(if $(filter $(ROLLING_RELEASES),$*),Upgrade,UpgradeAfterACrash) -chaos.previous-binary $<
 
 # The race detector makes a seed about eight times slower, so test-go runs only a few.
 SEED_COUNT ?= 400
@@ -127,7 +127,7 @@ $(NODE_READY): examples/javascript/package-lock.json
 
 $(RELEASE_PREFIX)%:
 	mkdir -p $@.source && git archive $* | tar -x -C $@.source
-	CGO_ENABLED=0 go build -C $@.source -buildvcs=false -ldflags "-X main.commit=$*" -o $@ ./cmd/logvec
+	CGO_ENABLED=0 go build -C $@.source -buildvcs=false -ldflags "-X main.commit=$* -X github.com/nerola/logvec/internal/platform/version.Commit=$*" -o $@ ./cmd/logvec
 	rm -r $@.source
 
 $(SEAWEEDFS)/bin/weed:

@@ -34,7 +34,7 @@ var (
 
 const (
 	fixtureSuffix   = ".tar.zst"
-	maxFixtureBytes = 2 << 20
+	maxFixtureBytes = 3 << 20
 	// expectationFile is in the archive beside the data directory's own files.
 	expectationFile    = "expected.json"
 	fixtureTenant      = "/tenants/fixture-tenant"
@@ -54,6 +54,8 @@ type expectation struct {
 	TenantKey string
 	// Live and Backup hold the records of each collection, by name.
 	Live, Backup map[string]*columns
+	// Lifecycle is empty before v4.
+	Lifecycle lifecycleExpectation
 }
 
 func TestFixturesOfEarlierReleasesOpen(t *testing.T) {
@@ -78,6 +80,7 @@ func TestFixturesOfEarlierReleasesOpen(t *testing.T) {
 				requireFinalizedVersion(t, dataDirectory)
 				requireCommand(t, "verify", "--data-dir", dataDirectory)
 				requireCollections(t, newAPI(c.Endpoints[0], expected.TenantKey), collections)
+				expected.Lifecycle.requireStages(t, c.getAPI(0), dataDirectory == restoredDirectory)
 				// The current compactor reads the old segments too.
 				c.supervisor.stopProcess(syscall.SIGTERM)
 				c.startSupervisor("--flush-age=100ms", "--wal-bytes=32MiB")
@@ -205,7 +208,7 @@ func (w *fixtureWriter) deleteRecords(name, id string, group int) {
 }
 
 // writeFixture leaves records in indexed segments of two partitions, in delta segments, in checkpointed
-// tails and in entries that only the WAL has, with a backup from before the last writes.
+// tails and in entries that only the WAL has, with a backup from before the last writes. Slots move after the last flush.
 func writeFixture(t *testing.T, path string) {
 	defer func(original string) { binaryPath = original }(binaryPath)
 	binaryPath = cmp.Or(*fixtureBinary, binaryPath)
@@ -232,9 +235,13 @@ func writeFixture(t *testing.T, path string) {
 		w.upsertRecords(name, 90, 110, "delta")
 		w.deleteRecords(name, "record-2", 3)
 	}
+	var lifecycle lifecycleExpectation
+	lifecycle.writeStage(t, c.getAPI(0), "flushed")
 	time.Sleep(2 * flushAge)
 	c.supervisor.stopProcess(syscall.SIGTERM)
 	c.startSupervisor(append(flags, "--compactors=0", "--no-restart")...)
+	lifecycle.writeStage(t, c.getAPI(0), "moved")
+	requireCommand(t, "cluster", "reshard", "--shards=7", "--data-dir", c.dataDirectory)
 	for _, name := range append(names, "unflushed") {
 		w.upsertRecords(name, 105, 120, "tail")
 	}
@@ -248,6 +255,8 @@ func writeFixture(t *testing.T, path string) {
 		w.upsertRecords(name, 115, 130, "replayed")
 		w.deleteRecords(name, "record-106", 4)
 	}
+	lifecycle.writeStage(t, c.getAPI(0), "replayed")
+	expected.Lifecycle = lifecycle
 	for _, node := range slices.Backward(c.Nodes) {
 		c.killNode(node.Name)
 	}
