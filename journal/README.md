@@ -39,6 +39,9 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [F44: an export of a partitioned collection took 15 times its backlog in heap](bugs/f44-export-heap-per-partition.md)
 - Bug: [F45: an import did not repeat its first request](bugs/f45-import-first-request.md)
 - Bug: [M6: after a redirect, a command reported success for nothing](bugs/m6-redirected-command-reports-success.md)
+- Bug: [K2: the restore of a tenant reported success without a collection's records](bugs/k2-tenant-restore-omits-collection.md)
+- Bug: [K16: a resumed restore skipped records that a rollback had removed](bugs/k16-resumed-restore-skips-lost-records.md)
+- Bug: [K17: a paused restore recreated a deleted collection](bugs/k17-paused-restore-recreates-collection.md)
 
 ## Compaction and segments
 

@@ -23,8 +23,10 @@ type Selection struct{ Tenant, Database, Collection string }
 
 // TenantImage is the selected part of a backup, without the recycle bin.
 type TenantImage struct {
-	Owner         *tenant.Tenant
-	DatabaseNames []string
+	// ClusterVersion is the highest version of the shards that were read.
+	ClusterVersion version.Version
+	Owner          *tenant.Tenant
+	DatabaseNames  []string
 	// Collections is ordered by database and name.
 	Collections []*CollectionImage
 	// spool holds the uncompacted records of Collections.
@@ -75,6 +77,10 @@ func LoadTenantImage(ctx context.Context, store objectstore.Store, manifest *Man
 	if err := loadSelectedShards(); err != nil {
 		return nil, err
 	}
+	clusterVersion := version.Base
+	for shardID := range isSelected {
+		clusterVersion = max(clusterVersion, cluster.shards[shardID].versions.GetVersion())
+	}
 	if err := errors.Join(cluster.omitOtherMachines(manifest, catalogID), cluster.reconcileShards(manifest)); err != nil {
 		return nil, err
 	}
@@ -82,6 +88,7 @@ func LoadTenantImage(ctx context.Context, store objectstore.Store, manifest *Man
 	if image, err = cluster.selectCollections(manifest.ID, catalogID, selection); err != nil {
 		return nil, err
 	}
+	image.ClusterVersion = clusterVersion
 	if image.spool, err = createEntrySpool(); err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package tenantrestore
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/tools/transfer"
@@ -27,12 +25,6 @@ const (
 	progressInterval = time.Second
 )
 
-// stagingMetadata is the metadata of a staging collection.
-type stagingMetadata struct {
-	// CopiedCount is the length of a prefix of the source's records, in insertion order, that was acknowledged.
-	CopiedCount int64 `json:"copied_records"`
-}
-
 // damageError is a damaged or missing segment of a backup that is still retained.
 type damageError struct{ error }
 
@@ -42,6 +34,7 @@ type collectionCopy struct {
 	source                  *backup.CollectionImage
 	targetName, stagingName string
 	staging                 collection.Reference
+	progress                stagingMetadata
 	// reportedBytes is this collection's part of the restorer's position.
 	reportedBytes int64
 }
@@ -55,15 +48,21 @@ func (r *restorer) newCollectionCopy(source *backup.CollectionImage) *collection
 }
 
 func (c *collectionCopy) restoreCollection(ctx context.Context) error {
-	err := c.callCluster(ctx, errcode.OK, c.checkTargetAbsent)
-	if err == nil {
-		err = transfer.RunWithFetcher(c.Source, temporaryPrefix, func(fetcher table.Fetcher) error { return c.fillStaging(ctx, fetcher) })
-	}
-	if err == nil {
-		err = c.callCluster(ctx, errcode.OK, c.forkStaging)
+	err := c.copyAndFork(ctx)
+	// Only a tenant's fence makes a second staging collection safe.
+	if errors.Is(err, errStagingRolledBack) && c.isWholeTenant() {
+		if err = c.deleteStaging(ctx); err == nil {
+			err = c.copyAndFork(ctx)
+		}
 	}
 	if errcode.GetCode(err) == errcode.AlreadyExists {
-		err = c.callCluster(ctx, errcode.OK, c.checkExistingTarget)
+		err = c.callCluster(ctx, errcode.OK, c.requirePublished)
+	}
+	if err == nil && c.progress.EndOffset > 0 {
+		err = c.callCluster(ctx, errcode.NotFound, c.checkForkedOffset)
+	}
+	if err == nil {
+		err = c.callCluster(ctx, errcode.OK, c.recordPublication)
 	}
 	damage, isDamaged := errors.AsType[damageError](err)
 	switch code := errcode.GetCode(err); {
@@ -73,7 +72,8 @@ func (c *collectionCopy) restoreCollection(ctx context.Context) error {
 		return fmt.Errorf("a segment is damaged, and --skip-damaged restores all other collections: %w", err)
 	case code == errcode.NotFound:
 		err = fmt.Errorf("another run has finished this restore, or a client has deleted its target: %w", err)
-	case err != nil && !isDamaged && code != errcode.AlreadyExists:
+	case errors.Is(err, errStagingRolledBack) || errors.Is(err, errForkRolledBack):
+	case err != nil && !isDamaged && (code != errcode.AlreadyExists || c.isWholeTenant()):
 		return err // The next run continues with the staging collection.
 	}
 	if err := cmp.Or(c.deleteStaging(ctx), err); err != nil {
@@ -84,38 +84,13 @@ func (c *collectionCopy) restoreCollection(ctx context.Context) error {
 	return nil
 }
 
-func (c *collectionCopy) checkTargetAbsent(ctx context.Context) error {
-	switch _, err := c.names.GetCollection(ctx, c.owner, c.staging.Database, c.targetName); errcode.GetCode(err) {
-	case errcode.OK:
-		return errcode.Errorf(errcode.AlreadyExists, "the name exists")
-	case errcode.NotFound:
-		return nil
-	default:
-		return err
-	}
-}
-
-// checkExistingTarget returns nil if the collection with the target name is the result of this restore.
-func (c *collectionCopy) checkExistingTarget(ctx context.Context) error {
-	if c.isWholeTenant() {
-		return nil // The tenant was empty when it got the marker.
-	}
-	staging, err := c.names.GetCollection(ctx, c.owner, c.staging.Database, c.stagingName)
-	forkCount := 0
+func (c *collectionCopy) copyAndFork(ctx context.Context) error {
+	err := c.callCluster(ctx, errcode.OK, c.checkUnpublished)
 	if err == nil {
-		forkCount, err = c.names.CountForks(ctx, c.owner, c.staging.Database, staging.ID)
+		err = transfer.RunWithFetcher(c.Source, temporaryPrefix, func(fetcher table.Fetcher) error { return c.fillStaging(ctx, fetcher) })
 	}
-	if forkCount > 0 || err != nil && errcode.GetCode(err) != errcode.NotFound {
-		return err
-	}
-	return errcode.Errorf(errcode.AlreadyExists,
-		"collection %q exists in tenant %q, and a restore replaces none; name another one with --to-collection", c.targetName, c.owner.Name)
-}
-
-func (c *collectionCopy) forkStaging(ctx context.Context) error {
-	err := c.checkMarker(ctx)
 	if err == nil {
-		_, err = c.names.ForkWithMetadata(ctx, c.getUnlimitedOwner(), c.staging.Database, c.staging.ID, c.targetName, c.source.Metadata)
+		err = c.callCluster(ctx, errcode.OK, c.forkStaging)
 	}
 	return err
 }
@@ -126,51 +101,49 @@ func (c *collectionCopy) deleteStaging(ctx context.Context) error {
 	})
 }
 
-// openStaging creates the staging collection unless it exists, and returns its progress.
-func (c *collectionCopy) openStaging(ctx context.Context) (progress stagingMetadata, _ error) {
+// openStaging creates the staging collection unless it exists, and reads its progress.
+func (c *collectionCopy) openStaging(ctx context.Context) error {
 	owner := c.owner
 	if c.isWholeTenant() {
 		owner = c.getUnlimitedOwner()
 	}
 	create := catalog.CreateRequest{
-		Name: c.stagingName, Space: c.source.Space, Metadata: progress.encodeJSON(), Configuration: c.source.Configuration,
+		Name: c.stagingName, Space: c.source.Space, Metadata: stagingMetadata{}.encodeJSON(), Configuration: c.source.Configuration,
 		RestrictsFilters: catalog.MayRestrictFilters(c.source.ID), GetOrCreate: true,
 	}
-	err := c.callCluster(ctx, errcode.OK, func(ctx context.Context) (err error) {
+	mayExist := false
+	return c.callCluster(ctx, errcode.OK, func(ctx context.Context) (err error) {
 		if create.Fence, err = c.readMarkerFence(ctx); err != nil {
 			return err
 		}
-		staging, err := c.names.CreateCollection(ctx, owner, c.staging.Database, create)
+		var staging catalog.Collection
+		// Without a fence, a second creation could follow the end of another run, and repeat the whole restore.
+		if mayExist && create.Fence == nil {
+			if staging, err = c.names.GetCollection(ctx, owner, c.staging.Database, c.stagingName); errcode.GetCode(err) == errcode.NotFound {
+				return errcode.Errorf(errcode.NotFound, "the staging collection is absent after an attempt to create it; if the target is missing, repeat the command")
+			}
+		} else {
+			staging, err = c.names.CreateCollection(ctx, owner, c.staging.Database, create)
+			mayExist = errcode.GetCode(err) != errcode.Overloaded && errcode.GetCode(err) != errcode.Unavailable
+		}
 		if c.staging.ID = staging.ID; err != nil {
 			return err
 		}
 		// A run that creates the target after this check deletes this staging collection, which fences a delayed fork.
-		if err := c.checkTargetAbsent(ctx); err != nil {
+		if err := c.checkUnpublished(ctx); err != nil {
 			return err
 		}
-		progress = decodeStagingMetadata(staging.Metadata)
-		return convertVersionError(c.shards.RequireVersion(ctx, c.staging, version.Binary, featureName))
+		if err := c.shards.RequireVersion(ctx, c.staging, c.getRequiredVersion(), featureName); err != nil {
+			return convertVersionError(err)
+		}
+		c.progress = decodeStagingMetadata(staging.Metadata)
+		return c.checkProgress(ctx)
 	})
-	return progress, err
-}
-
-// decodeStagingMetadata returns no progress if a client has replaced the metadata.
-func decodeStagingMetadata(text []byte) (progress stagingMetadata) {
-	if json.Unmarshal(text, &progress) != nil || progress.CopiedCount < 0 {
-		return stagingMetadata{}
-	}
-	return progress
-}
-
-func (m stagingMetadata) encodeJSON() []byte {
-	text, _ := json.Marshal(m) // It cannot fail.
-	return text
 }
 
 // fillStaging adds the records that the staging collection may lack.
 func (c *collectionCopy) fillStaging(ctx context.Context, fetcher table.Fetcher) error {
-	progress, err := c.openStaging(ctx)
-	if err != nil {
+	if err := c.openStaging(ctx); err != nil {
 		return err
 	}
 	var writeErr error
@@ -190,14 +163,14 @@ func (c *collectionCopy) fillStaging(ctx context.Context, fetcher table.Fetcher)
 		}
 		position, saveTime := int64(0), time.Now()
 		err = snapshot.ReadPages(ctx, func(rows []table.Row) error {
-			skippedCount := min(int64(len(rows)), max(progress.CopiedCount-position, 0))
+			skippedCount := min(int64(len(rows)), max(c.progress.CopiedCount-position, 0))
 			if writeErr = c.addRecords(ctx, rows[skippedCount:], maxBatchRecords); writeErr != nil {
 				return writeErr
 			}
 			position += int64(len(rows))
 			c.reportShare(len(rows)-int(skippedCount), float64(position)/float64(snapshot.RowCount))
-			if progress.CopiedCount = max(progress.CopiedCount, position); time.Since(saveTime) >= progressInterval {
-				saveTime, writeErr = time.Now(), c.saveProgress(ctx, progress)
+			if c.progress.CopiedCount = max(c.progress.CopiedCount, position); time.Since(saveTime) >= progressInterval {
+				saveTime, writeErr = time.Now(), c.saveProgress(ctx)
 			}
 			return writeErr
 		})
@@ -217,12 +190,6 @@ func (c *collectionCopy) reportShare(recordCount int, share float64) {
 	copiedBytes := int64(share * float64(c.source.GetStoredBytes()))
 	c.addProgress(recordCount, copiedBytes-c.reportedBytes)
 	c.reportedBytes = copiedBytes
-}
-
-func (c *collectionCopy) saveProgress(ctx context.Context, progress stagingMetadata) error {
-	return c.callCluster(ctx, errcode.OK, func(ctx context.Context) error {
-		return c.names.UpdateCollection(ctx, c.owner, c.staging.Database, c.staging.ID, catalog.UpdateRequest{Metadata: progress.encodeJSON()})
-	})
 }
 
 // fixDimension gives an empty collection the dimension of its source, by an update that finds no record.
@@ -261,8 +228,10 @@ func (c *collectionCopy) addRecords(ctx context.Context, rows []table.Row, batch
 func (c *collectionCopy) appendBatch(ctx context.Context, batch []byte) error {
 	return c.callCluster(ctx, errcode.OK, func(ctx context.Context) error {
 		for {
-			_, err := c.shards.AppendWithOptions(ctx, c.staging, batch, shardclient.AppendOptions{IsChecked: true})
-			if errcode.GetCode(err) != errcode.CheckRequired {
+			offsets, err := c.shards.AppendWithOptions(ctx, c.staging, batch, shardclient.AppendOptions{IsChecked: true})
+			if err == nil {
+				return c.progress.recordAppend(offsets)
+			} else if errcode.GetCode(err) != errcode.CheckRequired {
 				return err
 			}
 			if _, err := c.shards.PrepareCheckedAppend(ctx, c.staging); err != nil {

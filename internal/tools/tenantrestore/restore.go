@@ -7,6 +7,7 @@
 //     that. So it appears complete, and no delayed write of a killed or paused restore reaches it.
 //  3. A restore changes and deletes only its own staging collections and its marker database.
 //  4. The destination's clock decides which records have expired.
+//  5. A collection counts as restored only with evidence of its fork (publication.go), and never because its name exists.
 package tenantrestore
 
 import (
@@ -94,9 +95,6 @@ func Restore(ctx context.Context, log statemachine.Client, request Request) (Res
 	if err := r.selectTargetNames(); err != nil {
 		return r.result, err
 	}
-	if err := r.requireFinalizedCluster(ctx); err != nil {
-		return r.result, err
-	}
 	if err := r.retrySourceRead(ctx, func() (err error) {
 		r.image, err = backup.LoadTenantImage(ctx, r.Source, r.Manifest, r.Selection)
 		return err
@@ -104,6 +102,9 @@ func Restore(ctx context.Context, log statemachine.Client, request Request) (Res
 		return r.result, err
 	}
 	defer r.image.Close()
+	if err := r.requireClusterVersion(ctx); err != nil {
+		return r.result, err
+	}
 	if err := r.prepareTarget(ctx); err != nil {
 		return r.result, err
 	}
@@ -122,17 +123,22 @@ func (r *restorer) restoreCollections(ctx context.Context) error {
 	copies, copyContext := errgroup.WithContext(ctx)
 	copies.SetLimit(collectionConcurrency)
 	failedCopies := make([]*collectionCopy, len(r.image.Collections))
+	// A name in use stops no other copy, so that the repetition of the command has only forks left.
+	nameErrors := make([]error, len(r.image.Collections))
 	for index, source := range r.image.Collections {
 		copies.Go(func() error {
 			if copyContext.Err() != nil {
 				return context.Cause(copyContext)
 			}
 			started := r.newCollectionCopy(source)
-			if err := started.restoreCollection(copyContext); err != nil {
-				failedCopies[index] = started
-				return fmt.Errorf("collection %q of database %q: %w", source.Name, source.DatabaseName, err)
+			err := started.restoreCollection(copyContext)
+			if err != nil {
+				failedCopies[index], err = started, fmt.Errorf("collection %q of database %q: %w", source.Name, source.DatabaseName, err)
 			}
-			return nil
+			if errcode.GetCode(err) == errcode.AlreadyExists {
+				nameErrors[index], err = err, nil
+			}
+			return err
 		})
 	}
 	err := copies.Wait()
@@ -144,7 +150,7 @@ func (r *restorer) restoreCollections(ctx context.Context) error {
 			}
 		}
 	}
-	return err
+	return errors.Join(err, errors.Join(nameErrors...))
 }
 
 func (r *restorer) addProgress(recordCount int, sizeBytes int64) {

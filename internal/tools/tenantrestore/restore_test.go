@@ -21,6 +21,7 @@ import (
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -58,7 +59,16 @@ func requireError(t *testing.T, err error, expected string) {
 }
 
 func startCluster(t *testing.T) *testCluster {
+	return startConfiguredCluster(t, func(*node.LogConfig) {})
+}
+
+func startClusterAtVersion(t *testing.T, binary version.Version) *testCluster {
+	return startConfiguredCluster(t, func(config *node.LogConfig) { config.Build = version.Build{Release: "test", BinaryVersion: binary} })
+}
+
+func startConfiguredCluster(t *testing.T, configure func(*node.LogConfig)) *testCluster {
 	cluster := nodetest.Start(t, nodetest.Options{QueryNodeCount: 1, ShardCount: 4, ConfigureLog: func(config *node.LogConfig) {
+		configure(config)
 		config.Policy = shard.Config{FlushAge: time.Second, DeletionDelay: shard.NoDelay, PartitionRows: 500, LargeBytes: 16 << 10}
 	}})
 	network := cluster.Network.GetHost("operator")

@@ -42,14 +42,18 @@ func (r *restorer) selectTargetNames() error {
 	return validateName("to-collection", r.result.TargetCollection, (*payload.Parser).ParseDatabaseName)
 }
 
-// requireFinalizedCluster ensures forks, and every format that a record of the backup can have.
-func (r *restorer) requireFinalizedCluster(ctx context.Context) error {
+// getRequiredVersion returns the cluster version that has fences, and every format that a record of the backup can have.
+func (r *restorer) getRequiredVersion() version.Version {
+	return max(version.CreationFences, r.image.ClusterVersion)
+}
+
+func (r *restorer) requireClusterVersion(ctx context.Context) error {
 	return r.callCluster(ctx, errcode.OK, func(ctx context.Context) error {
-		return new(statemachine.VersionCache).RequireVersion(ctx, r.log, statemachine.SystemShard, version.Binary, featureName)
+		return new(statemachine.VersionCache).RequireVersion(ctx, r.log, statemachine.SystemShard, r.getRequiredVersion(), featureName)
 	})
 }
 
-// getMarkerName returns the name of the empty database that a tenant has while it is being restored.
+// getMarkerName returns the name of the database that a tenant has while it is being restored.
 func (r *restorer) getMarkerName() string { return r.formatTemporaryName() }
 
 // prepareTarget sets owner, and creates the databases.

@@ -1,0 +1,83 @@
+package tenantrestore
+
+// The progress is in the catalog and the records are in a data shard, so a rollback or the restore of the cluster can
+// remove records and keep their count. The progress therefore names the log that has them.
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/catalog"
+)
+
+var (
+	errStagingRolledBack = errors.New("the cluster may have lost records of the staging collection, which was therefore deleted; repeat the command")
+	errForkRolledBack    = errors.New("the cluster has lost records of the staging collection during its fork; delete the restored collection, and repeat the command")
+)
+
+// stagingMetadata is the metadata of a staging collection.
+type stagingMetadata struct {
+	// CopiedCount is the length of a prefix of the source's records, in insertion order, that was acknowledged.
+	CopiedCount int64 `json:"copied_records"`
+	// EndOffset follows the last acknowledged append.
+	EndOffset collection.Offset `json:"end_offset,omitempty"`
+	// History identifies the shardproto.HistoryKey of those appends, which clients must not learn.
+	History string `json:"history,omitempty"`
+}
+
+// decodeStagingMetadata returns no progress if a client has replaced the metadata, or if it names no log.
+func decodeStagingMetadata(text []byte) (progress stagingMetadata) {
+	if json.Unmarshal(text, &progress) != nil || progress.CopiedCount < 0 || progress.EndOffset == 0 {
+		return stagingMetadata{}
+	}
+	return progress
+}
+
+func (m stagingMetadata) encodeJSON() []byte {
+	text, _ := json.Marshal(m) // It cannot fail.
+	return text
+}
+
+// recordAppend detects a rollback during a run, because the next append then reuses offsets.
+func (m *stagingMetadata) recordAppend(offsets collection.OffsetRange) error {
+	if offsets.Start < m.EndOffset {
+		return errStagingRolledBack
+	}
+	m.EndOffset = offsets.End
+	return nil
+}
+
+// checkProgress returns errStagingRolledBack unless the staging collection's log has every acknowledged append.
+func (c *collectionCopy) checkProgress(ctx context.Context) error {
+	description, err := c.shards.DescribeCollection(ctx, c.staging)
+	if err != nil {
+		return err
+	}
+	digest := sha256.Sum256(description.HistoryKey[:])
+	history := hex.EncodeToString(digest[:8])
+	if c.progress.EndOffset > 0 && (history != c.progress.History || description.HeadOffset < c.progress.EndOffset) {
+		return errStagingRolledBack
+	}
+	c.progress.History = history
+	return nil
+}
+
+// checkForkedOffset detects a rollback between the last checkProgress and the fork.
+func (c *collectionCopy) checkForkedOffset(ctx context.Context) error {
+	description, err := c.shards.DescribeCollection(ctx, c.staging)
+	if err == nil && description.HeadOffset < c.progress.EndOffset {
+		return errForkRolledBack
+	}
+	return err
+}
+
+func (c *collectionCopy) saveProgress(ctx context.Context) error {
+	return c.callCluster(ctx, errcode.OK, func(ctx context.Context) error {
+		return c.names.UpdateCollection(ctx, c.owner, c.staging.Database, c.staging.ID, catalog.UpdateRequest{Metadata: c.progress.encodeJSON()})
+	})
+}
