@@ -274,6 +274,8 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [F35 and N2: founders that never became ready, and failed starts of `logvec up`](bugs/f35-start-failures.md)
 - Bug: [F38: a node without replicas kept deleted data in its quarantine](bugs/f38-quarantine-of-a-drained-node.md)
 - Bug: [`cluster remove` refused a drained node after a leader change](bugs/remove-after-leader-change.md)
+- Bug: [M7: HAProxy answered 400 for a write that was applied](bugs/m7-haproxy-answers-400-for-applied-write.md)
+- Bug: [M12 and M21: HAProxy aborted at a change of the routing table, or kept a truncated one](bugs/m12-haproxy-aborts-on-table-update.md)
 
 ## Queries and views
 

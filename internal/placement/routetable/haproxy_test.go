@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	testAdminKey    = "admin"
-	collectionsPath = "/api/v2/tenants/acme/databases/memories/collections/"
+	testAdminKey        = "admin"
+	collectionsPath     = "/api/v2/tenants/acme/databases/memories/collections/"
+	truncatedTableBytes = 20_000
 )
 
 // mockCluster answers Path with its table, and any other path with the node's name.
@@ -29,6 +30,8 @@ type mockCluster struct {
 	names, endpoints []string
 	servers          []*httptest.Server
 	proxyThreadCount int
+	// truncationCount is the number of further responses that end after truncatedTableBytes of the table.
+	truncationCount atomic.Int64
 }
 
 func startMockCluster(t *testing.T, nodeCount int) *mockCluster {
@@ -51,6 +54,10 @@ func (c *mockCluster) startNodes(
 				if body, _ = table.AppendText(nil); request.URL.Query().Get("version") == fmt.Sprint(table.Version) {
 					writer.WriteHeader(http.StatusNoContent)
 				}
+			}
+			writer.Header().Set("Content-Length", fmt.Sprint(len(body)))
+			if request.URL.Path == Path && len(body) > truncatedTableBytes && c.truncationCount.Add(-1) >= 0 {
+				body = body[:truncatedTableBytes]
 			}
 			_, _ = writer.Write(body)
 		}))
@@ -138,6 +145,40 @@ func TestHAProxyFollowsTheTable(t *testing.T) {
 
 	cluster.servers[1].Close()
 	cluster.waitUntilRouted(t, paths, cluster.names[1], findNode)
+}
+
+// HAProxy's watchdog ends a process whose thread does not return to its event loop. With one thread, a request can meet
+// a partly updated table only if the update does return to it.
+func TestHAProxyServesRequestsDuringAChangeOfALargeTable(t *testing.T) {
+	const rangeCount, minAlternationCount = 8192, 20
+	cluster := startMockCluster(t, 5)
+	cluster.proxyThreadCount = 1
+	paths, url := cluster.publishTable(1, rangeCount), cluster.startHAProxy(t)
+	findNode := func(path string) string { return (<-startRequest(t, http.MethodPost, url+path, 2)).body }
+	cluster.waitUntilRouted(t, paths, "", findNode)
+	// alternationCount counts the answers by the previous table that directly follow one by the new table.
+	alternationCount := 0
+	for version := 2; alternationCount < minAlternationCount; version++ {
+		if version > 4 {
+			t.Fatalf("alternation_count=%d, expected at least %d", alternationCount, minAlternationCount)
+		}
+		paths = cluster.publishTable(version, rangeCount)[:400] // The others have no range, or one of their own.
+		for index, matchCount, deadline := 0, 0, time.Now().Add(time.Minute); matchCount < len(paths) && time.Now().Before(deadline); index++ {
+			if path := paths[index%len(paths)]; findNode(path) == cluster.table.Load().FindNodes(path)[0] {
+				matchCount++
+			} else if matchCount > 0 {
+				matchCount, alternationCount = 0, alternationCount+1
+			}
+		}
+	}
+	cluster.waitUntilRouted(t, paths, "", findNode)
+}
+
+func TestHAProxyReadsATruncatedTableAgain(t *testing.T) {
+	cluster := startMockCluster(t, 5)
+	cluster.truncationCount.Store(3)
+	paths, url := cluster.publishTable(1, 2000), cluster.startHAProxy(t)
+	cluster.waitUntilRouted(t, paths, "", func(path string) string { return (<-startRequest(t, http.MethodPost, url+path, 2)).body })
 }
 
 func TestFollowerFollowsTheTable(t *testing.T) {
