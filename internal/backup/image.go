@@ -195,16 +195,19 @@ func (c *clusterImage) reconcileShards(manifest *Manifest) error {
 	return nil
 }
 
-// raiseVersions gives the cluster's version to the checkpoints that preceded a finalization, because their edits may
-// repeat a move to the recycle bin.
+// raiseVersions gives every checkpoint the highest version of any, because the edits pass state between them. A data
+// shard's checkpoint may precede a finalization, and the system shard's may follow its accepted loss.
 func (c *clusterImage) raiseVersions() (err error) {
-	value, isFinalized := c.shards[statemachine.SystemShard].keys[lognode.VersionKey]
+	newest := slices.MaxFunc(c.shards, func(left, right *shardImage) int {
+		return cmp.Compare(left.versions.GetVersion(), right.versions.GetVersion())
+	})
+	value, isFinalized := newest.keys[lognode.VersionKey]
 	if !isFinalized {
 		return nil
 	}
-	for _, dataShard := range c.shards[1:] {
-		dataShard.keys[lognode.VersionKey] = value
-		err = errors.Join(err, dataShard.versions.LoadKey([]byte(statemachine.VersionKey), value))
+	for _, raised := range c.shards {
+		raised.keys[lognode.VersionKey] = value
+		err = errors.Join(err, raised.versions.LoadKey([]byte(statemachine.VersionKey), value))
 	}
 	return err
 }

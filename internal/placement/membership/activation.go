@@ -119,6 +119,10 @@ func (m *machine) encodeActivationLocked(query *statemachine.Query) []byte {
 	}
 	due := activation{Target: query.Version}
 	for _, report := range m.collectReportsLocked(query.Time) {
+		// A rollback has lost the finalization. Its repetition waits for every binary, but for no delay.
+		if report.Version > query.Version && report.Version <= m.observations.upgrade.target {
+			return wire.Marshal(activation{Target: report.Version, Shards: systemShard})
+		}
 		if report.leader != "" && report.Shard != statemachine.SystemShard && report.Version < query.Version {
 			due.Shards = append(due.Shards, report.Shard)
 		}
