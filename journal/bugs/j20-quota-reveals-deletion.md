@@ -7,8 +7,9 @@
 **Cause.** A command waited only for the deletions of its own names, and below `RecycleBin` for none.
 
 **Fix.** From `StateValidation`, `Apply` defers a creation, a fork or an undelete that fits the quota only without the tenant's unfinished deletions, and its client executes those.
-At lower versions `Admit` delays each command that `Apply` would defer at the latest one. It misses a deletion that is proposed and not yet applied, so until the finalization the window shrinks to one commit.
+At lower versions `Admit` delays each command that `Apply` would defer at the latest one. A first version looked only at applied deletions, and the rename still showed the bug on real processes in the first round.
+The leader therefore also counts the deletions that it has admitted.
 
-**Test:** `TestRequestThatImpliesADeletionFollowsIt`, at versions 0, 22 and 23.
+**Tests:** `TestRequestThatImpliesADeletionFollowsIt`, at versions 0, 22 and 23, and `TestRenameWaitsForAnAdmittedDeletionThatApplyWouldNotDefer`.
 
 **Cost.** A tenant at its quota cannot replace a deleted collection while its shard is down. Until the finalization, the leader decodes each command of the catalog twice.

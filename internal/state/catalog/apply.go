@@ -60,7 +60,12 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	if awaitsCheckpoint && (m.changesLargeAttribute(&arguments.Collection) || m.movesLargeAttributes(&arguments)) {
 		return statemachine.Admission{Retry: true, Delay: checkpointPollInterval, Tenant: arguments.Tenant}, nil
 	}
-	return log.AdmitTenantWrite(arguments.Tenant, len(command.Body), maxDiskUsage), nil
+	admission := log.AdmitTenantWrite(arguments.Tenant, len(command.Body), maxDiskUsage)
+	isDeletion := command.Kind == commandDeleteDatabase || command.Kind == commandDeleteCollection
+	if isDeletion && !admission.Retry && command.Version < version.StateValidation {
+		admission.Release = m.admittedDeletions.addDeletion(arguments.Incarnation)
+	}
+	return admission, nil
 }
 
 // commandFunc executes a command. Its error becomes part of the reply.

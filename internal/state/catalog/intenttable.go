@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"sync"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/version"
@@ -121,11 +122,48 @@ func (m *machine) selectPrerequisites(arguments *request, kind statemachine.Kind
 	return m.selectDeletionsAboveQuota(arguments, kind)
 }
 
-// mustAwaitDeletions delays a command whose prerequisites Apply ignores at the shard's version. Unlike Apply, it misses
-// a deletion that is proposed and not yet applied.
+// mustAwaitDeletions delays a command whose prerequisites Apply ignores at the shard's version. A deletion that is
+// admitted and not yet applied may become one.
 func (m *machine) mustAwaitDeletions(arguments *request, command *statemachine.Command) bool {
-	return command.Version < version.StateValidation && len(m.selectPrerequisites(arguments, command.Kind, command.Version)) == 0 &&
-		len(m.selectPrerequisites(arguments, command.Kind, version.StateValidation)) > 0
+	if command.Version >= version.StateValidation || len(m.selectPrerequisites(arguments, command.Kind, command.Version)) > 0 {
+		return false
+	}
+	if m.admittedDeletions.hasDeletion(arguments.Incarnation) {
+		isRename := command.Kind == commandUpdateCollection && arguments.Collection.Name != ""
+		if isRename && command.Version < version.RecycleBin || m.countSpareCollections(arguments, command.Kind) < 0 {
+			return true
+		}
+	}
+	return len(m.selectPrerequisites(arguments, command.Kind, version.StateValidation)) > 0
+}
+
+// admittedDeletions counts the deletions between Admit and Apply, by incarnation. It is not replicated.
+type admittedDeletions struct {
+	mutex  sync.Mutex
+	counts map[uint64]int
+}
+
+func (a *admittedDeletions) hasDeletion(incarnation uint64) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.counts[incarnation] > 0
+}
+
+// addDeletion returns the statemachine.Admission.Release of the deletion.
+func (a *admittedDeletions) addDeletion(incarnation uint64) (release func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.counts == nil {
+		a.counts = map[uint64]int{}
+	}
+	a.counts[incarnation]++
+	return func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if a.counts[incarnation]--; a.counts[incarnation] == 0 {
+			delete(a.counts, incarnation)
+		}
+	}
 }
 
 func (m *machine) selectBlockingIntents(incarnation uint64, isSelected func(*intent) bool) (selected []*intent) {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
@@ -53,13 +54,13 @@ func (m *machine) countQuotaCollections(incarnation uint64) int64 {
 	return collectionCount
 }
 
-// selectDeletionsAboveQuota returns the tenant's unfinished deletions if the command fits max_collections only without
-// their collections.
-func (m *machine) selectDeletionsAboveQuota(arguments *request, kind statemachine.Kind) []*intent {
-	if arguments.MaxCollections <= 0 {
-		return nil
+// countSpareCollections returns what the command would leave of max_collections. That is negative if it does not fit,
+// and math.MaxInt64 if it adds no collection or has no limit.
+func (m *machine) countSpareCollections(arguments *request, kind statemachine.Kind) int64 {
+	if arguments.MaxCollections <= 0 || m.tenants[arguments.Incarnation] == nil {
+		return math.MaxInt64
 	}
-	var addedCount, deletedCount int64
+	var addedCount int64
 	switch kind {
 	case commandCreateCollection, commandForkCollection, commandRestoreCollection:
 		addedCount = 1
@@ -67,7 +68,18 @@ func (m *machine) selectDeletionsAboveQuota(arguments *request, kind statemachin
 		if source, err := m.findBinEntry(arguments); err == nil {
 			addedCount = int64(m.databases[source.DatabaseID].entries.Len())
 		}
-	default:
+	}
+	if addedCount == 0 {
+		return math.MaxInt64
+	}
+	return arguments.MaxCollections - m.countQuotaCollections(arguments.Incarnation) - addedCount
+}
+
+// selectDeletionsAboveQuota returns the tenant's unfinished deletions if the command fits max_collections only without
+// their collections.
+func (m *machine) selectDeletionsAboveQuota(arguments *request, kind statemachine.Kind) []*intent {
+	spareCount, deletedCount := m.countSpareCollections(arguments, kind), int64(0)
+	if spareCount < 0 || spareCount == math.MaxInt64 {
 		return nil
 	}
 	deletions := m.selectBlockingIntents(arguments.Incarnation, func(unfinished *intent) bool {
@@ -80,10 +92,7 @@ func (m *machine) selectDeletionsAboveQuota(arguments *request, kind statemachin
 			deletedCount += int64(database.entries.Len())
 		}
 	}
-	if deletedCount == 0 {
-		return nil
-	}
-	if spareCount := arguments.MaxCollections - m.countQuotaCollections(arguments.Incarnation) - addedCount; spareCount < 0 || spareCount >= deletedCount {
+	if spareCount >= deletedCount {
 		return nil
 	}
 	return deletions

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -289,4 +290,22 @@ func TestRequestThatImpliesADeletionFollowsIt(t *testing.T) {
 			requests.Wait()
 		}
 	})
+}
+
+func TestRenameWaitsForAnAdmittedDeletionThatApplyWouldNotDefer(t *testing.T) {
+	m, arguments := newMachine(), newRequest(defaultTenant, DefaultDatabaseName)
+	requireCode(t, m.FinishLoad(), errcode.OK)
+	arguments.Collection.Name = "notes"
+	admitCommand := func(kind statemachine.Kind) statemachine.Admission {
+		admission, err := m.Admit(&statemachine.Command{Kind: kind, Body: wire.Marshal(arguments), Version: version.Base}, statemachine.LogStatus{})
+		requireCode(t, err, errcode.OK)
+		return admission
+	}
+	deletion := admitCommand(commandDeleteCollection)
+	if !admitCommand(commandUpdateCollection).Retry {
+		t.Fatal("the rename was admitted between the admission and the application of a deletion")
+	}
+	if deletion.Release(); admitCommand(commandUpdateCollection).Retry {
+		t.Error("the rename waits for an abandoned deletion")
+	}
 }

@@ -41,6 +41,7 @@ type machine struct {
 	// latestReplacement is the highest sequence of a restore, or of a fork whose source has been removed.
 	latestReplacement intentSequence
 	forkPauses        forkPauses
+	admittedDeletions admittedDeletions
 	// recycleAge is this node's policy, so only reads use it.
 	recycleAge time.Duration
 	// history is the latest one whose reconciliation has begun. It is 0 below version.StateValidation.
