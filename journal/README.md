@@ -18,6 +18,9 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [A query node accepted a revoked key after a rollback](bugs/tenant-cache-after-rollback.md)
 - Bug: [A rolled-back catalog reissued intent sequences](bugs/reissued-intent-sequences.md)
 - Bug: [A reused name revealed an unfinished deletion](bugs/reused-name-reveals-deletion.md)
+- Bug: [K8 and K9: a rollback revived revoked keys, and a restore dropped valid ones](bugs/k8-rollback-revives-revoked-keys.md)
+- Bug: [J12: a paused query node accepted a revoked key](bugs/j12-paused-node-accepts-revoked-key.md)
+- Bug: [J13: a node whose clock was behind accepted an expired key](bugs/j13-slow-clock-accepts-expired-key.md)
 - Bug: [K10: a new tenant got a lost tenant's databases](bugs/k10-reissued-tenant-incarnations.md)
 - Bug: [K13: creations and undeletes were lost after a clock had been ahead](bugs/k13-reissued-sequences-after-wrong-clock.md)
 - Bug: [K14: an undelete that spanned an accepted loss purged the only copy](bugs/k14-undelete-spans-accepted-loss.md)

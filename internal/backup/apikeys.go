@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	// validKeysKey holds the validKeys. It belongs to no backup, because every restore needs the latest list.
+	// validKeysKey holds the validKeys. It belongs to no backup, because each restore needs the latest list. Only
+	// a backup from below version.StateValidation uses it, because a rollback replaces it; later ones have tenant.RevocationList.
 	validKeysKey = "api-keys/valid"
 	// keyDigestBytes is the length of the prefix of a tenant.KeyHash that validKeys stores.
 	keyDigestBytes = 8
@@ -106,6 +107,21 @@ func createKeyMatcher(digests []byte) func(tenant.Key) bool {
 
 // removeRevokedKeys removes the keys that the source stopped accepting after the backup, and repeats its suspensions.
 func removeRevokedKeys(
+	ctx context.Context, source objectstore.Store, manifest *Manifest, tenants *tenant.Image,
+) (keyCount int, hasList bool, _ error) {
+	revoked, err := tenant.ReadRevocationList(ctx, source)
+	if err != nil {
+		return 0, false, err
+	}
+	if keyCount = tenants.ApplyRevocations(revoked); tenants.HasRevocationList() {
+		return keyCount, revoked.Exists(), nil
+	}
+	unlistedCount, hasList, err := removeUnlistedKeys(ctx, source, manifest, tenants)
+	return keyCount + unlistedCount, hasList, err
+}
+
+// removeUnlistedKeys is removeRevokedKeys by the validKeys.
+func removeUnlistedKeys(
 	ctx context.Context, source objectstore.Store, manifest *Manifest, tenants *tenant.Image,
 ) (keyCount int, hasList bool, _ error) {
 	var valid validKeys

@@ -135,3 +135,48 @@ func TestRestoreKeepsKeyRestrictionsAndSuspension(t *testing.T) {
 		}
 	})
 }
+
+func TestAcceptedLossRevivesNoKeyAndDropsNoneOfANewerBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keysPath = "/tenants/default_tenant/keys"
+		var revoked, lost struct{ ID, Key string }
+		source := startRollbackCluster(t, nil, version.Binary)
+		requireStatus := func(cluster *testCluster, key string, expectedStatus int) {
+			t.Helper()
+			api := cluster.api
+			api.Key = key
+			if status, err := api.SendRequest(t.Context(), http.MethodGet, "/auth/identity", nil, nil); status != expectedStatus {
+				t.Errorf("status=%d error=%v, expected %d", status, err, expectedStatus)
+			}
+		}
+		source.api.RequireSuccess(t, http.MethodPost, keysPath, object{}, &revoked)
+		older := source.createBackup(time.Hour)
+		time.Sleep(2 * time.Second)
+		earlierDisks := source.disks.cloneDisks()
+		source.api.RequireSuccess(t, http.MethodPost, keysPath, object{}, &lost)
+		source.api.RequireSuccess(t, http.MethodDelete, keysPath+"/"+revoked.ID, nil, nil)
+		newer := source.createBackup(time.Hour)
+		source.acceptRollback(earlierDisks)
+		time.Sleep(10 * time.Second)
+		requireStatus(source.testCluster, revoked.Key, http.StatusUnauthorized)
+		requireStatus(source.restoreBackup(older.ID), revoked.Key, http.StatusUnauthorized)
+		requireStatus(source.restoreBackup(newer.ID), lost.Key, http.StatusOK)
+	})
+}
+
+// The catalogs of the source have stored history 1, and the restored cluster starts in history 0.
+func TestClusterRestoredAfterAnAcceptedLossUndeletes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const databasePath = "/tenants/default_tenant/databases/default_database"
+		source := startRollbackCluster(t, nil, version.Binary)
+		source.writeRecords("notes", 0, 1, "kept")
+		source.acceptRollback(source.disks)
+		time.Sleep(10 * time.Second)
+		restored := source.restoreBackup(source.createBackup(time.Hour).ID)
+		restored.writeRecords("other", 0, 1, "kept")
+		restored.api.RequireSuccess(t, http.MethodDelete, databasePath+"/collections/other", nil, nil)
+		var entries []struct{ ID string }
+		restored.api.RequireSuccess(t, http.MethodGet, databasePath+"/deleted_collections", nil, &entries)
+		restored.api.RequireSuccess(t, http.MethodPost, databasePath+"/deleted_collections/"+entries[0].ID+"/restore", object{}, nil)
+	})
+}

@@ -20,6 +20,7 @@ import (
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/reshard"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/state/usage"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/identity"
@@ -98,6 +99,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 	restored := &backup.InitialLoader{Store: config.Store, ShardCount: initialCluster.ShardCount, Logger: config.Logger}
 	config.Policy.ClusterID = string(node.clusterID)
 	recycleAge := config.Policy.GetRecycleAge()
+	tenants := tenant.AddRevocationList(catalog.NewTenantService(recycleAge), config.Store, config.Logger)
 	logNode, err := lognode.Start(lognode.Config{
 		Name: config.Name, Zone: config.Zone, Machine: config.Machine, Address: config.Address, ListenAddress: config.ListenAddress,
 		InitialCluster: config.InitialCluster, Seeds: config.Seeds,
@@ -109,7 +111,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		Controller: config.controller, Logger: config.Logger, Registerer: config.Registerer,
 		Clocks: config.Clocks,
 		Services: []statemachine.Service{
-			shard.NewService(config.Policy), catalog.NewService(recycleAge), catalog.NewTenantService(recycleAge), backups,
+			shard.NewService(config.Policy), catalog.NewService(recycleAge), tenants, backups,
 			usage.NewService(),
 		},
 		RunResharding:   resharding.RunController,

@@ -126,7 +126,7 @@ func (m *machine) startRestore(arguments *request, clusterVersion version.Versio
 }
 
 // finishRestore makes the successor visible, and starts the purge of the sources of its forks.
-func (m *machine) finishRestore(arguments *request) error {
+func (m *machine) finishRestore(arguments *request, clusterVersion version.Version) error {
 	running := m.bin[arguments.DeletedIncarnation]
 	if err := running.checkSeed(arguments.Seed); err != nil || running == nil || running.Successor == nil {
 		return err
@@ -134,6 +134,7 @@ func (m *machine) finishRestore(arguments *request) error {
 	finished := *running
 	delete(m.reservedNames, finished.Successor.Name)
 	m.storeTenant(finished.Successor)
+	m.recordAccessChange(finished.Tenant, finished.Successor, clusterVersion)
 	finished.Successor, finished.IsPurging = nil, true
 	m.storeBinEntry(finished)
 	return nil

@@ -13,7 +13,6 @@ import (
 	"github.com/nerola/logvec/internal/placement/uplink"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -56,6 +55,8 @@ type cache struct {
 	gapTimer *time.Timer
 	// isUnreachable is set from a failure of tryRefresh until the next successful refresh.
 	isUnreachable atomic.Bool
+	pauses        pauseDetector
+	keyClock      keyClock
 }
 
 type refresh struct {
@@ -74,6 +75,7 @@ func newCache(client statemachine.Client, logger *slog.Logger) *cache {
 	c := &cache{client: client, logger: logger, creationTime: time.Now(), demand: make(chan struct{}, 1)}
 	c.limiter = rate.NewLimiter(maxRefreshesPerSecond, refreshBurst)
 	c.nextRefresh.Store(newRefresh())
+	c.pauses.lastTick.Store(&c.creationTime)
 	return c
 }
 
@@ -179,12 +181,8 @@ func (c *cache) tryFetchChanges(ctx context.Context, read statemachine.ReadFunc)
 	if version == 0 {
 		read = c.client.ReadBulk
 	}
-	body, err := read(ctx, getAddress(readChanges), wire.Marshal(request{Version: version, Checksum: &checksum}))
+	changes, err := readChangeSet(ctx, read, request{Version: version, Checksum: &checksum})
 	if err != nil {
-		return false, err
-	}
-	var changes changeSet
-	if err := wire.Unmarshal(body, &changes); err != nil {
 		return false, err
 	}
 	c.writeMutex.Lock()
@@ -195,6 +193,7 @@ func (c *cache) tryFetchChanges(ctx context.Context, read statemachine.ReadFunc)
 	case current < changes.Version || current == changes.Version && c.checksum != changes.Checksum:
 		return false, nil
 	}
+	c.keyClock.setUnixTime(changes.UnixTime)
 	c.refreshTime.Store(max(c.refreshTime.Load(), int64(startTime)))
 	c.isUnreachable.Store(false)
 	if c.gapTimer == nil {

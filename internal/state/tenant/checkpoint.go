@@ -15,11 +15,13 @@ import (
 //	"h"       -> format version (1 byte), machine version (uvarint)
 //	"t" name  -> 1 if the tenant is being deleted, otherwise 0 (1 byte), Tenant (CBOR)
 //	"b" incarnation (8 bytes) -> BinEntry (CBOR), from version.RecycleBin
+//	"r"       -> revocationState (CBOR), from version.StateValidation
 const (
 	formatVersion   = 1
 	headerKey       = "h"
 	tenantKeyPrefix = 't'
 	binKeyPrefix    = 'b'
+	revocationsKey  = "r"
 )
 
 func (m *machine) writeTenants(writer statemachine.ChangeWriter) {

@@ -66,6 +66,7 @@ func NewClient(config Config) *Client {
 	}
 	client.goroutines.Go(func() { client.cache.runRefreshes(ctx) })
 	client.goroutines.Go(func() { client.cache.runPeriodicRefreshes(ctx, config.ReadPeriodically) })
+	client.goroutines.Go(func() { client.cache.runTicks(ctx) })
 	client.goroutines.Go(func() { client.runRateExchanges(ctx) })
 	return client
 }
@@ -93,6 +94,9 @@ func (c *Client) Authenticate(ctx context.Context, secret string) (Principal, er
 
 // RenewPrincipal repeats Authenticate for the key of earlier. With needsRefresh it is a linearizable read.
 func (c *Client) RenewPrincipal(ctx context.Context, earlier Principal, needsRefresh bool) (Principal, error) {
+	if err := c.cache.refreshAfterPause(ctx); err != nil {
+		return Principal{}, err
+	}
 	// Freshness is read first, so that it describes the cache that answers the lookup.
 	isFresh := !needsRefresh && c.IsFresh()
 	principal, exists := c.cache.lookUpKey(earlier.keyHash)
@@ -106,7 +110,7 @@ func (c *Client) RenewPrincipal(ctx context.Context, earlier Principal, needsRef
 	if !exists || earlier.Tenant != nil && earlier.Tenant.Name != principal.Tenant.Name {
 		return Principal{}, errUnknownKey
 	}
-	return principal, principal.checkUsable()
+	return principal, principal.checkUsable(&c.cache.keyClock)
 }
 
 // GetTenant returns a tenant from the cache, and falls back to ReadTenant.

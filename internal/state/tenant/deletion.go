@@ -52,12 +52,13 @@ var ErrDataRemains = errors.New("the tenant has more data to delete")
 // NewService returns the system shard's tenant service. While this node leads, it purges the bin entries that are
 // older than recycleAge.
 func NewService(data DataOperations, recycleAge time.Duration) statemachine.Service {
+	clusterClock := &keyClock{}
 	return statemachine.Service{
 		ID:       statemachine.ServiceTenants,
 		IsSystem: true,
 		NewMachine: func(statemachine.ShardID) statemachine.Machine {
 			m := newMachine()
-			m.recycleAge = recycleAge
+			m.recycleAge, m.keyClock = recycleAge, clusterClock
 			return m
 		},
 		RunLeader: func(ctx context.Context, _ statemachine.ShardID, client statemachine.Client) {
@@ -65,6 +66,9 @@ func NewService(data DataOperations, recycleAge time.Duration) statemachine.Serv
 			var loops sync.WaitGroup
 			loops.Go(func() { newJobRunner(client, data).runDeletions(ctx) })
 			loops.Go(func() { newJobRunner(client, data).runBinJobs(ctx, recycleAge) })
+			if reader, readsClocks := client.(statemachine.ClockReader); readsClocks {
+				loops.Go(func() { clusterClock.runClockReads(ctx, reader) })
+			}
 			loops.Wait()
 		},
 	}

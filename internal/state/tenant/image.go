@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -97,12 +98,15 @@ func ReadAllTenants(ctx context.Context, client statemachine.Client) (_ []*Tenan
 	return changes.Tenants, changes.Version, err
 }
 
-func readChangeSet(
-	ctx context.Context, read func(context.Context, statemachine.Address, []byte) ([]byte, error), arguments request,
-) (changes changeSet, _ error) {
-	body, err := read(ctx, getAddress(readChanges), wire.Marshal(arguments))
-	if err == nil {
-		err = wire.Unmarshal(body, &changes)
+// readChangeSet waits for up to statemachine.RequestTimeout while the system shard refuses with errUncheckedKeys.
+func readChangeSet(ctx context.Context, read statemachine.ReadFunc, arguments request) (changeSet, error) {
+	for deadline := time.Now().Add(statemachine.RequestTimeout); ; {
+		changes, err := readMessage[changeSet](ctx, read, readChanges, arguments)
+		if errcode.GetCode(err) != errcode.GetCode(errUncheckedKeys) {
+			return changes, err
+		}
+		if time.Now().After(deadline) || !clock.SleepFor(ctx, revocationWaitInterval) {
+			return changes, errcode.Errorf(errcode.Unavailable, "%v", err)
+		}
 	}
-	return changes, err
 }

@@ -99,9 +99,9 @@ func (p *Principal) GetScope() Scope {
 	return p.Restrictions.Scope
 }
 
-// checkUsable refuses a key that has expired by this node's clock, and every key of a suspended tenant.
-func (p *Principal) checkUsable() error {
-	if r := p.Restrictions; r != nil && r.ExpiresAt != 0 && time.Now().Unix() >= r.ExpiresAt {
+// checkUsable refuses a key that has expired by this node's clock or by the cluster's, and every key of a suspended tenant.
+func (p *Principal) checkUsable(clusterClock *keyClock) error {
+	if r := p.Restrictions; r != nil && r.ExpiresAt != 0 && max(time.Now().Unix(), int64(clusterClock.getUnixTime()/time.Second)) >= r.ExpiresAt {
 		return errcode.Errorf(errcode.Unauthenticated, "API key [%s] expired at %s", p.KeyID, time.Unix(r.ExpiresAt, 0).UTC().Format(time.RFC3339))
 	}
 	if p.Tenant.IsSuspended {
@@ -174,7 +174,7 @@ func (c *Client) RotateKey(ctx context.Context, target *Tenant, keyID string) (K
 		return Key{}, "", err
 	}
 	key, secret := generateKey(Key{ID: keyID, Restrictions: latest.Keys[keyIndex].Restrictions})
-	result, err := c.proposeAndRefresh(ctx, commandRotateKey, request{Name: target.Name, Incarnation: target.Incarnation, Key: key})
+	result, err := c.proposeAccessChange(ctx, commandRotateKey, request{Name: target.Name, Incarnation: target.Incarnation, Key: key})
 	var rotated Key
 	if err == nil {
 		err = wire.Unmarshal(result, &rotated)
@@ -187,7 +187,7 @@ func (c *Client) RotateKey(ctx context.Context, target *Tenant, keyID string) (K
 
 // RevokeKey deletes a key. Other nodes refuse it after their next refresh.
 func (c *Client) RevokeKey(ctx context.Context, target *Tenant, keyID string) error {
-	_, err := c.proposeAndRefresh(ctx, commandRevokeKey, request{Name: target.Name, Incarnation: target.Incarnation, Key: Key{ID: keyID}})
+	_, err := c.proposeAccessChange(ctx, commandRevokeKey, request{Name: target.Name, Incarnation: target.Incarnation, Key: Key{ID: keyID}})
 	return err
 }
 
@@ -196,7 +196,7 @@ func (c *Client) SetSuspended(ctx context.Context, target *Tenant, isSuspended b
 	if err := c.requireKeyRestrictions(ctx, "the suspension of a tenant"); err != nil {
 		return err
 	}
-	_, err := c.proposeAndRefresh(ctx, commandSetSuspended, request{Name: target.Name, Incarnation: target.Incarnation, IsSuspended: isSuspended})
+	_, err := c.proposeAccessChange(ctx, commandSetSuspended, request{Name: target.Name, Incarnation: target.Incarnation, IsSuspended: isSuspended})
 	return err
 }
 

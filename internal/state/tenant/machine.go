@@ -38,14 +38,21 @@ type machine struct {
 	bin             map[uint64]*BinEntry
 	dirtyBinEntries map[uint64]struct{}
 	reservedNames   map[string]struct{}
-	// recycleAge is this node's policy, so only reads use it.
+	// recycleAge and keyClock belong to this node, so only reads use them.
 	recycleAge time.Duration
+	keyClock   *keyClock
+
+	revocations         revocationState
+	areRevocationsDirty bool
+	// publisher is nil without an object store. It does not affect the replicated state.
+	publisher *revocationPublisher
 }
 
 func newMachine() *machine {
 	m := &machine{
 		deleting: map[string]*Tenant{}, dirtyNames: map[string]struct{}{},
 		bin: map[uint64]*BinEntry{}, dirtyBinEntries: map[uint64]struct{}{}, reservedNames: map[string]struct{}{},
+		keyClock: &keyClock{},
 	}
 	for kind := commandCreate; kind <= commandRevokeKey; kind++ {
 		m.AddCommand(kind, version.Base, m.applyCommand)
@@ -59,6 +66,9 @@ func newMachine() *machine {
 	m.AddCommand(commandUpdateQuota, version.QuotaUpdates, m.applyCommand)
 	m.AddCommand(commandCreateRestrictedKey, version.KeyRestrictions, m.applyCommand)
 	m.AddCommand(commandSetSuspended, version.KeyRestrictions, m.applyCommand)
+	m.AddCommand(commandApplyRevocations, version.StateValidation, m.applyCommand)
+	m.AddCommand(commandFinishRevocations, version.StateValidation, m.applyCommand)
+	m.AddKeyType(revocationsKey[0], version.StateValidation, m.writeRevocations, m.loadRevocations)
 	m.AddKeyType(headerKey[0], version.Base, nil, m.loadKey)
 	m.AddKeyType(tenantKeyPrefix, version.Base, m.writeTenants, m.loadKey)
 	m.AddKeyType(binKeyPrefix, version.RecycleBin, m.writeBinEntries, m.loadBinEntry)
@@ -97,7 +107,7 @@ func (m *machine) applyCommand(command *statemachine.Command) ([]byte, error) {
 	case commandStartPurge:
 		return nil, m.startPurge(arguments.DeletedIncarnation)
 	case commandFinishRestore:
-		return nil, m.finishRestore(&arguments)
+		return nil, m.finishRestore(&arguments, command.Version)
 	case commandAbortRestores:
 		m.abortRestores()
 		return nil, nil
@@ -107,9 +117,15 @@ func (m *machine) applyCommand(command *statemachine.Command) ([]byte, error) {
 	case commandExpireBinEntries:
 		m.expireBinEntries(arguments.RecycleAge, command.Time)
 		return nil, nil
+	case commandApplyRevocations:
+		m.applyRevocations(&arguments)
+		return nil, nil
+	case commandFinishRevocations:
+		m.finishRevocations(&arguments)
+		return nil, nil
 	default:
 		arguments.KeepsQuota = arguments.KeepsQuota && command.Version >= version.CreationFences
-		return m.updateTenant(command.Kind, &arguments)
+		return m.updateTenant(command.Kind, &arguments, command.Version)
 	}
 }
 
@@ -157,6 +173,7 @@ func (m *machine) startDeletion(arguments *request, command *statemachine.Comman
 		Name: name, Incarnation: tenant.Incarnation, CreationVersion: tenant.CreationVersion, AbortVersion: tenant.AbortVersion, IsRecycled: isRecycled,
 	}
 	m.recordChange(name, tenant, nil)
+	m.recordAccessChange(tenant, nil, command.Version)
 	if isRecycled {
 		m.storeBinEntry(BinEntry{
 			Tenant: tenant, Version: m.version, DeletedAt: arguments.DeletedAt, DeleteTime: command.Time,
@@ -179,7 +196,7 @@ func (m *machine) abortDeletion(name string, epoch deletelock.Epoch) error {
 }
 
 // updateTenant replaces a live tenant with a modified copy. It returns a rotated key or an updated quota.
-func (m *machine) updateTenant(kind statemachine.Kind, arguments *request) (result []byte, err error) {
+func (m *machine) updateTenant(kind statemachine.Kind, arguments *request, clusterVersion version.Version) (result []byte, err error) {
 	current, exists := m.live.Get(arguments.Name)
 	if !exists {
 		return nil, NewNotFoundError(arguments.Name)
@@ -222,6 +239,7 @@ func (m *machine) updateTenant(kind statemachine.Kind, arguments *request) (resu
 		return nil, errcode.Errorf(errcode.Internal, "unknown tenant command kind=%d", kind)
 	}
 	m.storeTenant(&updated)
+	m.recordAccessChange(current, &updated, clusterVersion)
 	return result, nil
 }
 
@@ -237,6 +255,13 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	}
 	if m.mayReissueIncarnation(command, arguments.Name, log) {
 		return statemachine.Admission{Retry: true, Delay: pollInterval}, nil
+	}
+	// commandApplyRevocations would disable again what these enable.
+	if (command.Kind == commandSetSuspended || command.Kind == commandFinishRestore) && m.mayHaveRevokedKeys(log) {
+		return statemachine.Admission{Retry: true, Delay: pollInterval}, nil
+	}
+	if command.Kind == commandApplyRevocations && arguments.RestartTerm != log.RestartTerm {
+		return statemachine.Admission{}, errcode.Errorf(errcode.Fenced, "the list has restart_term=%d, expected %d", arguments.RestartTerm, log.RestartTerm)
 	}
 	if current, _ := m.live.Get(arguments.Name); current.isSuccessorOf(arguments.Incarnation) {
 		return statemachine.Admission{}, NewNotFoundError(arguments.Name)
@@ -263,8 +288,11 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		if arguments.IsVersionOnly {
 			return createReply(&changeSet{Version: m.version}, 0), nil
 		}
+		if m.mayHaveRevokedKeys(query.Log) {
+			return statemachine.Reply{}, errUncheckedKeys
+		}
 		changes := m.collectChanges(&arguments)
-		changes.ClusterVersion = query.Version
+		changes.ClusterVersion, changes.UnixTime = query.Version, m.keyClock.getUnixTime()
 		return createReply(changes, len(changes.Tenants)), nil
 	case readPage:
 		page := m.collectPage(arguments.Offset, arguments.Limit)
@@ -279,6 +307,13 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		return createReply(work, len(work.Jobs)), nil
 	case readBinEntry:
 		return createReply(m.bin[arguments.DeletedIncarnation], 1), nil
+	case readRevocationWork:
+		work := m.collectRevocationWork(query)
+		return createReply(work, len(work.Statuses)), nil
+	case readSubjectIDs:
+		return createReply(m.listSubjectIDs(), m.live.Len()+len(m.bin)), nil
+	case readPendingVersion:
+		return createReply(m.findPendingVersion(arguments.Version), 0), nil
 	case readIncarnations:
 		return m.readIncarnations(query)
 	case readDeletions:

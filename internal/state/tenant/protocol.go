@@ -36,6 +36,9 @@ const (
 	commandSetSuspended
 	// commandAbortRestores needs version.RecycleBin.
 	commandAbortRestores
+	// The following kinds need version.StateValidation.
+	commandApplyRevocations
+	commandFinishRevocations
 )
 
 // Reads. Each body is a CBOR request.
@@ -55,6 +58,12 @@ const (
 	readIncarnations
 	// readBinEntry returns the BinEntry of request.DeletedIncarnation, or nil.
 	readBinEntry
+	// readRevocationWork returns a revocationWork.
+	readRevocationWork
+	// readSubjectIDs returns those of all live and recycled tenants.
+	readSubjectIDs
+	// readPendingVersion returns machine.findPendingVersion of request.Version.
+	readPendingVersion
 )
 
 // request holds the arguments of every command and read. Each kind uses a subset.
@@ -86,6 +95,10 @@ type request struct {
 	IsSuspended  bool            `cbor:"19,keyasint,omitempty"`
 	// KeepsQuota makes commandSetQuota skip a tenant that has a limit. Below version.CreationFences it is ignored.
 	KeepsQuota bool `cbor:"20,keyasint,omitempty"`
+	// RestartTerm and ListID belong to commandApplyRevocations and commandFinishRevocations, and Statuses to the former.
+	RestartTerm uint64         `cbor:"21,keyasint,omitempty"`
+	ListID      [16]byte       `cbor:"22,keyasint,omitzero"`
+	Statuses    accessStatuses `cbor:"23,keyasint,omitempty"`
 }
 
 // changeSet brings a cache from the requested version to Version.
@@ -98,6 +111,8 @@ type changeSet struct {
 	// Checksum is machine.checksum. A cache only returns it, so releases need not compute it alike.
 	Checksum       uint64          `cbor:"5,keyasint,omitempty"`
 	ClusterVersion version.Version `cbor:"6,keyasint,omitempty"`
+	// UnixTime is that of the leader's keyClock, or 0.
+	UnixTime time.Duration `cbor:"7,keyasint,omitempty"`
 }
 
 func getAddress(kind statemachine.Kind) statemachine.Address {

@@ -159,12 +159,8 @@ func CheckBinJob(ctx context.Context, client statemachine.Client, job *BinEntry)
 }
 
 // findBinEntry is a linearizable read. It returns nil after the entry's purge.
-func findBinEntry(ctx context.Context, client statemachine.Client, incarnation uint64) (found *BinEntry, _ error) {
-	body, err := client.Read(ctx, getAddress(readBinEntry), wire.Marshal(request{DeletedIncarnation: incarnation}))
-	if err == nil {
-		err = wire.Unmarshal(body, &found)
-	}
-	return found, err
+func findBinEntry(ctx context.Context, client statemachine.Client, incarnation uint64) (*BinEntry, error) {
+	return readMessage[*BinEntry](ctx, client.Read, readBinEntry, request{DeletedIncarnation: incarnation})
 }
 
 // PurgeIncarnation is PurgeTenant for the BinEntry of incarnation.

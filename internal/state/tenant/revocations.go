@@ -1,0 +1,249 @@
+package tenant
+
+// A revocation must outlast the log, which a rollback or a restore returns to an earlier state. So from
+// version.StateValidation the object store has a RevocationList:
+//
+//  1. A command that disables or enables a key or a tenant adds it to revocationState.Pending.
+//  2. The leader merges those into the list, and commandFinishRevocations removes them. A revocation, a rotation, a
+//     suspension and a resumption take effect at step 1, and are acknowledged after this one.
+//  3. After each restart of a majority, commandApplyRevocations applies the list. Until then the machine serves no key,
+//     and step 2 waits, so a rolled-back state never overwrites the list.
+//
+// A key that the list lacks is valid, so the list never removes one whose creation a rollback has lost.
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// subjectID is a tenant's incarnation, or the first eight bytes of a KeyHash.
+type subjectID uint64
+
+func (k *Key) getSubjectID() subjectID { return subjectID(binary.BigEndian.Uint64(k.Hash[:])) }
+
+// listSubjectIDs includes the keys, because an undelete can give them another incarnation.
+func (t *Tenant) listSubjectIDs() []subjectID {
+	ids := []subjectID{subjectID(t.Incarnation)}
+	for index := range t.Keys {
+		ids = append(ids, t.Keys[index].getSubjectID())
+	}
+	return ids
+}
+
+// accessStatus is the state of a subjectID. The values are stored.
+type accessStatus uint8
+
+const (
+	statusEnabled accessStatus = iota
+	statusSuspended
+	// statusDeleted lasts while the tenant is deleted, so it does not remove the keys of a BinEntry.
+	statusDeleted
+	// statusRevoked is final.
+	statusRevoked
+)
+
+type accessStatuses map[subjectID]accessStatus
+
+// restrictTenant returns current itself if statuses disable nothing of it.
+func (statuses accessStatuses) restrictTenant(current *Tenant, isInBin bool) *Tenant {
+	isSuspended := slices.ContainsFunc(current.listSubjectIDs(), func(id subjectID) bool { return statuses[id] == statusSuspended })
+	isRemoved := func(key Key) bool {
+		status := statuses[key.getSubjectID()]
+		return status == statusRevoked || !isInBin && (status == statusDeleted || statuses[subjectID(current.Incarnation)] == statusDeleted)
+	}
+	if (!isSuspended || current.IsSuspended) && !slices.ContainsFunc(current.Keys, isRemoved) {
+		return current
+	}
+	restricted := *current
+	restricted.Keys, restricted.IsSuspended = slices.DeleteFunc(slices.Clone(current.Keys), isRemoved), current.IsSuspended || isSuspended
+	return &restricted
+}
+
+// revocationState is stored. It is the zero value below version.StateValidation.
+type revocationState struct {
+	// CheckedTerm is the LogStatus.RestartTerm of the last commandApplyRevocations, or nil before the first.
+	CheckedTerm *uint64 `cbor:"1,keyasint,omitempty"`
+	// ListID is that of the latest RevocationList that the tenants are known to include.
+	ListID  [16]byte                    `cbor:"2,keyasint,omitzero"`
+	Pending map[subjectID]pendingStatus `cbor:"3,keyasint,omitempty"`
+}
+
+type pendingStatus struct {
+	Status accessStatus `cbor:"1,keyasint,omitempty"`
+	// Version is the machine's version after the change.
+	Version uint64 `cbor:"2,keyasint"`
+}
+
+func (s *revocationState) isChecked(restartTerm uint64) bool {
+	return s.CheckedTerm != nil && *s.CheckedTerm == restartTerm
+}
+
+// revocationWork is the reply to readRevocationWork. It is empty below version.StateValidation.
+type revocationWork struct {
+	RestartTerm uint64   `cbor:"1,keyasint,omitempty"`
+	NeedsCheck  bool     `cbor:"2,keyasint,omitempty"`
+	ListID      [16]byte `cbor:"3,keyasint,omitzero"`
+	// Statuses has the changes up to Version that the list may lack.
+	Statuses accessStatuses `cbor:"4,keyasint,omitempty"`
+	Version  uint64         `cbor:"5,keyasint,omitempty"`
+}
+
+// errUncheckedKeys is not errcode.Unavailable, so that a client can tell it from a shard without a leader, and repeats the read.
+var errUncheckedKeys = errcode.Errorf(errcode.Fenced,
+	"the system shard has restarted, and has not read the object %s yet", RevocationListKey)
+
+// mayHaveRevokedKeys reports whether step 3 is due. It is false if the operator has resumed the shard without the object store.
+func (m *machine) mayHaveRevokedKeys(log statemachine.LogStatus) bool {
+	return m.publisher != nil && m.revocations.CheckedTerm != nil && !m.revocations.isChecked(log.RestartTerm) &&
+		(!log.HasRollback || !m.publisher.isStoreUnreachable.Load())
+}
+
+func (m *machine) setPendingStatus(status accessStatus, ids ...subjectID) {
+	if m.revocations.Pending == nil {
+		m.revocations.Pending = map[subjectID]pendingStatus{}
+	}
+	for _, id := range ids {
+		m.revocations.Pending[id] = pendingStatus{Status: status, Version: m.version}
+	}
+	if m.areRevocationsDirty = true; m.publisher != nil {
+		m.publisher.requestPublication()
+	}
+}
+
+func (m *machine) recordSuspension(current *Tenant) {
+	status := statusEnabled
+	if current.IsSuspended {
+		status = statusSuspended
+	}
+	m.setPendingStatus(status, current.listSubjectIDs()...)
+}
+
+func (m *machine) recordRemovedKeys(previous, current *Tenant) {
+	for _, key := range previous.Keys {
+		if !slices.ContainsFunc(current.Keys, func(kept Key) bool { return kept.Hash == key.Hash }) {
+			m.setPendingStatus(statusRevoked, key.getSubjectID())
+		}
+	}
+}
+
+// recordAccessChange is step 1. It follows the recordChange in which current replaced previous. current is nil after a
+// deletion, and has another incarnation after an undelete.
+func (m *machine) recordAccessChange(previous, current *Tenant, clusterVersion version.Version) {
+	switch {
+	case clusterVersion < version.StateValidation:
+	case current == nil:
+		m.setPendingStatus(statusDeleted, previous.listSubjectIDs()...)
+	case current.Incarnation != previous.Incarnation:
+		m.setPendingStatus(statusEnabled, subjectID(previous.Incarnation))
+		m.recordSuspension(current)
+	case current.IsSuspended != previous.IsSuspended:
+		m.recordSuspension(current)
+	default:
+		m.recordRemovedKeys(previous, current)
+	}
+}
+
+// finishRevocations ends step 2. It ignores the command of a leader from before a restart, whose versions may be lost.
+func (m *machine) finishRevocations(arguments *request) {
+	if m.revocations.isChecked(arguments.RestartTerm) {
+		maps.DeleteFunc(m.revocations.Pending, func(_ subjectID, pending pendingStatus) bool { return pending.Version <= arguments.Version })
+		m.revocations.ListID, m.areRevocationsDirty = arguments.ListID, true
+	}
+}
+
+// applyRevocations is step 3. A repetition does nothing, because a tenant may have been resumed since.
+func (m *machine) applyRevocations(arguments *request) {
+	if m.revocations.isChecked(arguments.RestartTerm) {
+		return
+	}
+	if m.revocations.CheckedTerm == nil || arguments.ListID != m.revocations.ListID {
+		// The list may describe a lost history, so it gets the state of each tenant that differs from it.
+		for _, previous := range m.live.Values() {
+			current := arguments.Statuses.restrictTenant(previous, false)
+			if current != previous {
+				m.storeTenant(current)
+				m.recordRemovedKeys(previous, current)
+			}
+			if current.IsSuspended || arguments.Statuses[subjectID(current.Incarnation)] == statusDeleted {
+				m.recordSuspension(current)
+			}
+		}
+		m.restrictBinEntries(arguments.Statuses)
+	}
+	if arguments.ListID == [16]byte{} {
+		// This creates the object, so that a restore can tell a lost list from an empty one.
+		defaultTenant, _ := m.live.Get(DefaultName)
+		m.recordSuspension(defaultTenant)
+	}
+	m.revocations.CheckedTerm, m.revocations.ListID, m.areRevocationsDirty = &arguments.RestartTerm, arguments.ListID, true
+}
+
+func (m *machine) restrictBinEntries(statuses accessStatuses) {
+	for _, recycled := range m.bin {
+		restricted := *recycled
+		if restricted.Tenant = statuses.restrictTenant(recycled.Tenant, true); recycled.Successor != nil {
+			restricted.Successor = statuses.restrictTenant(recycled.Successor, true)
+		}
+		if restricted != *recycled {
+			m.storeBinEntry(restricted)
+		}
+	}
+}
+
+func (m *machine) collectRevocationWork(query *statemachine.Query) (work revocationWork) {
+	if query.Version < version.StateValidation {
+		return work
+	}
+	work = revocationWork{RestartTerm: query.Log.RestartTerm, ListID: m.revocations.ListID, Version: m.version, Statuses: accessStatuses{}}
+	if work.NeedsCheck = !m.revocations.isChecked(work.RestartTerm); !work.NeedsCheck {
+		for id, pending := range m.revocations.Pending {
+			work.Statuses[id] = pending.Status
+		}
+	}
+	return work
+}
+
+// findPendingVersion returns the latest version up to maxVersion with a change that the list may lack, or 0.
+func (m *machine) findPendingVersion(maxVersion uint64) (latest uint64) {
+	if m.publisher == nil {
+		return 0
+	}
+	for _, pending := range m.revocations.Pending {
+		if pending.Version <= maxVersion {
+			latest = max(latest, pending.Version)
+		}
+	}
+	return latest
+}
+
+func (m *machine) listSubjectIDs() (ids []subjectID) {
+	for _, live := range m.live.Values() {
+		ids = append(ids, live.listSubjectIDs()...)
+	}
+	for _, recycled := range m.bin {
+		if ids = append(ids, recycled.Tenant.listSubjectIDs()...); recycled.Successor != nil {
+			ids = append(ids, subjectID(recycled.Successor.Incarnation))
+		}
+	}
+	return ids
+}
+
+func (m *machine) writeRevocations(writer statemachine.ChangeWriter) {
+	if m.areRevocationsDirty {
+		writer.SetKey([]byte(revocationsKey), wire.Marshal(&m.revocations))
+		m.areRevocationsDirty = false
+	}
+}
+
+func (m *machine) loadRevocations(key, value []byte) error {
+	if string(key) != revocationsKey || wire.Unmarshal(value, &m.revocations) != nil {
+		return errcode.Errorf(errcode.Corruption, "tenant checkpoint entry is malformed: %s", statemachine.DescribeKey(key))
+	}
+	return nil
+}

@@ -1,0 +1,42 @@
+# K8 and K9: a rollback revived revoked keys, and a restore dropped valid ones
+
+**Found by** two independent tests by models, of rollbacks and of their interaction with restores.
+
+**Symptoms.** After a rollback, a revoked key, a rotated secret and a suspended tenant's key read records again. Within 8 s the cluster overwrote `api-keys/valid`, the only evidence, so later restores accepted them too (K8).
+The restore of a backup from the lost period omitted a key that nobody had revoked (K9).
+
+**Cause.** The object listed the valid keys of whatever state the system shard had, and only a restore read it. A missing key could be a revoked one or one whose creation was lost.
+
+## Fix
+
+From `StateValidation`, the object `api-keys/revoked` lists what is disabled, so it is true for every history and backup.
+
+| Part | Why |
+|---|---|
+| The commands record their changes in the replicated state, until the leader has stored them | A comparison of two published lists misses a key that was created and revoked between them, and cannot tell a revocation from a lost creation after a restart |
+| A revocation, rotation, suspension or resumption takes effect at once, and is acknowledged after the upload. So is the 404 of a repeated revocation | With 200 during an outage of the store, a rollback of all disks leaves no evidence anywhere. No design can keep that revocation, except by refusing every key |
+| After each restart of a majority, the shard serves no key until it has applied the list | That covers undetected rollbacks. It compares restart terms for equality, so no clock matters |
+| Each stored list has a random ID. A shard or a backup that knows the ID applies nothing | Otherwise a power loss would undo a resumption that was committed and not yet stored |
+| The keys of a deleted tenant have a status of their own | An undelete can enable them, while a revocation is final |
+
+| Rejected, by reasoning | Why |
+|---|---|
+| One list of valid keys per history | An undetected rollback starts no history |
+| Apply the list of valid keys if its version is higher | The skip after a restart, and a return to the disks of an abandoned history, both break that order |
+| Upload before the commit | No key could be revoked during an outage of the store |
+
+**Tests:** `TestRollbackRevivesNoDisabledKey`, `TestRevocationIsAcknowledgedOnlyOnceTheStoreHasIt`, `TestAcknowledgedRevocationsSurviveRandomRollbacks`, `TestRestartedShardServesKeysWithoutTheListOnlyAfterAResumption`,
+and `TestAcceptedLossRevivesNoKeyAndDropsNoneOfANewerBackup` on whole nodes.
+
+## Cost
+
+- Each of those four requests takes one GET and one PUT. During an outage of the store it takes effect and gets 504. A rotation then returns no secret, so create a key instead.
+- The list grows by 12 bytes for each revoked key and deleted tenant, and never shrinks, because a disk's copy can have any age. Each change rewrites it.
+- After a restart of a majority, tenants and keys wait for one GET. After `cluster resume` they wait until it has failed, for up to 10 s. A damaged object stops them until it is deleted.
+- `api-keys/valid` is still written, for the backups from before the finalization.
+
+## What remains
+
+- A tenant's deletion does not wait for the upload. A rollback before it returns the tenant with its keys.
+- A lost resumption is not repeated.
+- Below `StateValidation` nothing changes: both bugs remain for a revocation from before the finalization, and K9 for a backup from then.
