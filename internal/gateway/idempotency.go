@@ -62,7 +62,7 @@ func (g *Gateway) writeAtMostOnce(ctx context.Context, e *exchange, write writeF
 	default:
 		return recordCount, err
 	}
-	switch status, statusErr := g.config.Shards.GetKeyStatus(ctx, e.reference, e.writeKey); {
+	switch status, statusErr := g.config.Shards.ConfirmKeyStatus(ctx, e.reference, e.writeKey); {
 	case statusErr != nil:
 		return 0, statusErr
 	case isOutcomeForgotten(&status):

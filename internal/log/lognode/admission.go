@@ -29,6 +29,12 @@ func (l *leadership) admitProposal(pending *proposal, isConfirmed bool) {
 		l.confirmRejection(pending)
 		return
 	}
+	var receipt logproto.Receipt
+	if logproto.IsRejectionPermanent(err) {
+		l.replica.stateMutex.RLock()
+		receipt = l.replica.getReceiptLocked(l)
+		l.replica.stateMutex.RUnlock()
+	}
 	if admission.Delay > 0 || admission.Retry {
 		admission.Delay = max(admission.Delay, time.Millisecond)
 	}
@@ -40,7 +46,7 @@ func (l *leadership) admitProposal(pending *proposal, isConfirmed bool) {
 		}
 		return
 	}
-	pending.release, pending.isUrgent = admission.Release, admission.IsUrgent
+	pending.release, pending.isUrgent, pending.receipt = admission.Release, admission.IsUrgent, receipt
 	if err == nil {
 		err = l.reserveCapacityLocked(pending, &admission)
 	}

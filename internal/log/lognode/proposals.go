@@ -48,7 +48,7 @@ type proposal struct {
 	// confirmationTimer is set while the proposal is unconfirmed, which it became at positionTime.
 	confirmationTimer *time.Timer
 	positionTime      statemachine.Time
-	// receipt is zero until the command is applied.
+	// receipt is zero until the command is applied, or permanently rejected by its machine.
 	receipt logproto.Receipt
 }
 
@@ -105,7 +105,8 @@ func (l *leadership) registerProposal(attempt *proposal) bool {
 		l.sendStatus(attempt.call, logproto.StatusStaleEnvelope, nil)
 	case isRejected:
 		node.metrics.duplicateCount.Inc()
-		l.sendStatus(attempt.call, logproto.StatusRejected, rejection.payload)
+		attempt.receipt = l.replica.getReceiptLocked(l)
+		l.answerProposal(attempt, attempt.call, logproto.ReplyHeader{Status: logproto.StatusRejected, Stamp: l.getStamp()}, rejection.payload)
 	case attempt.envelope.Order.Action == logproto.ActionWithdraw:
 		l.rejections.recordResult(getBucketNumber(attempt.envelope.FirstAttemptTime), attempt.envelope.ID, nil, errWithdrawn)
 		l.sendError(attempt.call, logproto.StatusRejected, errWithdrawn)

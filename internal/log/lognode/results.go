@@ -23,9 +23,13 @@ func (n *Node) needsCommitRecord(p *proposal) bool {
 		})
 }
 
+// answerProposal treats a refusal like a success if it has a receipt. It depends on earlier entries, and a client may
+// infer from it that an earlier request was applied.
 func (l *leadership) answerProposal(p *proposal, call *rpc.ServerCall, header logproto.ReplyHeader, payload []byte) {
 	receipt, needsReceipt := p.receipt, p.envelope.NeedsReceipt
-	if !l.replica.node.needsCommitRecord(p) || header.Status != logproto.StatusSucceeded {
+	isOutcome := header.Status == logproto.StatusSucceeded || header.Status == logproto.StatusFailed ||
+		header.Status == logproto.StatusRejected && receipt.Term != 0
+	if !isOutcome || !l.replica.node.needsCommitRecord(p) {
 		sendResult(call, header, receipt, needsReceipt, payload)
 		return
 	}
@@ -42,7 +46,7 @@ func (l *leadership) sendRecordedResult(
 	}
 }
 
-// sendResult is sendReply with receipt, if the command was applied and the client has asked for it.
+// sendResult is sendReply with receipt, if the command has one and the client has asked for it.
 func sendResult(
 	call *rpc.ServerCall, header logproto.ReplyHeader, receipt logproto.Receipt, needsReceipt bool, payload []byte,
 ) {

@@ -236,7 +236,8 @@ const (
 	StatusAmbiguous
 	// StatusUnconfirmed means that the leader appends the command only after an attempt with ActionConfirm.
 	StatusUnconfirmed
-	// StatusApplied wraps the result of an applied command. The payload is a Receipt, a Status as a uint8, and the payload of that status.
+	// StatusApplied wraps the result of an applied command, or a permanent rejection.
+	// The payload is a Receipt, a Status as a uint8, and the payload of that status.
 	StatusApplied
 )
 

@@ -38,6 +38,25 @@ func (c *Client) GetKeyStatus(
 	return c.sendKeyRequest(ctx, c.log.Read, shardproto.ReadKeyStatus, request)
 }
 
+// ConfirmKeyStatus is GetKeyStatus for an answer that acknowledges the key's write. Only the result of a command has a
+// receipt and waits for a commit record, so a command without effect follows the write in its shard's log. The last
+// read shows that no rollback or move has come between them.
+func (c *Client) ConfirmKeyStatus(
+	ctx context.Context, reference collection.Reference, key *shardproto.WriteKey,
+) (shardproto.KeyStatus, error) {
+	readConfirmed := func(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+		noOperation := statemachine.Address{Shard: address.Shard, Service: address.Service, Kind: shardproto.CommandNoOperation}
+		if _, err := c.log.Propose(ctx, noOperation, nil); err != nil {
+			return nil, err
+		}
+		return c.log.Read(ctx, address, body)
+	}
+	if status, err := c.GetKeyStatus(ctx, reference, key); err != nil || !status.IsStored {
+		return status, err
+	}
+	return c.sendKeyRequest(ctx, readConfirmed, shardproto.ReadKeyStatus, shardproto.KeyRequest{Reference: reference, Key: *key})
+}
+
 // StoreKey stores the key of a write that changes no record.
 func (c *Client) StoreKey(ctx context.Context, reference collection.Reference, key *shardproto.WriteKey) error {
 	request := shardproto.KeyRequest{Reference: reference, Key: *key}
