@@ -16,7 +16,7 @@ import (
 
 const expiryTolerance = 2 * time.Second
 
-var expiryCounters = []string{"expired record", "extended record", "step of all clocks", "wrong clock of a minority"}
+var expiryCounters = []string{"expired record", "extended record", "rewritten expired ID", "step of all clocks", "wrong clock of a minority"}
 
 // lifetime bounds the expiry time of a record. The bounds differ after a TTL or a write with an unknown effect.
 type lifetime struct {

@@ -63,6 +63,9 @@ var mutations = []mutation{
 	{"body_release_after_apply", "log/lognode/proposals.go", []string{
 		"pending.call.ReleaseBody()", "", "l.proposals[attempt.envelope.ID] = attempt", "l.proposals[attempt.envelope.ID] = attempt; attempt.call.ReleaseBody()",
 	}},
+	{"expiry_before_append", "state/shard/admission/expiry.go", []string{
+		"if decoded.Batch.Operation.IsDelete() {\n\t\treturn statemachine.Admission{}, nil", "if true {\nreturn statemachine.Admission{}, nil",
+	}},
 	{"orphan_sweep", "compactor/sweep.go", []string{"if len(objects) > 0 {", "if false {"}},
 }
 

@@ -99,6 +99,10 @@ func (c *cluster) runSimulation(random *rand.Rand, recorder *history.Recorder) {
 	expiring := c.createExpiringClient(deriveRandom(c.noise))
 	ctx, stopClients := context.WithCancel(c.t.Context())
 	var clients sync.WaitGroup
+	if !expiring.hasWrongClocks {
+		rewriting := c.createRewritingClient(deriveRandom(expiring.random))
+		clients.Go(func() { rewriting.sendRequests(ctx) })
+	}
 	clients.Go(func() { recorder.Run(ctx) })
 	recycler := c.createRecyclingClient(deriveRandom(c.noise))
 	clients.Go(func() { recycler.sendRequests(ctx) })

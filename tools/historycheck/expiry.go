@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -98,8 +99,63 @@ func (w *workload) runExpiryClient(ctx context.Context, collectionID string) {
 	}
 }
 
-// startExpiryClients uses one collection without other writes, and one that three clients share.
+// checkRewrittenRecord sets o.Violation unless metadatas, which a get has returned, show only the effect of the write kind
+// on an absent ID. An empty kind stands for a write that may still be running.
+func checkRewrittenRecord(o *Operation, kind string, metadatas []object) {
+	switch isPresent := len(metadatas) > 0; {
+	case isPresent && metadatas[0][expiryKey] != nil:
+		o.setViolation("late_expiry", "the record has metadata=%v, which had expired before the request", metadatas[0])
+	case isPresent && kind == "update":
+		o.setViolation("expired_record_returned", "an update has found the expired record")
+	case !isPresent && (kind == "add" || kind == "upsert"):
+		o.setViolation("lost_write_of_expired_id", "the record is absent after an acknowledged %s without an expiry time", kind)
+	}
+}
+
+// rewriteExpiredID adds a record with a time from 12 s in the past to 2 s in the future. Once that must be absent, it reads
+// the ID and writes it again, perhaps beside the add. An add of an expired record has no effect, so its outcome is irrelevant.
+func (w *workload) rewriteExpiredID(collectionID string) {
+	first := w.createOperation("expiry", "expiry", 0, "add", rand.IntN(len(w.endpoints)))
+	first.Key = int(first.ID)
+	ids, expiryTime := formatIDs(first, 1), time.Now().Add(2*time.Second-rand.N(14*time.Second))
+	sendWrite := func(o *Operation, metadata object) bool {
+		defer w.recordOperation(o)
+		return w.sendRequest(o, "POST", "/"+collectionID+"/"+o.Kind, object{"ids": ids, "embeddings": [][]int{{1, 2}}, "metadatas": []object{metadata}}, nil)
+	}
+	sendRead := func(writeKind string) {
+		o := w.createOperation("expiry", "expiry", first.Key, "get", rand.IntN(len(w.endpoints)))
+		var response struct{ Metadatas []object }
+		if w.sendRequest(o, "POST", "/"+collectionID+"/get", object{"ids": ids}, &response) {
+			checkRewrittenRecord(o, writeKind, response.Metadatas)
+		}
+		w.recordOperation(o)
+	}
+	var requests sync.WaitGroup
+	requests.Go(func() { sendWrite(first, object{expiryKey: float64(expiryTime.UnixMilli()) / 1e3}) })
+	time.Sleep(max(0, time.Until(expiryTime)+time.Duration(maxExpiryDelay)) + rand.N(2*time.Millisecond))
+	if rand.IntN(2) == 0 {
+		requests.Go(func() { sendRead("") })
+	}
+	second := w.createOperation("expiry", "expiry", first.Key, []string{"add", "upsert", "update"}[rand.IntN(3)], rand.IntN(len(w.endpoints)))
+	metadata := object{"expiry": first.Key}
+	if second.Kind == "update" {
+		metadata[expiryKey] = nil
+	}
+	isAcknowledged := sendWrite(second, metadata)
+	if requests.Wait(); isAcknowledged {
+		sendRead(second.Kind)
+	}
+}
+
+// startExpiryClients uses one collection without other writes, one that three clients share, and one for rewriteExpiredID.
 func (w *workload) startExpiryClients(ctx context.Context) {
+	var rewritten collectionResponse
+	w.sendSetupRequest("POST", "", object{"name": w.prefix + "expiry-rewritten", "get_or_create": true}, &rewritten)
+	w.clients.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(w.delay) {
+			w.rewriteExpiredID(rewritten.ID)
+		}
+	})
 	for _, clientCount := range []int{1, 3} {
 		var response collectionResponse
 		w.sendSetupRequest("POST", "", object{"name": fmt.Sprint(w.prefix, "expiry-", clientCount), "get_or_create": true}, &response)

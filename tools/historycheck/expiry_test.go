@@ -20,3 +20,23 @@ func TestExpiringRecordClassifiesReads(t *testing.T) {
 		}
 	}
 }
+
+func TestRewrittenRecordShowsOnlyTheLaterWrite(t *testing.T) {
+	for _, test := range []struct {
+		kind              string
+		metadatas         []object
+		expectedViolation string
+	}{
+		{"add", []object{{}}, ""},
+		{"update", nil, ""},
+		{"", nil, ""},
+		{"upsert", nil, "lost_write_of_expired_id"},
+		{"update", []object{nil}, "expired_record_returned"},
+		{"", []object{{expiryKey: 1}}, "late_expiry"},
+	} {
+		o := &Operation{}
+		if checkRewrittenRecord(o, test.kind, test.metadatas); o.Violation != test.expectedViolation {
+			t.Errorf("%+v: violation=%q", test, o.Violation)
+		}
+	}
+}

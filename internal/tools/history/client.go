@@ -186,7 +186,10 @@ func (r *Recorder) createWriteBody(groupIndex int, op *operation) jsonObject {
 	return body
 }
 
-type rowMetadata struct{ First, Second, Counter uint32 }
+type rowMetadata struct {
+	First, Second, Counter uint32
+	ExpiresAt              float64 `json:"logvec:expires_at"`
+}
 
 type getAnswer struct {
 	IDs        []string
@@ -212,6 +215,9 @@ func (r *Recorder) convertToRows(a *getAnswer, groupIndex int) (list rowList, er
 		member := slices.Index(ids, id)
 		if member < 0 {
 			return list, fmt.Errorf("%w: id=%q in group=%d", errMalformedAnswer, id, groupIndex)
+		}
+		if expiresAt := a.Metadatas[index].ExpiresAt; expiresAt != 0 { // Groups get only times that have passed.
+			return list, fmt.Errorf("%w: id=%q expired at %v", errMalformedAnswer, id, expiresAt)
 		}
 		vectorWriter, err := r.decodeVector(a.Embeddings[index])
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"time"
 )
 
 // conditionalShare of the requests are a transaction's read, followed by a patch, an expiry or a conditional write.
@@ -116,7 +117,11 @@ func (r *Recorder) createConditionalBody(
 ) (route string, body jsonObject) {
 	if op.kind == kindExpire {
 		ids := append([]string{}, listRecordIDs(groupIndex, op.members)...)
-		return "patch", jsonObject{"ids": ids, "metadata": jsonObject{"logvec:expires_at": 1}}
+		unixSeconds := 1.0
+		if age := maxExpiryDelay + time.Duration(op.writer%128)*100*time.Millisecond; r.config.HasExactClocks && age <= maxRecentExpiryAge {
+			unixSeconds = float64(time.Now().Add(-age).UnixMilli()) / 1000
+		}
+		return "patch", jsonObject{"ids": ids, "metadata": jsonObject{"logvec:expires_at": unixSeconds}}
 	}
 	if op.kind == kindPatch {
 		body = jsonObject{"increment": jsonObject{"counter": 1}, "ids": listRecordIDs(groupIndex, op.members)}

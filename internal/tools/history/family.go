@@ -19,6 +19,8 @@ const (
 	maxExpiringCount   = 256
 	// clockTolerance is the time by which the client's wall clock may be behind the cluster's.
 	clockTolerance = time.Second
+	// A record is absent for a request that starts maxExpiryDelay after its time. maxRecentExpiryAge exceeds a request's deadline.
+	maxExpiryDelay, maxRecentExpiryAge = 2 * time.Second, 12 * time.Second
 )
 
 // family is the only client of one collection, which it replaces by forks, swaps and restores from the recycle bin.
@@ -64,9 +66,12 @@ func (m *familyModel) checkAnswer(answer *familyAnswer, endTime time.Time) error
 	}
 	m.minCounter = counter
 	for id, expected := range m.expiring {
-		isPresent := slices.Contains(answer.IDs, id)
+		index := slices.Index(answer.IDs, id)
+		isPresent := index >= 0
 		if isPresent && expected.wasAbsent {
 			return fmt.Errorf("the expired record id=%s has returned", id)
+		} else if isPresent && answer.Metadatas[index].ExpiresAt != float64(expected.expiryTime.Unix()) {
+			return fmt.Errorf("record id=%s has expires_at=%v, expected %d", id, answer.Metadatas[index].ExpiresAt, expected.expiryTime.Unix())
 		} else if remaining := expected.expiryTime.Sub(endTime); !isPresent && remaining > clockTolerance {
 			return fmt.Errorf("record id=%s is absent %s before its expiry time", id, remaining)
 		}
@@ -172,12 +177,23 @@ func (f *family) planIncrement() {
 	})
 }
 
+// planExpiringRecord adds a record. With exact clocks it may add that ID again once it has expired, without a read in between.
 func (f *family) planExpiringRecord() {
-	lifetimes := [...]time.Duration{0, time.Second, 3 * time.Second, 30 * time.Minute}
-	id, expiryTime := f.generateName(), time.Now().Add(lifetimes[f.random.IntN(len(lifetimes))]).Round(time.Second)
+	recentAge := time.Duration(f.random.Int64N(int64(maxRecentExpiryAge)))
+	lifetimes := [...]time.Duration{-recentAge, 0, time.Second, 3 * time.Second, 30 * time.Minute}
+	id, lifetime := f.generateName(), lifetimes[f.random.IntN(len(lifetimes))]
+	expiryTime := time.Now().Add(lifetime).Round(time.Second)
+	f.planExpiringAdd(id, expiryTime)
+	if f.config.HasExactClocks && lifetime <= time.Second && f.random.IntN(2) == 0 {
+		f.planStep(func() bool { return time.Since(expiryTime) > maxExpiryDelay })
+		f.planExpiringAdd(id, expiryTime.Add(time.Hour))
+	}
+}
+
+func (f *family) planExpiringAdd(id string, expiryTime time.Time) {
 	body := jsonObject{"ids": []string{id}, "embeddings": [][]int{{1}}, "metadatas": []jsonObject{{"logvec:expires_at": expiryTime.Unix()}}}
 	f.planKeyedWrite(f.id, "add", body, func(isAcknowledged bool) {
-		if isAcknowledged {
+		if delete(f.model.expiring, id); isAcknowledged {
 			f.model.expiring[id] = &expiringRecord{expiryTime: expiryTime}
 		}
 	})

@@ -25,9 +25,22 @@ func TestFamilyModelRefusesLostIncrementsAndWrongExpiry(t *testing.T) {
 			"expired": {now, true}, "due": {now, false}, "future": {now.Add(time.Minute), false},
 		}}
 		answer := familyAnswer{IDs: testCase.ids, Metadatas: make([]rowMetadata, len(testCase.ids))}
+		for index, id := range testCase.ids {
+			if expected := model.expiring[id]; expected != nil {
+				answer.Metadatas[index].ExpiresAt = float64(expected.expiryTime.Unix())
+			}
+		}
 		answer.Metadatas[0].Counter = testCase.counter
 		if err := model.checkAnswer(&answer, now); (err == nil) != testCase.isValid {
 			t.Errorf("%s: expected valid=%t, got %v", testCase.name, testCase.isValid, err)
 		}
+	}
+}
+
+func TestFamilyModelRefusesAnotherExpiryTime(t *testing.T) {
+	model := familyModel{expiring: map[string]*expiringRecord{"a": {expiryTime: time.Unix(100, 0)}}}
+	answer := familyAnswer{IDs: []string{counterID, "a"}, Metadatas: []rowMetadata{{}, {ExpiresAt: 99}}}
+	if model.checkAnswer(&answer, time.Unix(1, 0)) == nil {
+		t.Error("the model accepted expires_at=99, expected 100")
 	}
 }

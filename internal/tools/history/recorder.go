@@ -40,6 +40,8 @@ type Config struct {
 	FillerCount int
 	// RecreateInterval is the mean lifetime of the other collections; the default is 20 s.
 	RecreateInterval time.Duration
+	// HasExactClocks says that the client's wall clock and all of the cluster's agree. Recent expiry times need that.
+	HasExactClocks bool
 	// CheckTimeout bounds the check of one group; the default is 5 minutes.
 	CheckTimeout time.Duration
 }
