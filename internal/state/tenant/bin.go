@@ -33,6 +33,11 @@ func (e *BinEntry) isExpired(recycleAge time.Duration, now statemachine.Time) bo
 	return !e.hasJob() && now-e.DeleteTime >= statemachine.Time(recycleAge)
 }
 
+// needsNewDeleteTime is true if the restore of an earlier release has kept the shard time of the source cluster.
+func (e *BinEntry) needsNewDeleteTime(now statemachine.Time, clusterVersion version.Version) bool {
+	return e.DeleteTime > now && clusterVersion >= version.StateValidation
+}
+
 // BinItem describes a deleted tenant, database or collection to a user. Times are Unix seconds.
 type BinItem struct {
 	ID        string `json:"id"`
@@ -169,9 +174,13 @@ func (m *machine) finishPurge(incarnation uint64) {
 	}
 }
 
-func (m *machine) expireBinEntries(recycleAge time.Duration, now statemachine.Time) {
+func (m *machine) expireBinEntries(recycleAge time.Duration, now statemachine.Time, clusterVersion version.Version) {
 	for incarnation, candidate := range m.bin {
-		if candidate.isExpired(recycleAge, now) {
+		if candidate.needsNewDeleteTime(now, clusterVersion) {
+			corrected := *candidate
+			corrected.DeleteTime = now
+			m.storeBinEntry(corrected)
+		} else if candidate.isExpired(recycleAge, now) {
 			_ = m.startPurge(incarnation) // It cannot fail for an entry without a job.
 		}
 	}
@@ -181,7 +190,8 @@ func (m *machine) collectBinWork(query *statemachine.Query) (work binWork) {
 	work.PendingVersion = m.getPendingVersion(query.Log, query.Version)
 	work.IsCommandDue = len(m.bin) > 0 && query.IsClockEntryDue(m.recycleAge)
 	for _, candidate := range m.bin {
-		work.IsCommandDue = work.IsCommandDue || candidate.isExpired(m.recycleAge, query.Time)
+		work.IsCommandDue = work.IsCommandDue || candidate.isExpired(m.recycleAge, query.Time) ||
+			candidate.needsNewDeleteTime(query.Time, query.Version)
 		if candidate.hasJob() && len(work.Jobs) < deletionBatchSize {
 			work.Jobs = append(work.Jobs, candidate)
 		}

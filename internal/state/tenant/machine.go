@@ -115,7 +115,7 @@ func (m *machine) applyCommand(command *statemachine.Command) ([]byte, error) {
 		m.finishPurge(arguments.DeletedIncarnation)
 		return nil, nil
 	case commandExpireBinEntries:
-		m.expireBinEntries(arguments.RecycleAge, command.Time)
+		m.expireBinEntries(arguments.RecycleAge, command.Time, command.Version)
 		return nil, nil
 	case commandApplyRevocations:
 		m.applyRevocations(&arguments)
