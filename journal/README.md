@@ -41,6 +41,12 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [F43: a backup failed while a cell was added](bugs/f43-backup-beside-moving-shards.md)
 - Bug: [F44: an export of a partitioned collection took 15 times its backlog in heap](bugs/f44-export-heap-per-partition.md)
 - Bug: [F45: an import did not repeat its first request](bugs/f45-import-first-request.md)
+- Bug: [K1: a restored cluster that shrank deleted live segments](bugs/k1-restored-cluster-deletes-live-blobs.md)
+- Bug: [K3: a backup with frozen slots could not be restored](bugs/k3-backup-with-frozen-slots.md)
+- Bug: [K19: a restored cluster kept a deleted tenant for as long as its source had run](bugs/k19-restored-cluster-keeps-deleted-tenant.md)
+- Bug: [K20: `verify --backup` passed backups that could not be restored](bugs/k20-verify-omits-steps-of-the-restore.md)
+- Bug: [K23: `accept-loss` omitted the cells without a seed](bugs/k23-accept-loss-omits-cells.md)
+- Bug: [K29: after a lost finalization, a restore lowered the versions of the data shards](bugs/k29-restore-lowers-shard-versions.md)
 - Bug: [M6: after a redirect, a command reported success for nothing](bugs/m6-redirected-command-reports-success.md)
 - Bug: [K2: the restore of a tenant reported success without a collection's records](bugs/k2-tenant-restore-omits-collection.md)
 - Bug: [K16: a resumed restore skipped records that a rollback had removed](bugs/k16-resumed-restore-skips-lost-records.md)
@@ -122,6 +128,11 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [Slot moves](decisions/slot-moves.md)
 - Decision: [Creating a collection without the system shard](decisions/quota-copy.md)
 - Bug: [A new shard got slots while it had two replicas](bugs/new-shard-with-two-replicas.md)
+- Bug: [J8, J9: a slot move dropped idempotency keys, and revived expired issue times](bugs/j8-j9-move-keeps-expired-keys.md)
+- Bug: [K15: after an accepted loss, keyed writes were dropped, applied twice, or applied after their 412](bugs/k15-key-generations-after-accepted-loss.md)
+- Bug: [K21: `dimension` and `records_written` were wrong after an accepted loss](bugs/k21-dimension-and-usage-after-accepted-loss.md)
+- Bug: [R2: an emptied shard kept the names of deleted tenants and databases](bugs/r2-emptied-shard-keeps-names.md)
+- Bug: [R4: `cluster reshard --automatic` always failed](bugs/r4-reshard-automatic.md)
 - Decision: [Forks and the recycle bin](decisions/recycle-bin.md)
 - Decision: [HTTP server and JSON codec](decisions/http-and-json.md)
 - Decision: [Large writes and decoded requests](decisions/large-writes.md)

@@ -1,0 +1,20 @@
+# K21: `dimension` and `records_written` were wrong after an accepted loss
+
+**Found by** independent tests of the operator's tools and of combined features, by a model.
+
+**Symptom.** A running query node reported the dimension of the lost period. A tenant that had written 100 records had `records_written` 200 after a shard had forgotten that it was emptied.
+
+**Cause.** The cache of dimensions assumed that an entry is never stale. And the move of a shard's last slots passes its counts to the target, but a shard that learned of that move from the others kept them.
+The same doubling needed no loss if a source received slots between the copy and the decision, because both asked separately whether the move empties the shard.
+
+**Fix.** A catalog's read names the history, which is part of the cache's tag. That needs no cluster version. A reply without it bypasses the cache.
+From `StateValidation`, a shard that has no slot left drops its counts, also before it gets new ones, and a frozen move is aborted if it starts or stops being the last one. A restore drops the counts of shards without slots.
+
+**Rejected.** A count per slot, which multiplies the stored counts, and reading the usage from shards without slots, which backups omit.
+
+**Tests.** `TestRunningQueryNodeForgetsTheDimensionOfALostPeriod`, `TestMoveThatItsSourceHasLostCountsRecordsOnce` and `TestMoveCountsRecordsOnceIfItsSourceReceivesSlotsMeanwhile` failed before the fix.
+
+**Cost.** One more read of a data shard if a catalog's leader runs `7af6b8b`, or if two creations race.
+
+**Remaining.** Until a catalog's leader has learned of the history, a lookup can still use the cache. `accept-loss` tells every node that answers before it returns.
+A shard that was emptied and got some of its slots back, all within the lost period, still counts its earlier records twice. Only a record of the passed counts in their new shard could show that.
