@@ -328,6 +328,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [J15: after an upgrade, a cursor over `#written` skipped records](bugs/j15-write-offsets-differ-between-views.md)
 - Bug: [J16: a feed page reported a live record as deleted](bugs/j16-feed-deletes-live-record.md)
 - Bug: [J18: a commit without operations ignored its conflicts](bugs/j18-empty-commit-ignores-conflicts.md)
+- Bug: [Q19: a disconnected client's reservation blocked its collection's writes](bugs/q19-abandoned-write-keeps-reservation.md)
 
 ## Tenants and overload
 

@@ -73,12 +73,16 @@ func (c *Coordinator) commitMutation(
 		if err != nil {
 			return offsets, err
 		}
-		headOffset, err := c.shards.ReserveAppend(ctx, target.Collection, current.Token, duration)
+		if err := statemachine.CheckCaller(ctx); err != nil {
+			return offsets, err
+		}
+		isReservationHeld = duration > 0 // The leader grants it at the admission, also if the command then fails.
+		headOffset, err := c.reserveAppend(ctx, target.Collection, current.Token, duration)
 		if err != nil {
 			return offsets, err
 		}
 		current.ReadOffset, current.isPrepared, current.isReserved = headOffset, true, duration > 0
-		if isReservationHeld = current.isReserved; isReservationHeld {
+		if current.isReserved {
 			c.includeDueExpiry(ctx, target.Collection, &current)
 		}
 	}
@@ -95,13 +99,27 @@ func (c *Coordinator) includeDueExpiry(ctx context.Context, reference collection
 	current.ReadOffset = max(current.ReadOffset, tail.HeadOffset)
 }
 
-func (c *Coordinator) releaseReservation(ctx context.Context, reference collection.Reference, current *round) {
-	options := shardclient.AppendOptions{Condition: &current.AppendCondition}
-	ctx = statemachine.AttachCallerCheck(ctx, func() error { return nil })
-	_, _ = c.shards.AppendWithOptions(ctx, reference, createEmptyBatch(), options) // Otherwise the reservation expires.
+// reserveAppend continues after the caller has left, so that a release cannot precede the grant. Nothing can be released
+// after the deadline, so duration ends there.
+func (c *Coordinator) reserveAppend(
+	ctx context.Context, reference collection.Reference, token uint64, duration time.Duration,
+) (collection.Offset, error) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		duration = min(duration, time.Until(deadline))
+	}
+	return c.shards.ReserveAppend(ignoreCaller(ctx), reference, token, duration)
 }
 
-// createEmptyBatch returns a batch that takes no offset. Its append checks the condition, and ends the reservation.
+func ignoreCaller(ctx context.Context) context.Context {
+	return statemachine.AttachCallerCheck(ctx, func() error { return nil })
+}
+
+func (c *Coordinator) releaseReservation(ctx context.Context, reference collection.Reference, current *round) {
+	options := shardclient.AppendOptions{Condition: &current.AppendCondition}
+	_, _ = c.shards.AppendWithOptions(ignoreCaller(ctx), reference, createEmptyBatch(), options) // Otherwise the reservation expires.
+}
+
+// createEmptyBatch returns a batch that takes no offset. Its append checks the condition, and ends the reservation even if that fails.
 func createEmptyBatch() []byte {
 	builder := record.StartBatch(nil, record.OperationDelete, nil)
 	return builder.FinishBatch()

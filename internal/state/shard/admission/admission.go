@@ -199,6 +199,9 @@ func (a *Admitter) admitAppend(
 ) (result statemachine.Admission, _ error) {
 	decoded, err := a.decodeAppend(command, condition)
 	if err != nil {
+		if condition != nil && errcode.GetCode(err) == errcode.Conflict && decoded.Batch.GetOffsetCount() == 0 {
+			a.releaseReservation(&decoded, condition, command.Time)
+		}
 		return statemachine.Admission{}, err
 	}
 	defer func() { result.Tenant = decoded.Target.GetDatabase().Tenant.Name }()

@@ -78,6 +78,13 @@ func (a *Admitter) admitPreparation(
 	return a.reservations.reserveCollection(&request, a.writers[c.ID].pacingEndTime, command.Time), nil
 }
 
+// releaseReservation handles an empty append whose condition has failed, so that a release depends only on its token.
+func (a *Admitter) releaseReservation(decoded *registry.Append, condition *shardproto.AppendCondition, now statemachine.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.reservations.recordAdmission(decoded, condition, now)
+}
+
 type reservation struct {
 	token              uint64
 	startTime, endTime statemachine.Time
