@@ -20,7 +20,7 @@ import (
 const (
 	// validKeysKey holds the validKeys. It belongs to no backup, because each restore needs the latest list. Only
 	// a backup from below version.StateValidation uses it, because a rollback replaces it; later ones have tenant.RevocationList.
-	validKeysKey = "api-keys/valid"
+	validKeysKey = keyListPrefix + "valid"
 	// keyDigestBytes is the length of the prefix of a tenant.KeyHash that validKeys stores.
 	keyDigestBytes = 8
 )
@@ -64,7 +64,8 @@ func (c Cluster) isKeyPublicationDue(ctx context.Context) bool {
 
 // publishValidKeys reads the keys after the object's tag, so that a deposed leader cannot replace a later list.
 func (c Cluster) publishValidKeys(ctx context.Context) (tenantVersion uint64, _ error) {
-	_, tag, err := c.Store.GetObjectWithETag(ctx, validKeysKey)
+	store := KeyListStore{Cluster: c}
+	_, tag, err := store.GetObjectWithETag(ctx, validKeysKey)
 	if err != nil && errcode.GetCode(err) != errcode.NotFound {
 		return 0, err
 	}
@@ -81,7 +82,7 @@ func (c Cluster) publishValidKeys(ctx context.Context) (tenantVersion uint64, _ 
 	}
 	encoded, err := wire.EncodeDocument(documentFormatVersion, current)
 	if err == nil {
-		_, err = c.Store.PutObjectIfMatch(ctx, validKeysKey, encoded, tag)
+		_, err = store.PutObjectIfMatch(ctx, validKeysKey, encoded, tag)
 	}
 	if err != nil {
 		return 0, err

@@ -1,14 +1,20 @@
 package backup_test
 
 import (
+	"context"
 	"maps"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -178,5 +184,74 @@ func TestClusterRestoredAfterAnAcceptedLossUndeletes(t *testing.T) {
 		var entries []struct{ ID string }
 		restored.api.RequireSuccess(t, http.MethodGet, databasePath+"/deleted_collections", nil, &entries)
 		restored.api.RequireSuccess(t, http.MethodPost, databasePath+"/deleted_collections/"+entries[0].ID+"/restore", object{}, nil)
+	})
+}
+
+// storeWithoutKeyLists lets the requests for the lists of keys wait until their deadline, while isFailing is set.
+type storeWithoutKeyLists struct {
+	objectstore.Store
+	isFailing *atomic.Bool
+}
+
+func (s storeWithoutKeyLists) GetObjectWithETag(ctx context.Context, key string) ([]byte, objectstore.ETag, error) {
+	if s.isFailing.Load() && strings.HasPrefix(key, "api-keys/") {
+		<-ctx.Done()
+		return nil, "", ctx.Err()
+	}
+	return s.Store.GetObjectWithETag(ctx, key)
+}
+
+func (s storeWithoutKeyLists) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected objectstore.ETag) (objectstore.ETag, error) {
+	if s.isFailing.Load() && strings.HasPrefix(key, "api-keys/") {
+		<-ctx.Done()
+		return "", ctx.Err()
+	}
+	return s.Store.PutObjectIfMatch(ctx, key, data, expected)
+}
+
+func TestRevocationReachesTheStoreThroughAnyReplica(t *testing.T) {
+	for _, binary := range []version.Version{version.CreationFences, version.Binary} {
+		synctest.Test(t, func(t *testing.T) {
+			const keysPath = "/tenants/default_tenant/keys"
+			isFailing := map[string]*atomic.Bool{"log-0": {}, "log-1": {}, "log-2": {}}
+			source := startCluster(t, objectstore.NewMemory(), backup.Policy{}, func(config *node.LogConfig) {
+				config.Store, config.Build = storeWithoutKeyLists{config.Store, isFailing[config.Name]}, version.Build{Release: "test", BinaryVersion: binary}
+			})
+			var revoked struct{ ID, Key string }
+			source.api.RequireSuccess(t, http.MethodPost, keysPath, object{}, &revoked)
+			created := source.createBackup(time.Hour)
+			time.Sleep(5 * time.Second)
+			status, err := membership.NewClient(source.backups.Log).GetStatus(t.Context())
+			requireNoError(t, err)
+			isFailing[status.Shards[statemachine.SystemShard].Leader].Store(true)
+			source.api.RequireSuccess(t, http.MethodDelete, keysPath+"/"+revoked.ID, nil, nil)
+			time.Sleep(5 * time.Second)
+			api := source.restoreBackup(created.ID).api
+			api.Key = revoked.Key
+			if status, _ := api.SendRequest(t.Context(), http.MethodGet, "/auth/identity", nil, nil); status != http.StatusUnauthorized {
+				t.Errorf("version=%d: status=%d, expected 401", binary, status)
+			}
+		})
+	}
+}
+
+func TestRestoreOfABackupWithoutSuspensionsOmitsTheKeysOfSuspendedTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tenantPath = "/tenants/default_tenant"
+		source := startRollbackCluster(t, nil, version.Base)
+		source.api.RequireSuccess(t, http.MethodPost, tenantPath+"/keys", object{}, nil)
+		created := source.createBackup(time.Hour)
+		source.build.BinaryVersion = version.Binary
+		source.acceptRollback(source.disks)
+		time.Sleep(10 * time.Second)
+		requireNoError(t, statemachine.RaiseVersion(t.Context(), source.backups.Log, statemachine.SystemShard, version.Binary))
+		source.api.RequireSuccess(t, http.MethodPost, tenantPath+"/suspend", nil, nil)
+		restored := source.restoreBackup(created.ID)
+		var keys []object
+		var described struct{ Suspended bool }
+		restored.api.RequireSuccess(t, http.MethodGet, tenantPath+"/keys", nil, &keys)
+		if restored.api.RequireSuccess(t, http.MethodGet, tenantPath, nil, &described); len(keys) > 0 || described.Suspended {
+			t.Errorf("keys=%v suspended=%t, expected neither", keys, described.Suspended)
+		}
 	})
 }

@@ -34,6 +34,7 @@ type checkpointRequest struct {
 // so that they take about one of its cores, and one for exports. It also sweeps store for a leader that cannot.
 func RegisterHandler(node *lognode.Node, server *rpc.Server, store objectstore.Store, leaseDuration time.Duration) {
 	registerSweepHandler(server, store)
+	registerKeyListHandler(server, store)
 	registerPinHandlers(node, server, leaseDuration)
 	backupSlot, exportSlot := make(chan struct{}, 1), make(chan struct{}, 1)
 	server.HandleBlocking(methodWriteCheckpoint, func(ctx context.Context, body []byte) ([]byte, error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -111,6 +112,9 @@ func (c *clusterImage) convertShards(
 	result.RevokedKeyCount, result.HasKeyList, err = removeRevokedKeys(ctx, source, manifest, c.shards[statemachine.SystemShard].tenants)
 	if err != nil {
 		return err
+	}
+	if systemShard := c.shards[statemachine.SystemShard]; systemShard.versions.GetVersion() < version.KeyRestrictions {
+		result.RevokedKeyCount += systemShard.tenants.ReplaceSuspensions()
 	}
 	result.TenantCount = len(c.incarnations)
 	// The source issues far fewer than one epoch per microsecond, so no founding shard reuses a key of it or of another restore.

@@ -7,7 +7,9 @@ package catalog
 // Only the catalog decides when a hidden collection is removed, so an expiry cannot overtake a restore.
 
 import (
+	"encoding/binary"
 	"github.com/google/uuid"
+	"math/rand/v2"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -48,7 +50,9 @@ func (m *machine) removeBinEntry(removed *binEntry) {
 // countBinEntry adds the attributes of counted to its tenant's usage if sign is 1, and subtracts them if it is -1.
 func (m *machine) countBinEntry(counted *binEntry, sign int64) {
 	if _, isDeleted := m.deletedTenants[counted.Incarnation]; !isDeleted {
-		m.getOrCreateTenant(counted.Incarnation).attributeBytes += sign * m.databases[counted.DatabaseID].attributeBytes
+		state := m.getOrCreateTenant(counted.Incarnation)
+		state.attributeBytes += sign * m.databases[counted.DatabaseID].attributeBytes
+		state.binChangeVersion = rand.Uint64()
 	}
 }
 
@@ -203,6 +207,10 @@ func (m *machine) listBinEntries(arguments *request, result *reply) error {
 	if err != nil {
 		return err
 	}
+	if state := m.tenants[arguments.Incarnation]; state != nil {
+		result.ChangeVersion = state.binChangeVersion
+	}
+	result.OrderVersion = binary.BigEndian.Uint64(parent[:]) // The name may belong to another database than for the last page.
 	first := arguments.BinEntry
 	if first == nil {
 		first, _ = m.bin.listing.GetAt(m.bin.findOffset(arguments.Incarnation, parent) + arguments.Offset)

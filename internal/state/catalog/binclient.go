@@ -26,13 +26,16 @@ func (c *Client) ListDeletedDatabases(
 	return c.listBin(ctx, newRequest(owner, ""), offset, limit)
 }
 
-// listBin returns each entry once that is in the range throughout the call, because entries never change their order.
 func (c *Client) listBin(ctx context.Context, arguments *request, offset, limit int) (items []tenant.BinItem, _ error) {
 	pages := newListing(arguments, offset, limit)
 	for {
 		page, err := c.sendLargeRead(ctx, readBinPage, &pages.next)
 		if err != nil {
 			return nil, err
+		}
+		if pages.restartAfterChange(&page) {
+			items = nil
+			continue
 		}
 		for _, listed := range page.BinEntries {
 			if err := pages.addElement(listed.Name, binEntryOverheadBytes); err != nil {

@@ -112,11 +112,18 @@ func (m *machine) addFork(arguments *request, origin shardproto.Origin, result *
 	return nil
 }
 
-func (m *machine) forkCollection(arguments *request, result *reply, _ *statemachine.Command) error {
+func (m *machine) forkCollection(arguments *request, result *reply, command *statemachine.Command) error {
 	selector := *arguments
 	selector.Collection = Collection{ID: arguments.Source}
-	if _, err := m.findEntry(&selector); err != nil {
+	source, err := m.findEntry(&selector)
+	if err != nil {
 		return err
+	}
+	if arguments.SourceAttributes != nil && command.Version >= version.StateValidation {
+		if result.ChangedAttributes, err = arguments.SourceAttributes.findChanges(&arguments.Collection, source); err != nil {
+			return err
+		}
+		result.ChangedAttributes.applyChanges(&arguments.Collection)
 	}
 	if err := m.checkLock(arguments, arguments.Collection.ID); err != nil {
 		return err
@@ -168,7 +175,7 @@ func (m *machine) restoreCollection(arguments *request, result *reply, _ *statem
 func (c *Client) ForkCollection(
 	ctx context.Context, owner *tenant.Tenant, database string, source collection.ID, name string,
 ) (Collection, error) {
-	return c.runFork(ctx, owner, database, source, func(fork *Collection) { fork.Name = name })
+	return c.runFork(ctx, owner, database, source, &forkOptions{name: name})
 }
 
 // ForkWithMetadata is ForkCollection, except that the fork has metadata, which may be nil, instead of the source's.
@@ -180,17 +187,16 @@ func (c *Client) ForkWithMetadata(
 			return Collection{}, err
 		}
 	}
-	return c.runFork(ctx, owner, database, source, func(fork *Collection) { fork.Name, fork.Metadata = name, metadata })
+	return c.runFork(ctx, owner, database, source, &forkOptions{name: name, metadata: metadata, sourceAttributes: sourceAttributes{HasOwnMetadata: true}})
 }
 
-// runFork calls editAttributes with a copy of the source's attributes.
 func (c *Client) runFork(
-	ctx context.Context, owner *tenant.Tenant, database string, source collection.ID, editAttributes func(*Collection),
+	ctx context.Context, owner *tenant.Tenant, database string, source collection.ID, options *forkOptions,
 ) (fork Collection, _ error) {
 	err := deletelock.RunDeletion(ctx, func(ctx context.Context, lockTimeout time.Duration) (err error) {
 		arguments := newRequest(owner, database)
 		arguments.Collection.ID, arguments.MaxCollections = source, owner.Quota.MaxCollections
-		fork, err = c.attemptFork(ctx, arguments, editAttributes, lockTimeout)
+		fork, err = c.attemptFork(ctx, arguments, options, lockTimeout)
 		return err
 	})
 	return fork, err
@@ -198,9 +204,9 @@ func (c *Client) runFork(
 
 // attemptFork forks arguments.Collection.ID. It returns errcode.Fenced if its lock was aborted.
 func (c *Client) attemptFork(
-	ctx context.Context, arguments *request, editAttributes func(*Collection), lockTimeout time.Duration,
+	ctx context.Context, arguments *request, options *forkOptions, lockTimeout time.Duration,
 ) (Collection, error) {
-	source := arguments.Collection.ID
+	source, selector := arguments.Collection.ID, *arguments
 	found, err := c.lookUpCollection(ctx, readCollection, *arguments)
 	for _, shardID := range []statemachine.ShardID{c.selectShard(arguments.Tenant), c.data.SelectShard(source)} {
 		if err == nil {
@@ -216,14 +222,21 @@ func (c *Client) attemptFork(
 	if err != nil {
 		return Collection{}, err
 	}
-	editAttributes(&found.Collections[0])
-	c.describeFork(arguments, found.Collections[0], found.Collections[0].Name)
-	arguments.LockedID, arguments.Epoch = arguments.Collection.ID, found.Epoch
+	c.describeFork(arguments, found.Collections[0], options.name)
+	arguments.LockedID, arguments.Epoch, arguments.SourceAttributes = arguments.Collection.ID, found.Epoch, &options.sourceAttributes
 	lock := arguments.createLock(lockTimeout)
 	lock.ForkSource = source
 	if err := c.data.AcquireLock(ctx, source, lock); err != nil {
 		return Collection{}, err
 	}
+	if c.requireVersion(ctx, c.selectShard(arguments.Tenant), version.StateValidation) != nil {
+		// Apply may keep the command's attributes, so they must be from a time at which the records are locked.
+		if found, err = c.lookUpCollection(ctx, readCollection, selector); err != nil {
+			_ = c.data.ReleaseLock(ctx, source, lock) // Otherwise the lock expires.
+			return Collection{}, err
+		}
+	}
+	options.copyAttributes(&arguments.Collection, &found.Collections[0])
 	fork, err := c.proposeFork(ctx, commandForkCollection, arguments)
 	switch errcode.GetCode(err) {
 	case errcode.AlreadyExists, errcode.NotFound, errcode.QuotaExceeded, errcode.Overloaded, errcode.Fenced:
@@ -248,6 +261,7 @@ func (c *Client) proposeFork(ctx context.Context, kind statemachine.Kind, argume
 		return Collection{}, err
 	}
 	result.Collections = []Collection{arguments.Collection}
+	result.ChangedAttributes.applyChanges(&result.Collections[0])
 	missing, err := c.describeCollections(ctx, arguments, &result)
 	if len(missing) > 0 {
 		// The fork was deleted since, or a loss has removed its source after requireSource.

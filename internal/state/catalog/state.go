@@ -68,6 +68,8 @@ type tenantState struct {
 	collectionCount int64
 	// changeVersion changes with databases. It differs between replicas, and only reads see it.
 	changeVersion uint64
+	// binChangeVersion is changeVersion for the tenant's recycle bins.
+	binChangeVersion uint64
 	// attributeBytes is the sum over the live databases and the recycle bin.
 	attributeBytes int64
 	// blockingIntents holds the tenant's unfinished deletions and forks.

@@ -80,6 +80,28 @@ func (i *Image) SuspendTenants(isSelected func(*Tenant) bool) {
 	}
 }
 
+// ReplaceSuspensions removes the keys of suspended tenants instead, and counts them. It is for a checkpoint below
+// version.KeyRestrictions, whose binaries ignore a suspension and whose cluster cannot end one.
+func (i *Image) ReplaceSuspensions() (keyCount int) {
+	createKeyless := func(suspended Tenant) *Tenant {
+		suspended.Keys, suspended.IsSuspended = nil, false
+		return &suspended
+	}
+	for _, current := range i.ListTenants() {
+		if current.IsSuspended {
+			keyCount += len(current.Keys)
+			i.machine.storeTenant(createKeyless(*current))
+		}
+	}
+	for _, recycled := range i.machine.bin {
+		if replaced := *recycled; recycled.Tenant.IsSuspended {
+			replaced.Tenant = createKeyless(*recycled.Tenant)
+			i.machine.storeBinEntry(replaced)
+		}
+	}
+	return keyCount
+}
+
 // ReadVersion returns a positive number that only the incarnations of tenants created after this linearizable read exceed.
 func ReadVersion(ctx context.Context, client statemachine.Client) (uint64, error) {
 	changes, err := readChangeSet(ctx, client.ReadBulk, request{IsVersionOnly: true})

@@ -21,6 +21,12 @@ const (
 	revocationEntryBytes = 9
 )
 
+// ListStore is the part of objectstore.Store that a RevocationList needs.
+type ListStore interface {
+	GetObjectWithETag(ctx context.Context, key string) ([]byte, objectstore.ETag, error)
+	PutObjectIfMatch(ctx context.Context, key string, data []byte, expected objectstore.ETag) (objectstore.ETag, error)
+}
+
 // RevocationList has the keys and tenants that a cluster has disabled (see revocations.go). The zero value is that of a missing object.
 type RevocationList struct {
 	// id is random for each stored state.
@@ -36,7 +42,7 @@ type revocationDocument struct {
 }
 
 // ReadRevocationList returns errcode.Corruption for a damaged object.
-func ReadRevocationList(ctx context.Context, store objectstore.Store) (*RevocationList, error) {
+func ReadRevocationList(ctx context.Context, store ListStore) (*RevocationList, error) {
 	data, tag, err := store.GetObjectWithETag(ctx, RevocationListKey)
 	if errcode.GetCode(err) == errcode.NotFound {
 		return &RevocationList{statuses: accessStatuses{}}, nil
@@ -59,7 +65,7 @@ func ReadRevocationList(ctx context.Context, store objectstore.Store) (*Revocati
 }
 
 // storeChanges merges changes into l, and stores it with a new id. It returns errcode.Fenced if the object has changed since its read.
-func (l *RevocationList) storeChanges(ctx context.Context, store objectstore.Store, changes accessStatuses) error {
+func (l *RevocationList) storeChanges(ctx context.Context, store ListStore, changes accessStatuses) error {
 	for id, status := range changes {
 		switch {
 		case l.statuses[id] == statusRevoked:

@@ -15,7 +15,6 @@ import (
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
-	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 const (
@@ -29,16 +28,16 @@ const (
 
 // revocationPublisher runs steps 2 and 3 of revocations.go while its node leads the system shard.
 type revocationPublisher struct {
-	store  objectstore.Store
-	logger *slog.Logger
-	demand chan struct{}
+	getStore func(statemachine.Client) ListStore
+	logger   *slog.Logger
+	demand   chan struct{}
 	// isStoreUnreachable describes the last read of the list.
 	isStoreUnreachable atomic.Bool
 }
 
-// AddRevocationList returns service, a result of NewService, with a RevocationList in store.
-func AddRevocationList(service statemachine.Service, store objectstore.Store, logger *slog.Logger) statemachine.Service {
-	publisher, extended := &revocationPublisher{store: store, logger: logger, demand: make(chan struct{}, 1)}, service
+// AddRevocationList returns service, a result of NewService, with a RevocationList in the store that getStore returns for the leader's client.
+func AddRevocationList(service statemachine.Service, getStore func(statemachine.Client) ListStore, logger *slog.Logger) statemachine.Service {
+	publisher, extended := &revocationPublisher{getStore: getStore, logger: logger, demand: make(chan struct{}, 1)}, service
 	extended.NewMachine = func(shardID statemachine.ShardID) statemachine.Machine {
 		m, _ := service.NewMachine(shardID).(*machine)
 		m.publisher = publisher
@@ -90,7 +89,7 @@ func (p *revocationPublisher) synchronizeList(ctx context.Context, client statem
 	}
 	storeContext, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	list, err := ReadRevocationList(storeContext, p.store)
+	list, err := ReadRevocationList(storeContext, p.getStore(client))
 	if p.isStoreUnreachable.Store(err != nil && errcode.GetCode(err) != errcode.Corruption); err != nil {
 		return err
 	}
@@ -101,7 +100,7 @@ func (p *revocationPublisher) synchronizeList(ctx context.Context, client statem
 	if err != nil || len(work.Statuses) == 0 {
 		return err
 	}
-	if err := list.storeChanges(storeContext, p.store, work.Statuses); err != nil {
+	if err := list.storeChanges(storeContext, p.getStore(client), work.Statuses); err != nil {
 		return err
 	}
 	finish := request{RestartTerm: work.RestartTerm, ListID: list.id, Version: work.Version}

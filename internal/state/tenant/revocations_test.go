@@ -29,7 +29,7 @@ func skipBinJob(context.Context, statemachine.Client, *BinEntry) error { return 
 func (f *listFixture) createService() statemachine.Service {
 	deleteNothing := func(context.Context, statemachine.Client, *Tenant) error { return nil }
 	service := NewService(DataOperations{Delete: deleteNothing, Purge: skipBinJob, Restore: skipBinJob}, time.Hour)
-	return AddRevocationList(service, f.store, slog.New(slog.DiscardHandler))
+	return AddRevocationList(service, func(statemachine.Client) ListStore { return f.store }, slog.New(slog.DiscardHandler))
 }
 
 func runWithList(t *testing.T, clusterVersion version.Version, test func(t *testing.T, f *listFixture)) {
