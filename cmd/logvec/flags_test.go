@@ -41,6 +41,23 @@ func TestUnauthenticatedModesNeedLoopback(t *testing.T) {
 	defer func() { _ = listener.Close() }()
 }
 
+func TestPlainHTTPBeyondLoopbackNeedsItsFlag(t *testing.T) {
+	t.Setenv("LOGVEC_ADMIN_KEY", strings.Repeat("k", 64))
+	for _, address := range []string{":0", "0.0.0.0:0", "[::]:0"} {
+		// With NoAuth, a failure of this test binds no address either.
+		query := queryFlags{httpAddress: address}
+		query.config.Gateway.NoAuth = true
+		for isAllowed, expected := range map[bool]string{false: "would take API keys in plain HTTP", true: "--no-auth"} {
+			if _, err := query.createConfig(&roleProcess{allowsPlainHTTP: isAllowed}); err == nil || !strings.Contains(err.Error(), expected) {
+				t.Errorf("address=%s is_allowed=%t: error=%v, expected %q", address, isAllowed, err, expected)
+			}
+		}
+	}
+	if err := checkPlainHTTP("127.0.0.1:0", false); err != nil {
+		t.Errorf("error=%v on loopback, expected none", err)
+	}
+}
+
 func FuzzByteSize(f *testing.F) {
 	for _, text := range []string{"0", "1025", "2GiB", "-1", "9223372036854775807TiB", "GiB"} {
 		f.Add(text)

@@ -68,6 +68,8 @@ func (q *queryFlags) createConfig(p *roleProcess) (config node.QueryConfig, err 
 		if config.Gateway.TLS, err = gateway.LoadTLSConfig(q.certificatePath, q.keyPath, config.Logger); err != nil {
 			return config, fmt.Errorf("--tls-cert=%s --tls-key=%s: %w", q.certificatePath, q.keyPath, err)
 		}
+	} else if err := checkPlainHTTP(q.httpAddress, p.allowsPlainHTTP); err != nil {
+		return config, err
 	}
 	listener, err := listenForClients(q.httpAddress, config.Gateway.NoAuth || config.Gateway.AllowReset)
 	if err != nil {
@@ -91,6 +93,19 @@ func newQueryPolicyFlags(config *node.QueryConfig) *pflag.FlagSet {
 	flags.BoolVar(&config.Gateway.NoAuth, "no-auth", false, "accept requests without an API key; only on loopback")
 	flags.BoolVar(&config.Gateway.AllowReset, "allow-reset", false, "enable POST /reset, which deletes all data; only on loopback")
 	return flags
+}
+
+// checkPlainHTTP refuses an address on which other hosts would send their keys without encryption.
+func checkPlainHTTP(address string, isAllowed bool) error {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return fmt.Errorf("--http-listen: %w", err)
+	}
+	if !isAllowed && !process.IsLoopback(resolved) {
+		return fmt.Errorf("--http-listen=%s is not a loopback address, and would take API keys in plain HTTP; "+
+			"set --tls-cert and --tls-key, or --allow-plain-http if a proxy in front of this node ends TLS", address)
+	}
+	return nil
 }
 
 // listenForClients checks the resolved address before it binds it.

@@ -50,9 +50,10 @@ type roleProcess struct {
 	processorCount                                            int
 
 	// These are set before the role starts.
-	logger    *slog.Logger
-	logWriter *process.LogWriter
-	registry  *prometheus.Registry
+	logger          *slog.Logger
+	logWriter       *process.LogWriter
+	registry        *prometheus.Registry
+	allowsPlainHTTP bool
 }
 
 // newRoleCommand returns the command that runs start's role until a signal or a fatal error.
@@ -66,6 +67,7 @@ func newRoleCommand(role, summary string, heapGrowthPercent int, start func(cont
 	flags.StringVar(&p.dataDirectory, "data-dir", "", "directory of this node's data (required)")
 	flags.StringVar(&p.credentialsDirectory, "credentials-dir", "", "directory written by 'logvec init'")
 	flags.StringVar(&p.metricsAddress, "metrics-listen", "", "HOST:PORT for /metrics, /readyz, /healthz, /status and /debug/pprof (default none)")
+	flags.BoolVar(&p.allowsPlainHTTP, "allow-plain-http", false, "accept keys in plain HTTP beyond loopback; set it only if a proxy in front of this node ends TLS, or the network encrypts")
 	flags.StringVar(&p.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&p.logFormat, "log-format", "text", "text or json")
 	flags.IntVar(&p.processorCount, "processors", 0, "threads that run at once; set it where nodes share cores (default: all cores)")
@@ -133,6 +135,10 @@ func (p *roleProcess) runRole(ctx context.Context, start func(context.Context, *
 		}, func(writer http.ResponseWriter, request *http.Request) {
 			serveStatusPage(started.Load(), writer, request)
 		})
+		if !p.allowsPlainHTTP && !process.IsLoopback(listener.Addr()) {
+			server.Handler = process.RefuseRemoteKeys(server.Handler)
+			p.logger.Warn("without --allow-plain-http, other hosts can use only /healthz and /readyz", "metrics_listen", p.metricsAddress)
+		}
 		defer func() { _ = server.Close() }()
 		go func() { _ = server.Serve(listener) }()
 	}

@@ -13,3 +13,5 @@ configMapGenerator:
       - LOGVEC_SEEDS=log-0.log:7000,log-1.log:7000,log-2.log:7000
       - LOGVEC_CREDENTIALS_DIR=/etc/logvec
       - LOGVEC_METRICS_LISTEN=:9100
+      # Keys reach the pods in plain HTTP. End TLS in front of the Service, and encrypt or isolate the pods' network.
+      - LOGVEC_ALLOW_PLAIN_HTTP=true

@@ -1,4 +1,4 @@
-# Scrapes the diagnostics port of each node in docs/operations/deployment.md.
+# Scrapes the diagnostics port of each node in docs/operations/deployment.md. The nodes need --allow-plain-http.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

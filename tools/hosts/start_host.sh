@@ -31,7 +31,7 @@ ulimit -n "$(ulimit -Hn)"
 mkdir -p "$output_directory"
 LOGVEC_SEEDS=$(join_hosts "$SERVER_HOSTS" "%h:$rpc_port")
 LOGVEC_S3_ENDPOINTS=$(join_hosts "$STORE_HOSTS" "http://%h:$rpc_port")
-export LOGVEC_SEEDS LOGVEC_S3_ENDPOINTS
+export LOGVEC_SEEDS LOGVEC_S3_ENDPOINTS LOGVEC_ALLOW_PLAIN_HTTP=true
 zone=$(join_hosts "$SERVER_HOSTS ${POOL_HOSTS:-}" "%h %z" | tr , '\n' | awk -v host="$host" '$1 == host { print $2 }')
 server_flags=(--name "$host" --zone "$zone" --data-dir "$data_directory" --listen "$listen_host:$rpc_port"
   --query-listen "$listen_host:$((rpc_port + 3))"

@@ -56,6 +56,19 @@ func NewDiagnosticsServer(address net.Addr, gatherer prometheus.Gatherer, adminK
 	return &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
 }
 
+// RefuseRemoteKeys limits a handler of NewDiagnosticsServer to liveness and readiness, except on a connection to a
+// loopback address. It does not ask for the key, so a browser does not send it.
+func RefuseRemoteKeys(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		localAddress, _ := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
+		if path := request.URL.Path; path != LivenessPath && path != ReadinessPath && !IsLoopback(localAddress) {
+			http.Error(writer, "this path needs the admin key, which this node accepts in plain HTTP only on loopback, or with --allow-plain-http", http.StatusForbidden)
+			return
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
+
 // requireKey accepts the key as a bearer token or, for browsers and `go tool pprof`, as the password of basic authentication.
 func requireKey(expected string, handler http.HandlerFunc) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
