@@ -18,6 +18,11 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [A query node accepted a revoked key after a rollback](bugs/tenant-cache-after-rollback.md)
 - Bug: [A rolled-back catalog reissued intent sequences](bugs/reissued-intent-sequences.md)
 - Bug: [A reused name revealed an unfinished deletion](bugs/reused-name-reveals-deletion.md)
+- Bug: [K25: a leader without the object store recorded no revocation](bugs/k25-leader-without-store-records-no-revocation.md)
+- Bug: [K26: the restore for a downgrade ended suspensions](bugs/k26-downgrade-ends-suspensions.md)
+- Bug: [J14: nodes took keys in plain HTTP on any address](bugs/j14-keys-in-plain-http.md)
+- Bug: [J21: a fork had old settings and newer records](bugs/j21-fork-has-old-settings.md)
+- Bug: [J22: the listing of a large recycle bin showed no single state](bugs/j22-bin-listing-mixes-states.md)
 - Bug: [K8 and K9: a rollback revived revoked keys, and a restore dropped valid ones](bugs/k8-rollback-revives-revoked-keys.md)
 - Bug: [J12: a paused query node accepted a revoked key](bugs/j12-paused-node-accepts-revoked-key.md)
 - Bug: [J13: a node whose clock was behind accepted an expired key](bugs/j13-slow-clock-accepts-expired-key.md)
