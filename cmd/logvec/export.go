@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
 
@@ -42,6 +43,8 @@ func newExportCommand() *cobra.Command {
 			return err
 		} else if target.collection == "" {
 			return errors.New("--collection is required")
+		} else if strings.HasSuffix(path, ".gz") {
+			return fmt.Errorf("%s ends in .gz, but an export is not compressed; export to - and pipe it through gzip", path)
 		}
 		checkDestination := func() error {
 			// An empty file, as from mktemp, has nothing to lose.

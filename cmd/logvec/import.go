@@ -42,13 +42,14 @@ func newImportCommand() *cobra.Command {
 		Use: "import {FILE | --from-chroma URL}", Short: "Upsert the records of a JSON Lines, Parquet, CSV or pg_dump file, or copy from Chroma",
 		Args: cobra.MaximumNArgs(1),
 		Long: "Creates the collection if it is missing, and upserts the records of FILE, or of standard input for -.\n" +
+			"A collection that has had records needs --merge.\n" +
 			`A record is {"id": "a", "embedding": [0.1, 0.2], "document": "text", "uri": "...", "metadata": {"key": 1}}.`,
 	}
 	var target transferFlags
 	var options transfer.ImportOptions
 	var client transfer.Client
 	var dataDirectory, space string
-	var isDryRun bool
+	var isDryRun, merges bool
 	var chroma chromaFlags
 	target.addFlags(command, "jsonl, parquet, csv or pgdump")
 	flags := command.Flags()
@@ -64,7 +65,8 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar((*string)(&options.PartitionValues), "partition-values", "", "type of numbers and booleans in directory names such as year=2026: string or literal")
 	flags.StringToStringVar(&options.ColumnTypes, "column-types", nil, "types of CSV columns that become metadata, such as year=int: string, int, float, bool or json")
 	flags.StringVar(&options.Table, "table", "", "table of a pg_dump file (default: the only one with embeddings)")
-	flags.BoolVar(&options.SkipsExisting, "skip-existing", false, "leave the records that the collection already has, instead of upserting them")
+	flags.BoolVar(&merges, "merge", false, "import into a collection that has had records, which can undo its later writes and deletes")
+	flags.BoolVar(&options.SkipsExisting, "skip-existing", false, "with --merge, leave the records that the collection already has, instead of upserting them")
 	flags.IntVar(&options.BatchSize, "batch-size", transfer.DefaultBatchSize, "most records in one request")
 	// Off by default because it changes the insertion order; it gains throughput. See journal/decisions/import-export.md.
 	flags.IntVar(&options.Concurrency, "concurrency", 1, "requests in flight; above 1, only the writes of one ID keep the file's order")
@@ -92,7 +94,7 @@ func newImportCommand() *cobra.Command {
 			if err := configureClient(newProgressBar(command.ErrOrStderr())); err != nil {
 				return err
 			}
-			return chroma.copyCollections(command, &client, target.collection)
+			return chroma.copyCollections(command, &client, target.collection, merges)
 		}
 		ctx, path, startTime := command.Context(), arguments[0], time.Now()
 		switch {
@@ -118,8 +120,14 @@ func newImportCommand() *cobra.Command {
 		}
 		defer func() { _ = file.Close() }() // It was only read.
 		settings, err := source.GetSettings(space)
+		if err == nil {
+			err = settings.Validate(cmp.Or(target.collection, "dry-run"))
+		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
+		}
+		if len(source.GeneratedColumns) > 0 {
+			command.PrintErrf("The dump has no values of the generated columns %q. To import them, export the table as CSV.\n", source.GeneratedColumns)
 		}
 		bar := newProgressBar(command.ErrOrStderr())
 		destination, verb := transfer.Destination(discardDestination{}), "Validated"
@@ -127,8 +135,14 @@ func newImportCommand() *cobra.Command {
 			if err := configureClient(bar); err != nil {
 				return err
 			}
-			if err := client.OpenCollection(ctx, target.collection, settings); err != nil {
+			switch err := client.OpenCollection(ctx, target.collection, settings); {
+			case errors.Is(err, transfer.ErrOtherSpace):
+				return fmt.Errorf("%w, or set --space=%s to accept its ranking", err, client.GetSpace())
+			case err != nil:
 				return err
+			case client.HasHadRecords() && !merges:
+				return fmt.Errorf("collection %q has had records, and the import could undo its later writes and deletes; "+
+					"import into a new collection, or set --merge to resume an import or add a file", target.collection)
 			}
 			if settings.Space == "" {
 				command.PrintErrf("Neither the file nor --space names a distance function. The collection has space=%s.\n", client.GetSpace())

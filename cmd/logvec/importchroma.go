@@ -24,7 +24,7 @@ type chromaFlags struct {
 // The flags that only one kind of source uses.
 var (
 	chromaFlagNames = []string{"from-chroma", "chroma-tenant", "chroma-database", "chroma-key", "delete-missing"}
-	sharedFlagNames = []string{"collection", "tenant", "database", "data-dir", "endpoints", "key", "retry-timeout"}
+	sharedFlagNames = []string{"collection", "tenant", "database", "data-dir", "endpoints", "key", "retry-timeout", "merge"}
 )
 
 func (c *chromaFlags) addFlags(flags *pflag.FlagSet) {
@@ -32,7 +32,7 @@ func (c *chromaFlags) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.client.Tenant, "chroma-tenant", tenant.DefaultName, "tenant in Chroma")
 	flags.StringVar(&c.client.Database, "chroma-database", catalog.DefaultDatabaseName, "database in Chroma")
 	flags.StringVar(&c.client.Key, "chroma-key", "", "API key for Chroma; prefer LOGVEC_CHROMA_KEY")
-	flags.BoolVar(&c.deletesMissing, "delete-missing", false, "delete the records that Chroma does not have")
+	flags.BoolVar(&c.deletesMissing, "delete-missing", false, "delete the records that Chroma does not have; implies --merge")
 }
 
 // checkSource refuses the arguments and flags that the selected kind of source would ignore.
@@ -53,7 +53,7 @@ func (c *chromaFlags) checkSource(command *cobra.Command, arguments []string) (e
 }
 
 // copyCollections continues after a collection that fails, so that one command reports all of them.
-func (c *chromaFlags) copyCollections(command *cobra.Command, destination *transfer.Client, name string) error {
+func (c *chromaFlags) copyCollections(command *cobra.Command, destination *transfer.Client, name string, merges bool) error {
 	if parsed, err := url.Parse(c.url); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return errors.New("--from-chroma: expected a URL such as http://localhost:8000")
 	}
@@ -70,7 +70,7 @@ func (c *chromaFlags) copyCollections(command *cobra.Command, destination *trans
 	failureCount := 0
 	for index := 0; index < len(collections) && command.Context().Err() == nil; index++ {
 		bar := newProgressBar(command.ErrOrStderr())
-		migration := transfer.Migration{Source: &c.client, Destination: destination, DeletesMissing: c.deletesMissing, Progress: bar.reportProgress}
+		migration := transfer.Migration{Source: &c.client, Destination: destination, Merges: merges, DeletesMissing: c.deletesMissing, Progress: bar.reportProgress}
 		result, err := migration.CopyCollection(command.Context(), &collections[index])
 		outcome := fmt.Sprintf("%d records are equal on both sides", result.RecordCount)
 		if bar.finishBar(); err != nil {
@@ -82,7 +82,7 @@ func (c *chromaFlags) copyCollections(command *cobra.Command, destination *trans
 		}
 	}
 	if failureCount > 0 {
-		return fmt.Errorf("%d of %d collections are incomplete; a repetition of the command resumes", failureCount, len(collections))
+		return fmt.Errorf("%d of %d collections are incomplete; a repetition with --merge resumes", failureCount, len(collections))
 	}
 	return command.Context().Err()
 }

@@ -99,12 +99,18 @@ def test_copy_resumes_and_catches_up(server, client, chroma_url):
     assert_import('"notes": wrote 1200, deleted 0; 1200 records are equal')
 
     client.get_collection("notes").delete(ids=ids[1100:])
-    assert_import('"notes": wrote 100, deleted 0;')
+    exit_code, output = run_import()
+    assert exit_code == 1 and "set --merge" in output, output
+    assert client.get_collection("notes").count() == 1100
+    assert_import('"notes": wrote 100, deleted 0;', "--merge")
 
     notes.update(ids=ids[:1], metadatas=[{"tags": None}])
     notes.delete(ids=ids[1:3])
     before = describe_collections(client)
     exit_code, output = run_import()
-    assert exit_code == 1 and "set --delete-missing" in output, output
+    assert exit_code == 1 and "set --merge" in output, output
     assert describe_collections(client) == before
-    assert_import('"notes": wrote 1, deleted 2;', "--delete-missing")
+    exit_code, output = run_import("--merge")
+    assert exit_code == 1 and "set --delete-missing" in output, output
+    assert '"notes": wrote 1, deleted 0;' in output, output
+    assert_import('"notes": wrote 0, deleted 2;', "--delete-missing")

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -47,10 +48,30 @@ func TestImportSkipsExistingRecords(t *testing.T) {
 	c, path := startCluster(t, "--shards=1"), filepath.Join(t.TempDir(), "notes.csv")
 	for _, rows := range []string{"a,[1],newer\n", "a,[2],older\nb,[3],first\nb,[4],second\n"} {
 		requireNoError(t, os.WriteFile(path, []byte("id,embedding,document\n"+rows), 0o600))
-		requireCommand(t, "import", path, "--data-dir", c.dataDirectory, "--collection=notes", "--skip-existing")
+		requireCommand(t, "import", path, "--data-dir", c.dataDirectory, "--collection=notes", "--merge", "--skip-existing")
 	}
 	const expected = `{"id":"a","embedding":[1.0],"document":"newer"}` + "\n" + `{"id":"b","embedding":[3.0],"document":"first"}` + "\n"
 	if output := requireCommand(t, "export", "-", "--data-dir", c.dataDirectory, "--collection=notes"); !strings.Contains(output, expected) {
 		t.Errorf("records:\n%s", output)
 	}
+}
+
+func TestRepeatedImportRestoresDeletedRecordsOnlyWithMerge(t *testing.T) {
+	c, path := startCluster(t, "--shards=1"), filepath.Join(t.TempDir(), "notes.csv")
+	requireNoError(t, os.WriteFile(path, []byte("id,embedding\na,[1]\n"), 0o600))
+	api, arguments := c.getAPI(0), []string{"import", path, "--data-dir", c.dataDirectory, "--collection=notes"}
+	collectionPath := api.GetOrCreateCollection(t, "notes")
+	requireRecordCount := func(expected int) {
+		var recordCount int
+		if api.RequireSuccess(t, http.MethodGet, collectionPath+"/count", nil, &recordCount); recordCount != expected {
+			t.Fatalf("record_count=%d, expected %d", recordCount, expected)
+		}
+	}
+	requireCommand(t, arguments...)
+	api.RequireSuccess(t, http.MethodPost, collectionPath+"/delete", map[string]any{"ids": []string{"a"}}, nil)
+	requireFailure(t, "set --merge", arguments...)
+	requireFailure(t, "set --merge", append(arguments, "--skip-existing")...)
+	requireRecordCount(0)
+	requireCommand(t, append(arguments, "--merge")...)
+	requireRecordCount(1)
 }

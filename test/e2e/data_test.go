@@ -50,7 +50,7 @@ func TestRestoreAfterLaterMergesAndDeletions(t *testing.T) {
 	source := startCluster(t, flags...)
 	importLines := func(c *cluster, name string, recordCount int, version string) string {
 		path, text := writeLines(t, recordCount, version)
-		requireCommand(t, "import", path, "--data-dir", c.dataDirectory, "--collection", name)
+		requireCommand(t, "import", path, "--data-dir", c.dataDirectory, "--collection", name, "--merge")
 		waitUntilIndexed(t, c.getAPI(0), c.getAPI(0).GetOrCreateCollection(t, name))
 		return text
 	}

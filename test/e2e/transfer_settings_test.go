@@ -111,7 +111,7 @@ func TestImportRefusesMissingNamedFieldBeforeWriting(t *testing.T) {
 		t.Errorf("the collection has status=%d after refused imports, expected 404", status)
 	}
 	for _, input := range []string{path, "-"} {
-		output, err := runImport(input, "--format=jsonl", "--document-field=Text", "--uri-field=link")
+		output, err := runImport(input, "--format=jsonl", "--document-field=Text", "--uri-field=link", "--merge")
 		if err != nil || !strings.Contains(output, "Imported 201 records") {
 			t.Errorf("input=%s: error=%v output=%s", input, err, output)
 		}

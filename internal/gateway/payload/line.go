@@ -3,6 +3,7 @@ package payload
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"github.com/segmentio/asm/base64"
 
@@ -33,6 +34,7 @@ func (p *Parser) ParseLine(line []byte, fields *LineFields, visitOther func(name
 		case columnIDs:
 			parsed.ID = p.readLineID()
 		case columnEmbeddings:
+			p.decoder.RejectDigitString()
 			p.decoder.ReadQuotedOrPlain('[', func() { parsed.Vector = p.readVector(new(int)) })
 		case columnDocuments:
 			parsed.Document = p.readText(maxDocumentBytes)
@@ -41,7 +43,7 @@ func (p *Parser) ParseLine(line []byte, fields *LineFields, visitOther func(name
 		case columnMetadatas:
 			p.decoder.ReadQuotedOrPlain('{', func() { parsed.Metadata = p.readMetadata(lineMetadataRules) })
 		default:
-			if err := visitOther(name, p.decoder.SkipValue()); err != nil {
+			if err := visitOther(name, p.decoder.SkipValueWithNaN()); err != nil {
 				p.decoder.Fail(err)
 			}
 		}
@@ -104,6 +106,36 @@ func AppendBase64Vector(destination []byte, vector []float32) []byte {
 	base64.StdEncoding.Encode(destination[start:], wire.CastToBytes(vector))
 	return append(destination, '"')
 }
+
+// AppendLineVector appends a vector in a form that ParseLine decodes to the same bits, which is base64 unless that is ambiguous.
+func AppendLineVector(destination []byte, vector []float32) []byte {
+	appended := AppendBase64Vector(destination, vector)
+	if jsoncodec.IsDigitString(appended[len(destination):]) {
+		return jsoncodec.AppendVector(destination, vector)
+	}
+	return appended
+}
+
+// CheckReservedKeys returns the error that a write would get for the keys of metadata with reservedPrefix. ParseLine accepts
+// them, because it also reads stored records.
+func (p *Parser) CheckReservedKeys(metadata record.Metadata) error {
+	if !bytes.Contains(metadata, []byte(reservedPrefix)) {
+		return nil
+	}
+	p.decoder.Reset(nil)
+	for key, value := range metadata.IterateFields() {
+		if bytes.HasPrefix(key, []byte(reservedPrefix)) {
+			p.fields = p.fields[:0]
+			if p.checkReservedField(key, value, record.ExpiresAtKey); p.decoder.HasFailed() {
+				return newInvalidError("%.80s: %s", key, strings.TrimPrefix(p.decoder.Finish().Error(), "request body: "))
+			}
+		}
+	}
+	return nil
+}
+
+// MaxLineCount bounds the lines of one request. The rest of maxRecordCount is for the parts of the records that AddRecord splits.
+const MaxLineCount = maxRecordCount / 2
 
 // WriteBuilder encodes the body of an add or an upsert. The zero value is empty.
 type WriteBuilder struct {

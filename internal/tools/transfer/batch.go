@@ -77,6 +77,10 @@ func (s *Source) readChunks(ctx context.Context, maxLineCount int, emit func(*ch
 // bytePosition ends a message of the JSON decoder. It has no meaning for a row of Parquet.
 var bytePosition = regexp.MustCompile(` at byte \d+$`)
 
+func removeBytePosition(err error) error {
+	return errors.New(bytePosition.ReplaceAllString(err.Error(), ""))
+}
+
 // dataFrameLayout matches the start of pandas' orientations "columns", "split" and "table".
 var dataFrameLayout = regexp.MustCompile(`^\{("[^"]*":\{"0":|"columns":\[|"schema":\{"fields":)`)
 
@@ -84,7 +88,7 @@ func (c *chunk) encodeBatch(source *Source, options *ImportOptions) *batch {
 	defer chunkPool.Put(c)
 	encoded, lineStart := &batch{position: c.position}, 0
 	// An export has the expiry time of each record that has one.
-	c.builder.IgnoresTTL = strings.Contains(source.settingsText, catalog.TTLKey)
+	c.builder.IgnoresTTL = options.IgnoresTTL || strings.Contains(source.settingsText, catalog.TTLKey)
 	c.builder.ReserveBytes(len(c.text))
 	for index, lineEnd := range c.lineEnds {
 		line, number := c.text[lineStart:lineEnd], c.firstNumber+int64(index)
@@ -98,12 +102,15 @@ func (c *chunk) encodeBatch(source *Source, options *ImportOptions) *batch {
 		if err == nil && len(parsed.Vector) != encoded.dimension {
 			err = newDimensionError(options, len(parsed.Vector), encoded.dimension)
 		}
+		if err == nil {
+			err = c.parser.CheckReservedKeys(parsed.Metadata)
+		}
 		if err == nil && options.SkipsExisting && !payload.FitsOneRecord(parsed.Metadata) {
 			err = fmt.Errorf("%s: exceeds the limits of one written record, so it cannot be imported with --skip-existing", options.Fields[4])
 		}
 		if err != nil {
 			if source.unit == "row" {
-				err = errors.New(bytePosition.ReplaceAllString(err.Error(), ""))
+				err = removeBytePosition(err)
 			}
 			encoded.err = fmt.Errorf("%s %d: %w", source.unit, number, err)
 			break
@@ -157,7 +164,7 @@ func (c *chunk) parseRecord(line []byte, source *Source, options *ImportOptions)
 	c.otherFields[0] = '{'
 	other, err := c.otherParser.ParseMetadata(append(c.otherFields, '}'))
 	if err != nil {
-		return parsed, errors.New(bytePosition.ReplaceAllString(err.Error(), ""))
+		return parsed, removeBytePosition(err)
 	}
 	for key := range other.IterateFields() {
 		if parsed.Metadata.FindValue(key).GetType() != record.TypeNull {

@@ -2,9 +2,9 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -13,6 +13,8 @@ import (
 
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
 	"github.com/nerola/logvec/internal/gateway/payload"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/state/catalog"
 )
 
 const (
@@ -36,8 +38,25 @@ type ChromaCollection struct {
 	}
 }
 
-// ListCollections returns all collections of the database.
+// ListCollections returns all collections of the database. A deletion between two pages makes a listing skip another
+// collection, so it is repeated until one finds no further collection.
 func (c *Client) ListCollections(ctx context.Context) (collections []ChromaCollection, _ error) {
+	isListed := map[string]bool{}
+	for passCount := 1; ; passCount++ {
+		previousCount := len(collections)
+		listed, err := c.listCollectionPages(ctx)
+		for _, collection := range listed {
+			if !isListed[collection.ID] {
+				collections, isListed[collection.ID] = append(collections, collection), true
+			}
+		}
+		if err != nil || len(collections) == previousCount || passCount == maxPassCount {
+			return collections, err
+		}
+	}
+}
+
+func (c *Client) listCollectionPages(ctx context.Context) (collections []ChromaCollection, _ error) {
 	for {
 		var page []ChromaCollection
 		path := fmt.Sprintf("?limit=%d&offset=%d", collectionPageLength, len(collections))
@@ -60,9 +79,7 @@ func (c *ChromaCollection) convertSettings() (settings Settings, err error) {
 	if space == nil {
 		space = c.Configuration.SPANN["space"]
 	}
-	if json.Unmarshal(space, &settings.Space) != nil || settings.Space == "" {
-		return settings, errors.New("its configuration names no space")
-	}
+	_ = json.Unmarshal(space, &settings.Space) // Chroma 1.0.0 names none.
 	// The configuration has the vector index. Chroma lists every key that was ever written, with the default indexes.
 	schema := c.Schema
 	schema.Defaults, schema.Keys = maps.Clone(schema.Defaults), maps.Clone(schema.Keys)
@@ -81,10 +98,16 @@ func (c *ChromaCollection) convertSettings() (settings Settings, err error) {
 // records that differ: a repetition resumes it.
 type Migration struct {
 	Source, Destination *Client
-	// DeletesMissing deletes the records that only Destination has. Otherwise they are an error.
+	// Merges allows writes to a collection that has had records. Otherwise each difference is an error, because it may be a
+	// later write or delete in Destination.
+	Merges bool
+	// DeletesMissing implies Merges, and deletes the records that only Destination has. Otherwise they are an error.
 	DeletesMissing bool
 	// Progress, which may be nil, starts again with each pass.
 	Progress Progress
+
+	// extraRecordErr names a record of the current pass that only Destination has. It does not stop the copy of the others.
+	extraRecordErr error
 }
 
 // MigrationResult counts the records of one collection.
@@ -92,24 +115,29 @@ type MigrationResult struct{ RecordCount, WrittenCount, DeletedCount int }
 
 // CopyCollection succeeds once a pass over both sides has found equal IDs, vectors, documents, URIs and metadata.
 func (m *Migration) CopyCollection(ctx context.Context, source *ChromaCollection) (result MigrationResult, _ error) {
+	m.Source.collection.ID = source.ID
 	settings, err := source.convertSettings()
+	if err == nil {
+		settings.Space, err = m.findSpace(ctx, source, settings.Space)
+	}
 	if err == nil {
 		err = m.Destination.OpenCollection(ctx, source.Name, settings)
 	}
 	if err != nil {
 		return result, err
 	}
-	m.Source.collection.ID = source.ID
 	for range maxPassCount {
 		previous := result
+		m.extraRecordErr = nil
 		if err := m.runPass(ctx, &result); err != nil {
 			return result, err
 		}
 		if result.WrittenCount == previous.WrittenCount && result.DeletedCount == previous.DeletedCount {
-			return result, nil
+			return result, m.extraRecordErr
 		}
 	}
-	return result, fmt.Errorf("each of %d passes found differences; stop the writes to both sides, and repeat the command", maxPassCount)
+	return result, cmp.Or(m.extraRecordErr,
+		fmt.Errorf("each of %d passes found differences; stop the writes to both sides, and repeat the command with --merge", maxPassCount))
 }
 
 func (m *Migration) runPass(ctx context.Context, result *MigrationResult) error {
@@ -126,12 +154,9 @@ func (m *Migration) runPass(ctx context.Context, result *MigrationResult) error 
 		_, exists := slices.BinarySearch(sortedIDs, id)
 		return exists
 	})
-	// The extra IDs are first, so that a collection that is already in use is refused before a write, or else last, so that
-	// their deletion follows every write. They are looked up in Source too, because a concurrent deletion makes a listing skip IDs.
-	allIDs, position := slices.Concat(extraIDs, sourceIDs), int64(0)
-	if m.DeletesMissing {
-		allIDs = slices.Concat(sourceIDs, extraIDs)
-	}
+	// The extra IDs are last, so that their deletion follows every write. They are looked up in Source too, because a
+	// concurrent deletion makes a listing skip IDs.
+	allIDs, position := slices.Concat(sourceIDs, extraIDs), int64(0)
 	for ids := range slices.Chunk(allIDs, recordPageLength) {
 		if err := m.copyRecords(ctx, ids, result); err != nil {
 			return err
@@ -157,6 +182,9 @@ func (m *Migration) copyRecords(ctx context.Context, ids []string, result *Migra
 	for _, id := range ids {
 		switch sourceLine, destinationLine := sourceLines[id], destinationLines[id]; {
 		case bytes.Equal(sourceLine, destinationLine):
+		case sourceLine != nil && !m.Merges && !m.DeletesMissing && m.Destination.HasHadRecords():
+			return fmt.Errorf("the record %.80q differs or is missing in logvec, whose collection has had records; "+
+				"set --merge to resume the copy, which undoes the writes and deletes that logvec has received since", id)
 		case sourceLine != nil:
 			if writtenIDs = append(writtenIDs, id); destinationLine != nil {
 				changedIDs = append(changedIDs, id)
@@ -164,7 +192,7 @@ func (m *Migration) copyRecords(ctx context.Context, ids []string, result *Migra
 		case m.DeletesMissing:
 			extraIDs = append(extraIDs, id)
 		default:
-			return fmt.Errorf("the record %.80q is not in Chroma; set --delete-missing to delete such records", id)
+			m.extraRecordErr = fmt.Errorf("the record %.80q is not in Chroma; set --delete-missing to delete such records", id)
 		}
 	}
 	writtenCount, err := m.upsertRecords(ctx, writtenIDs, sourceLines)
@@ -206,7 +234,9 @@ func (m *Migration) upsertRecords(ctx context.Context, ids []string, linesByID m
 	for _, id := range ids {
 		lines = append(lines, linesByID[id]...)
 	}
-	writtenCount, err := Import(ctx, OpenJSONLines(bytes.NewReader(lines), -1), m.Destination, &ImportOptions{Fields: payload.DefaultLineFields})
+	// A TTL would add an expiry time that the record does not have in Source.
+	options := &ImportOptions{Fields: payload.DefaultLineFields, IgnoresTTL: bytes.Contains(m.Destination.collection.Metadata, []byte(`"`+catalog.TTLKey+`":`))}
+	writtenCount, err := Import(ctx, OpenJSONLines(bytes.NewReader(lines), -1), m.Destination, options)
 	return int(writtenCount), err
 }
 
@@ -228,14 +258,26 @@ type recordPage struct {
 	Embeddings, Documents, URIs, Metadatas []json.RawMessage
 }
 
-func (c *Client) getRecords(ctx context.Context, request map[string]any) (page recordPage, _ error) {
+// sendRead decodes the response into result. It retries status 500, with which Chroma answers a read of a record that is
+// being deleted.
+func (c *Client) sendRead(ctx context.Context, route string, request map[string]any, result any) error {
+	const maxAttemptCount = 4
 	body, err := json.Marshal(request)
-	if err == nil {
-		body, err = c.sendRequest(ctx, &apiRequest{path: c.formatPath("get"), body: body, isRead: true})
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		err = json.Unmarshal(body, &page)
+	for attemptCount := 1; ; attemptCount++ {
+		response, err := c.sendRequest(ctx, &apiRequest{path: c.formatPath(route), body: body, isRead: true})
+		if err == nil {
+			return json.Unmarshal(response, result)
+		} else if !hasStatus(err, http.StatusInternalServerError) || attemptCount == maxAttemptCount || !clock.SleepFor(ctx, minRetryDelay) {
+			return err
+		}
 	}
+}
+
+func (c *Client) getRecords(ctx context.Context, request map[string]any) (page recordPage, _ error) {
+	err := c.sendRead(ctx, "get", request, &page)
 	return page, err
 }
 
@@ -251,7 +293,7 @@ func (c *Client) listIDs(ctx context.Context) (ids []string, _ error) {
 // getLines returns the existing records by ID, each in the one form that an export gives it.
 func (c *Client) getLines(ctx context.Context, ids []string) (map[string][]byte, error) {
 	page, err := c.getRecords(ctx, map[string]any{"ids": ids, "include": []string{"embeddings", "documents", "uris", "metadatas"}})
-	if hasStatus(err, http.StatusRequestEntityTooLarge) && len(ids) > 1 {
+	if hasStatus(err, http.StatusRequestEntityTooLarge, http.StatusInternalServerError) && len(ids) > 1 {
 		lines, err := c.getLines(ctx, ids[:len(ids)/2])
 		if err != nil {
 			return nil, err

@@ -51,34 +51,14 @@ type Client struct {
 	selector endpointSelector
 	// issueTime is nil if the server has no idempotency keys.
 	issueTime  atomic.Pointer[string]
-	collection struct {
-		ID            string
-		Dimension     int
-		Configuration struct{ HNSW struct{ Space string } } `json:"configuration_json"`
-	}
+	collection collectionDescription
 }
 
-// OpenCollection creates the collection with settings unless it exists. A space that is not empty must be its own.
-func (c *Client) OpenCollection(ctx context.Context, name string, settings Settings) error {
-	space := settings.Space
-	body, err := settings.encodeCreateRequest(name)
-	if err != nil {
-		return err
-	}
-	c.collection.Dimension = 0 // A null would leave that of the previous collection.
-	if body, err = c.sendFirstRequest(ctx, apiRequest{body: body}); err == nil {
-		err = json.Unmarshal(body, &c.collection)
-	}
-	if actual := c.collection.Configuration.HNSW.Space; err == nil && space != "" && space != actual {
-		err = fmt.Errorf("it exists with space=%s, not %s; import into a new collection, or set --space=%s to accept its ranking", actual, space, actual)
-	}
-	if err == nil {
-		err = c.enableKeys(ctx)
-	}
-	if err != nil {
-		return fmt.Errorf("open collection %q: %w", name, err)
-	}
-	return nil
+type collectionDescription struct {
+	ID            string
+	Dimension     int
+	Metadata      json.RawMessage
+	Configuration struct{ HNSW struct{ Space string } } `json:"configuration_json"`
 }
 
 // sendFirstRequest is sendRequest that fails at once for a wrong address, instead of after RetryTimeout.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
+	"slices"
 
 	"github.com/nerola/logvec/internal/gateway/payload"
 )
@@ -14,16 +16,31 @@ type csvReader struct {
 	separator []byte
 }
 
-// OpenCSV reads values with a header. They are separated by commas, or else by the header's tabs or semicolons. size is
-// -1 if unknown.
+var (
+	// csvPreamble matches what precedes the header: blank lines, Excel's sep=; with its separator, and PowerShell's #TYPE.
+	csvPreamble = regexp.MustCompile(`^(?:(?: *|"?sep=(.)"?[,;\t]*|#TYPE [^\r\n]*)[\r\n]+)*`)
+	// csvHeader matches the header's text, and its line breaks.
+	csvHeader = regexp.MustCompile(`^((?:(?:^|[,;\t])"(?:[^"]|"")*"|[^\r\n])*)([\r\n]*)`)
+	// decimalCommaCell matches a number as a spreadsheet writes it in a locale that separates values by semicolons.
+	decimalCommaCell = regexp.MustCompile(`(?i)^\s*[-+]?\d[\d.]*,\d+(e[-+]?\d+)?\s*$`)
+)
+
+// OpenCSV reads values with a header, which determines the separator and the line terminator. size is -1 if unknown.
 func OpenCSV(input io.Reader, size int64, options *ImportOptions) (*Source, error) {
-	const maxHeaderBytes = 4096
-	reader := csvReader{newLineReader(input, size), []byte(",")}
-	prefix, _ := reader.text.Peek(maxHeaderBytes) // The next read reports an error.
-	headerText, _, _ := bytes.Cut(bytes.TrimLeft(prefix, " \r\n"), []byte("\n"))
-	if index := bytes.IndexAny(headerText, "\t;"); index >= 0 && !bytes.Contains(headerText, reader.separator) {
-		reader.separator = []byte{headerText[index]}
+	reader := csvReader{lineReader: newLineReader(input, size)}
+	prefix, _ := reader.text.Peek(reader.text.Size()) // The next read reports an error.
+	preamble := csvPreamble.FindSubmatch(prefix)
+	headerMatch := csvHeader.FindSubmatch(prefix[len(preamble[0]):])
+	if len(preamble[0])+len(headerMatch[1]) == reader.text.Size() {
+		return nil, fmt.Errorf("the header exceeds the limit of %d bytes", reader.text.Size())
 	}
+	if len(headerMatch[2]) > 0 && !bytes.ContainsRune(headerMatch[2], '\n') {
+		reader.terminator = '\r'
+	}
+	if reader.separator = bytes.Clone(preamble[1]); reader.separator == nil {
+		reader.separator = selectSeparator(headerMatch[1], options.Fields[0])
+	}
+	_, _ = reader.text.Discard(len(preamble[0])) // It is buffered.
 	header, err := reader.readCSVCells()
 	if errors.Is(err, io.EOF) {
 		return nil, errors.New("the file has no header")
@@ -32,21 +49,52 @@ func OpenCSV(input io.Reader, size int64, options *ImportOptions) (*Source, erro
 	}
 	columns := make([]textColumn, len(header))
 	for index, name := range header {
-		if index > 0 || len(name) > 0 { // pandas writes its index first, without a name.
-			columns[index] = textColumn{string(name), appendUntypedCell}
+		if len(name) > 0 {
+			columns[index] = textColumn{string(name), reader.appendUntypedCell}
+		} else if index > 0 && options.OtherFields != IgnoreOtherFields { // pandas writes its index first, without a name.
+			columns[index].encode = func(destination, cell []byte) ([]byte, error) {
+				return destination, fmt.Errorf("column %d has the value %.40q, but no name in the header", index+1, cell)
+			}
 		}
 	}
 	return openTextColumns(reader.lineReader, columns, options, reader.readCSVCells)
 }
 
-// readCSVCells returns the next row that is not blank. A cell that is empty without quotes is nil. Package encoding/csv
-// cannot tell those apart, and drops the carriage returns inside a quoted document.
-func (r csvReader) readCSVCells() (cells [][]byte, err error) {
-	var rest []byte
-	for len(bytes.TrimSpace(rest)) == 0 {
-		if rest, err = r.appendRawLine(nil); err != nil {
-			return nil, err
+// selectSeparator returns the comma, tab or semicolon that delimits the column idName, or else the first that header has.
+func selectSeparator(header []byte, idName string) []byte {
+	separators := slices.DeleteFunc([][]byte{{','}, {'\t'}, {';'}}, func(separator []byte) bool { return !bytes.Contains(header, separator) })
+	index := slices.IndexFunc(separators, func(separator []byte) bool {
+		return slices.ContainsFunc(bytes.Split(header, separator), func(name []byte) bool { return string(bytes.Trim(name, `"`)) == idName })
+	})
+	return append(separators, []byte{','})[max(index, 0)]
+}
+
+func (r csvReader) appendUntypedCell(destination, cell []byte) ([]byte, error) {
+	if r.separator[0] != ',' && decimalCommaCell.Match(cell) {
+		return destination, fmt.Errorf("the type of %.40q is ambiguous; write numbers with a decimal point, or set --column-types COLUMN=string", cell)
+	}
+	return appendUntypedCell(destination, cell)
+}
+
+// readCSVCells returns the next row that has a value. A spreadsheet writes an empty row as its separators.
+func (r csvReader) readCSVCells() ([][]byte, error) {
+	for {
+		cells, err := r.readRow()
+		if err != nil || slices.ContainsFunc(cells, func(cell []byte) bool { return len(bytes.TrimSpace(cell)) > 0 }) {
+			return cells, err
 		}
+	}
+}
+
+// readRow returns nil for a cell that is empty without quotes. Package encoding/csv cannot tell it from "", and drops the
+// carriage returns inside a quoted document.
+func (r csvReader) readRow() (cells [][]byte, _ error) {
+	rest, err := r.appendRawLine(nil)
+	if err != nil {
+		return nil, err
+	}
+	if r.terminator == '\r' {
+		rest = bytes.TrimPrefix(rest, []byte("\n")) // The previous row has ended with CRLF.
 	}
 	for hasMore := true; hasMore; {
 		var quoted, cell []byte

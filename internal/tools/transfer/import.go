@@ -37,6 +37,8 @@ type ImportOptions struct {
 	Table       string
 	// SkipsExisting says that the Destination adds records, instead of upserting them.
 	SkipsExisting bool
+	// IgnoresTTL keeps the Destination's TTL from applying to the records without an expiry time.
+	IgnoresTTL bool
 	// BatchSize bounds the records of one request.
 	BatchSize int
 	// Concurrency bounds the requests in flight. It is 1 by default, because only then is the insertion order
@@ -80,7 +82,7 @@ func Import(ctx context.Context, source *Source, destination Destination, option
 	i := &importer{source: source, destination: destination, options: options, dimension: destination.GetDimension(), requests: requests}
 	err := convertInOrder(ctx,
 		func(ctx context.Context, emit func(*chunk) error) error {
-			return source.readChunks(ctx, cmp.Or(options.BatchSize, DefaultBatchSize), emit)
+			return source.readChunks(ctx, min(cmp.Or(options.BatchSize, DefaultBatchSize), payload.MaxLineCount), emit)
 		},
 		func(c *chunk) *batch { return c.encodeBatch(source, options) },
 		func(encoded *batch) error { return cmp.Or(i.sendBatch(ctx, encoded), encoded.err) })

@@ -3,10 +3,10 @@ package transfer
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/nerola/logvec/internal/gateway/payload"
 )
@@ -21,30 +21,74 @@ func startsWithArray(text *bufio.Reader) bool {
 	}
 }
 
-// errEndOfArrayFile replaces io.EOF, which encoding/json reports differently by position and by Go release.
-var errEndOfArrayFile = errors.New("the file ends inside the array")
+// arrayReader splits a file that is one JSON array into its elements, and leaves their validation to the record parser.
+// Package encoding/json would refuse NaN.
+type arrayReader struct {
+	text *bufio.Reader
+	// delimiter is the last byte that was read at the array's own level: '[', an element's '}', ',' or ']'.
+	delimiter byte
+}
 
-// createElementReader returns the Source.appendLine of a file that is one JSON array of records.
-func createElementReader(text io.Reader) func(destination []byte) ([]byte, error) {
-	limited := &io.LimitedReader{R: io.MultiReader(text, &countingReader{err: errEndOfArrayFile}), N: payload.MaxBodyBytes}
-	decoder := json.NewDecoder(limited)
-	_, _ = decoder.Token() // startsWithArray has seen the bracket.
-	var element json.RawMessage
-	return func(destination []byte) (_ []byte, err error) {
-		limited.N = payload.MaxBodyBytes
-		if decoder.More() {
-			if err = decoder.Decode(&element); err == nil {
-				return append(destination, element...), nil
-			}
-		} else if _, err = decoder.Token(); err == nil {
-			if _, err = decoder.Token(); errors.Is(err, errEndOfArrayFile) {
-				return destination, io.EOF
-			}
-			return destination, errors.Join(errors.New("expected the end of the file after the array"), err)
+// createElementReader returns the Source.appendLine of text, for which startsWithArray holds.
+func createElementReader(text *bufio.Reader) func(destination []byte) ([]byte, error) {
+	reader := &arrayReader{text: text}
+	reader.delimiter, _ = reader.readAfterWhitespace() // startsWithArray has seen the bracket.
+	return reader.appendElement
+}
+
+func (r *arrayReader) readAfterWhitespace() (byte, error) {
+	for {
+		if next, err := r.text.ReadByte(); err != nil || !strings.ContainsRune(" \t\r\n", rune(next)) {
+			return next, err
 		}
-		if limited.N == 0 {
-			err = fmt.Errorf("the element exceeds the limit of %d bytes", payload.MaxBodyBytes)
-		}
-		return destination, err
 	}
+}
+
+func (r *arrayReader) appendElement(destination []byte) ([]byte, error) {
+	next, err := r.readAfterWhitespace()
+	switch {
+	case err != nil:
+	case r.delimiter == ']':
+		err = errors.New("expected the end of the file after the array")
+	case next == ']' && r.delimiter != ',', next == ',' && r.delimiter == '}':
+		r.delimiter = next
+		return r.appendElement(destination)
+	case r.delimiter == '}':
+		err = fmt.Errorf("expected ',' or ']' after the previous element, got %q", next)
+	case next != '{':
+		err = fmt.Errorf("expected an object, got %q", next)
+	default:
+		r.delimiter = '}'
+		destination, err = r.appendObject(append(destination, next))
+	}
+	if errors.Is(err, io.EOF) && r.delimiter != ']' {
+		err = errors.New("the file ends inside the array")
+	}
+	return destination, err
+}
+
+// appendObject follows an opening brace, and appends the text through the matching one.
+func (r *arrayReader) appendObject(destination []byte) ([]byte, error) {
+	depth, isInString, isEscaped := 1, false, false
+	for range payload.MaxBodyBytes {
+		next, err := r.text.ReadByte()
+		if err != nil {
+			return destination, err
+		}
+		switch destination = append(destination, next); {
+		case isEscaped:
+			isEscaped = false
+		case next == '"':
+			isInString = !isInString
+		case isInString:
+			isEscaped = next == '\\'
+		case next == '{':
+			depth++
+		case next == '}':
+			if depth--; depth == 0 {
+				return destination, nil
+			}
+		}
+	}
+	return destination, fmt.Errorf("the element exceeds the limit of %d bytes", payload.MaxBodyBytes)
 }

@@ -53,9 +53,7 @@ func CheckNamedFields(input io.Reader, options *ImportOptions) error {
 			if isListed && !slices.Contains(names, string(key)) {
 				names = append(names, string(key))
 			}
-			if !decoder.SkipNaN() {
-				decoder.SkipValue()
-			}
+			decoder.SkipValueWithNaN()
 		}
 		hasRecord = hasRecord || !decoder.HasFailed()
 	}

@@ -87,7 +87,8 @@ func listDatasetFiles(directory fs.FS) (files []datasetFile, _ error) {
 		if err != nil || filePath == "." {
 			return err
 		}
-		isHidden := strings.ContainsAny(entry.Name()[:1], "._") && !strings.Contains(entry.Name(), "=")
+		// The key of a partition may start with an underscore.
+		isHidden := entry.Name()[0] == '.' || entry.Name()[0] == '_' && (!entry.IsDir() || !strings.Contains(entry.Name(), "="))
 		switch {
 		case entry.Name() == "_delta_log" || entry.Name() == ".hoodie":
 			return fmt.Errorf("%s: the files of a Delta Lake or Hudi table include deleted rows; export the table first", filePath)

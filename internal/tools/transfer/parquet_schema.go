@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"encoding/json"
 	"fmt"
 
 	"github.com/parquet-go/parquet-go"
@@ -43,13 +44,32 @@ func readSchema(file *parquet.File) parquetSchema {
 	return schema
 }
 
+// readPandasTypes returns the dtype of each column of a file from pandas.
+func readPandasTypes(file *parquet.File) map[string]string {
+	var described struct {
+		Columns []struct {
+			Name string `json:"field_name"`
+			Type string `json:"numpy_type"`
+		}
+	}
+	text, _ := file.Lookup("pandas")
+	_ = json.Unmarshal([]byte(text), &described) // Other writers omit the key.
+	types := map[string]string{}
+	for _, column := range described.Columns {
+		types[column.Name] = column.Type
+	}
+	return types
+}
+
+const jsonTypeName = "JSON in BYTE_ARRAY"
+
 // acceptedTypes lists every type that an import converts, by the name that formatType returns.
 var acceptedTypes = map[string]valueType{
 	"BOOLEAN": typeBoolean,
 	"INT32":   typeSigned, "INT in INT32": typeSigned, "UINT in INT32": typeUnsigned,
 	"INT64": typeSigned, "INT in INT64": typeSigned, "UINT in INT64": typeUnsigned,
 	"FLOAT16 in FIXED_LEN_BYTE_ARRAY(2)": typeFloat16, "FLOAT": typeFloat32, "DOUBLE": typeFloat64,
-	"BYTE_ARRAY": typeText, "STRING in BYTE_ARRAY": typeText, "ENUM in BYTE_ARRAY": typeText, "JSON in BYTE_ARRAY": typeText,
+	"BYTE_ARRAY": typeText, "STRING in BYTE_ARRAY": typeText, "ENUM in BYTE_ARRAY": typeText, jsonTypeName: typeText,
 	"UUID in FIXED_LEN_BYTE_ARRAY(16)": typeUUID,
 	"group":                            typeStruct, "LIST in group": typeList, "MAP in group": typeMap,
 }

@@ -11,6 +11,9 @@ import (
 // createTimeEncoder returns nil unless leaf has dates or timestamps. They become ISO 8601 strings of one length per
 // column, which sort as the times do.
 func createTimeEncoder(leaf *parquet.Column) scalarEncoder {
+	if leaf.Type().Kind() == parquet.Int96 {
+		return createTimeFormatter("2006-01-02T15:04:05.000000000", convertInt96)
+	}
 	annotation := leaf.Type().LogicalType()
 	if annotation == nil {
 		return nil
@@ -37,6 +40,17 @@ func createTimeEncoder(leaf *parquet.Column) scalarEncoder {
 	default:
 		return nil
 	}
+	return createTimeFormatter(layout, convert)
+}
+
+// convertInt96 reads Spark's timestamp: 64 bits of nanoseconds within the day, and then its Julian day. It names no time zone.
+func convertInt96(value parquet.Value) time.Time {
+	const julianDayOfUnixEpoch = 2_440_588
+	words := value.Int96()
+	return time.Unix((int64(words[2])-julianDayOfUnixEpoch)*24*60*60, int64(words[1])<<32|int64(words[0]))
+}
+
+func createTimeFormatter(layout string, convert func(parquet.Value) time.Time) scalarEncoder {
 	return func(destination []byte, value parquet.Value) ([]byte, error) {
 		converted := convert(value).UTC()
 		if year := converted.Year(); year < 0 || year > 9999 {

@@ -95,25 +95,11 @@ func (s *Source) GetSettings(spaceOverride string) (Settings, error) {
 		return settings, fmt.Errorf("%s: %w", settingsKey, err)
 	}
 	// This key would contradict another space, and the API lets it override l2.
-	const legacySpaceKey = "hnsw:space"
 	space := cmp.Or(settings.Space, "l2")
 	if settings.Metadata[legacySpaceKey] != nil && (space != s.Space || space == "l2") {
 		settings.Metadata[legacySpaceKey] = jsoncodec.AppendString(nil, []byte(space))
 	}
 	return settings, nil
-}
-
-// encodeCreateRequest returns the body that creates the collection name unless it exists.
-func (s *Settings) encodeCreateRequest(name string) ([]byte, error) {
-	index := jsonObject{}
-	maps.Copy(index, s.HNSW)
-	if s.Space != "" {
-		index["space"] = jsoncodec.AppendString(nil, []byte(s.Space))
-	}
-	return json.Marshal(map[string]any{
-		"name": name, "get_or_create": true, "metadata": s.Metadata, "schema": s.Schema,
-		"configuration": map[string]jsonObject{"hnsw": index, "embedding_function": s.EmbeddingFunction},
-	})
 }
 
 // getRecordSettings returns the value of settingsKey for one record, or "".
@@ -138,8 +124,13 @@ func (s *Snapshot) formatCollectionFields(isFirstRecord bool) (text []byte) {
 // readCollectionFields stores the spaceKey and the settingsKey of line, and reports whether it has no other field. It
 // leaves the report of an invalid line to the record parser.
 func (s *Source) readCollectionFields(line []byte) (hasNoRecord bool) {
-	var fields jsonObject
-	if !bytes.Contains(line, []byte("logvec.")) || json.Unmarshal(line, &fields) != nil {
+	var decoder jsoncodec.Decoder
+	decoder.Reset(line)
+	fields := jsonObject{}
+	for name := range decoder.IterateObject() {
+		fields[string(name)] = decoder.SkipValueWithNaN()
+	}
+	if decoder.Finish() != nil || len(fields) == 0 {
 		return false
 	}
 	var space string

@@ -14,6 +14,8 @@ import (
 type Source struct {
 	// Space is the distance function that the file names, or empty.
 	Space string
+	// GeneratedColumns are those of a dump's table whose values the dump omits.
+	GeneratedColumns []string
 	// settingsText is the value of settingsKey, or empty.
 	settingsText   string
 	hasSpaceColumn bool
@@ -48,11 +50,13 @@ type lineReader struct {
 	counter countingReader
 	// size is that of the input, or -1 if unknown.
 	size int64
+	// terminator is the last byte of a line.
+	terminator byte
 }
 
 func newLineReader(input io.Reader, size int64) *lineReader {
 	const bufferBytes = 1 << 20
-	r := &lineReader{counter: countingReader{Reader: input}, size: size}
+	r := &lineReader{counter: countingReader{Reader: input}, size: size, terminator: '\n'}
 	r.text = bufio.NewReaderSize(decodeText(bufio.NewReaderSize(&r.counter, bufferBytes)), bufferBytes)
 	return r
 }
@@ -60,7 +64,7 @@ func newLineReader(input io.Reader, size int64) *lineReader {
 // appendRawLine appends the next line with its line break, or returns io.EOF.
 func (r *lineReader) appendRawLine(destination []byte) ([]byte, error) {
 	for lineStart := len(destination); len(destination)-lineStart <= payload.MaxBodyBytes; {
-		part, err := r.text.ReadSlice('\n')
+		part, err := r.text.ReadSlice(r.terminator)
 		if destination = append(destination, part...); err == nil || (errors.Is(err, io.EOF) && len(destination) > lineStart) {
 			return destination, nil
 		} else if !errors.Is(err, bufio.ErrBufferFull) {

@@ -2,7 +2,7 @@ package transfer
 
 import (
 	"bytes"
-	"encoding/json"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -34,12 +34,13 @@ func bindColumns(columns []textColumn, options *ImportOptions) error {
 	var names []string
 	for index := range columns {
 		column := &columns[index]
-		if slices.Contains(names, column.name) {
+		if column.name == "" {
+			continue
+		} else if slices.Contains(names, column.name) {
 			return fmt.Errorf("two columns have the name %.80q", column.name)
 		}
 		names = append(names, column.name)
 		switch typeName, hasType := options.ColumnTypes[column.name]; {
-		case column.encode == nil:
 		case column.name == options.Fields[1]:
 			column.encode = appendVectorCell
 		case column.name == options.Fields[4]:
@@ -86,7 +87,7 @@ func openTextColumns(lines *lineReader, columns []textColumn, options *ImportOpt
 				if err == nil {
 					line = append(extended, ',')
 				} else if len(cells[index]) > 0 { // A writer that quotes every value has "" for a missing number.
-					return destination, fmt.Errorf("%s: %w", column.name, err)
+					return destination, fmt.Errorf("%s: %w", cmp.Or(column.name, `""`), err)
 				}
 			}
 		}
@@ -143,7 +144,9 @@ func appendBooleanCell(destination, cell []byte) ([]byte, error) {
 }
 
 func appendJSONCell(destination, cell []byte) ([]byte, error) {
-	if !json.Valid(cell) {
+	var decoder jsoncodec.Decoder
+	decoder.Reset(cell)
+	if decoder.SkipValueWithNaN(); decoder.Finish() != nil {
 		return destination, fmt.Errorf("%.40q is not JSON; write the column with json.dumps in pandas, or to_json in DuckDB", cell)
 	}
 	return append(destination, cell...), nil
@@ -170,5 +173,5 @@ func appendVectorCell(destination, cell []byte) ([]byte, error) {
 			return destination, fmt.Errorf("element %d is %.40q, expected a finite float32", index, element)
 		}
 	}
-	return payload.AppendBase64Vector(destination, vector), nil
+	return payload.AppendLineVector(destination, vector), nil
 }

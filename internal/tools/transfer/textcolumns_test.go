@@ -54,14 +54,14 @@ func TestDumpOfAPartitionedTableGivesEveryPartition(t *testing.T) {
 	const header, footer = "COPY public.items (id, embedding) FROM stdin;\n", "\\.\n\n"
 	// The row of the other table equals the COPY line.
 	const otherCopy = "COPY public.statements (text) FROM stdin;\n" + header + footer
-	const dump = schema + header + "a\t{1}\n" + footer + header + footer + otherCopy + header + "b\t{2}\n" + footer
+	const dump = schema + header + "a\t{1}\n" + footer + header + footer + otherCopy + header + "b\t{2}\n" + footer + dumpTrailer + "\n"
 	const expectedLines = `{"id":"a","embedding":[1.0]}` + "\n" + `{"id":"b","embedding":[2.0]}` + "\n"
 	if actual, err := importText(t, dump, ImportOptions{}); err != nil || actual != expectedLines {
 		t.Errorf("error = %v, records:\n%s", err, actual)
 	}
 	for text, expected := range map[string]string{
-		schema + otherCopy: "the table is partitioned",
-		dump + header:      "the dump ends before",
+		schema + otherCopy + dumpTrailer: "the table is partitioned",
+		dump + header:                    "the dump ends before",
 		dump + "COPY public.items (embedding, id) FROM stdin;\n" + footer: `a partition has the columns "embedding, id"`,
 	} {
 		if _, err := importText(t, text, ImportOptions{}); !strings.Contains(fmt.Sprint(err), expected) {
@@ -160,7 +160,7 @@ func FuzzTextCells(f *testing.F) {
 
 func formatDump(sqlType, cell string) string {
 	return "--\nCREATE TABLE public.notes (\n    id text,\n    embedding public.vector(1),\n    value " + sqlType + "\n);\n" +
-		"COPY public.notes (id, embedding, value) FROM stdin;\na\t[1]\t" + cell + "\n\\.\n"
+		"COPY public.notes (id, embedding, value) FROM stdin;\na\t[1]\t" + cell + "\n\\.\n" + dumpTrailer
 }
 
 // A decimal is imported exactly or refused.

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestDryRunRefusesSettingsThatTheCreationWould(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "records.jsonl")
+	for _, test := range []struct{ settings, flag, expected string }{
+		{`{}`, "--space=manhattan", "expected one of"},
+		{`{}`, "--collection=a b", "name: expected"},
+		{`{"metadata":{"logvec:ttl_seconds":0}}`, "--space=l2", "seconds above 0"},
+	} {
+		if err := os.WriteFile(path, fmt.Appendf(nil, `{"id":"a","embedding":[1],"logvec.settings":%q}`, test.settings), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := executeCommand(t, "import", "--dry-run", path, test.flag); !strings.Contains(fmt.Sprint(err), test.expected) {
+			t.Errorf("%+v: error = %v", test, err)
+		}
+	}
+}
+
+func TestExportRefusesTheSuffixOfGzip(t *testing.T) {
+	_, err := executeCommand(t, "export", filepath.Join(t.TempDir(), "notes.jsonl.gz"), "--format=jsonl", "--collection=notes")
+	if !strings.Contains(fmt.Sprint(err), "an export is not compressed") {
+		t.Errorf("error = %v", err)
+	}
+}

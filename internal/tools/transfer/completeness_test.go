@@ -1,0 +1,134 @@
+package transfer
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/nerola/logvec/internal/gateway/payload"
+)
+
+// importStream selects the format by name, as the command does.
+func importStream(t *testing.T, name string, data []byte) (_ string, err error) {
+	var input io.Reader = bytes.NewReader(data)
+	name, isCompressed := strings.CutSuffix(name, ".gz")
+	if isCompressed {
+		if input, err = gzip.NewReader(input); err != nil {
+			return "", err
+		}
+	}
+	options := &ImportOptions{Fields: payload.DefaultLineFields, OtherFields: IgnoreOtherFields}
+	var source *Source
+	switch filepath.Ext(name) {
+	case ".sql":
+		if name == "dump-partitioned.sql" {
+			options.Table = "notes"
+		}
+		source, err = OpenPostgresDump(input, -1, options)
+	case ".csv":
+		source, err = OpenCSV(input, -1, options)
+	case ".parquet":
+		source, err = OpenParquet(bytes.NewReader(data), int64(len(data)), options)
+	default:
+		source = OpenJSONLines(input, -1)
+	}
+	var recorder lineRecorder
+	if err == nil {
+		_, err = Import(t.Context(), source, &recorder, options)
+	}
+	return string(recorder.lines), err
+}
+
+// CSV and JSON Lines do not mark their end, but gzip does.
+func TestTruncatedSampleGivesAnErrorOrAllRecords(t *testing.T) {
+	lines := strings.TrimSpace(string(readSample(t, "records.jsonl")))
+	samples := map[string][]byte{"array.json": []byte("[\n" + strings.ReplaceAll(lines, "\n", ",\n") + "\n]\n")}
+	paths, _ := filepath.Glob("testdata/*")
+	for _, path := range paths {
+		switch name, extension := filepath.Base(path), filepath.Ext(path); {
+		case strings.HasPrefix(name, "generate"):
+		case extension == ".parquet" || extension == ".sql":
+			samples[name] = readSample(t, name)
+		case extension == ".csv" || extension == ".jsonl":
+			var compressed bytes.Buffer
+			writer, _ := gzip.NewWriterLevel(&compressed, gzip.NoCompression) // The level is valid.
+			_, _ = writer.Write(readSample(t, name))                          // Close returns the error.
+			requireNoError(t, writer.Close())
+			samples[name+".gz"] = compressed.Bytes()
+		}
+	}
+	for name, data := range samples {
+		expected, err := importStream(t, name, data)
+		if !strings.HasSuffix(name, ".parquet") && (err != nil || strings.Count(expected, "\n") < 2) {
+			t.Errorf("%s: error = %v, records:\n%s", name, err, expected)
+		}
+		for length := 1; length < len(data); length++ {
+			if data[length] != '\n' && data[length-1] != '\n' && length != len(data)/2 && length != len(data)-1 {
+				continue
+			}
+			if actual, err := importStream(t, name, data[:length]); err == nil && actual != expected {
+				t.Errorf("%s with length=%d succeeded with the records:\n%s", name, length, actual)
+			}
+		}
+	}
+}
+
+func TestParquetWithoutOneOfItsRowGroupsIsAnError(t *testing.T) {
+	var output bytes.Buffer
+	rows := []parquetRow{{ID: "a", Embedding: []float32{1}, Space: "l2"}, {ID: "b", Embedding: []float32{1}, Space: "l2"}}
+	requireNoError(t, parquet.Write(&output, rows, parquet.MaxRowsPerRowGroup(1)))
+	file, err := parquet.OpenFile(bytes.NewReader(output.Bytes()), int64(output.Len()))
+	requireNoError(t, err)
+	metadata := file.Metadata()
+	metadata.RowGroups = metadata.RowGroups[:1]
+	_, err = importStream(t, "damaged.parquet", appendFooter(t, output.Bytes(), metadata))
+	if !strings.Contains(fmt.Sprint(err), "have 1 rows, expected 2") {
+		t.Errorf("error = %v", err)
+	}
+}
+
+func TestDumpWithRowsThatTheImportWouldOmitIsRefused(t *testing.T) {
+	const trailer = "-- PostgreSQL database dump complete\n"
+	dump, partitioned := string(readSample(t, "text-postgres.sql")), string(readSample(t, "dump-partitioned.sql"))
+	const inherited = "--\nCREATE TABLE public.parent (\n    id text,\n    embedding real[],\n    rank integer\n);\n" +
+		"CREATE TABLE public.child (\n)\nINHERITS (public.parent);\nCOPY public.child (id, embedding, rank) FROM stdin;\na\t{1}\t7\n\\.\n" +
+		"COPY public.parent (id, embedding, rank) FROM stdin;\n\\.\n" + trailer
+	for _, test := range []struct{ text, table, expected string }{
+		{"toc.dat\x00\x00\n" + dump, "", "the dump has the tar format"},
+		{"-- PostgreSQL database cluster dump\n" + dump, "", "from pg_dumpall"},
+		{dump + dump, "", "the input has several dumps"},
+		{dump + "-- PostgreSQL database dump\n", "", "it is truncated"},
+		{dump + "COPY public.items (id) FROM '$$PATH$$/1.dat';\n" + trailer, "", "are in the file '$$PATH$$/1.dat'"},
+		{dump + "COPY public.typed (id, embedding) FROM stdin;\n\\.\n" + trailer, "", `set --table to one of ["public.items" "public.typed"]`},
+		{strings.Replace(partitioned, `COPY "public"."notes" `, `COPY "public"."notes_1" `, 1), "notes", `"notes_1" has its own COPY`},
+		{inherited, "", `set --table to one of ["public.child" "public.parent"]`},
+		{inherited, "parent", "has no rows of its own"},
+	} {
+		options := &ImportOptions{Fields: payload.DefaultLineFields, OtherFields: StoreOtherFields, Table: test.table}
+		source, err := OpenPostgresDump(strings.NewReader(test.text), -1, options)
+		if err == nil {
+			_, err = Import(t.Context(), source, &lineRecorder{}, options)
+		}
+		if !strings.Contains(fmt.Sprint(err), test.expected) {
+			t.Errorf("error = %v, expected %s", err, test.expected)
+		}
+	}
+	if actual, err := importText(t, inherited, ImportOptions{Table: "child"}); err != nil || !strings.Contains(actual, `{"rank":7}`) {
+		t.Errorf("table=child: error = %v, records:\n%s", err, actual)
+	}
+}
+
+// The row of the other table fills the reader's buffer, and continues with the text that ends a COPY.
+func TestDumpSkipsLongRowsOfOtherTables(t *testing.T) {
+	otherCopy := "COPY public.blobs (data) FROM stdin;\n" + strings.Repeat("x", 1<<20) + "\\.\nCOPY public.items (id) FROM stdin;\n\\.\n"
+	dump := string(readSample(t, "text-postgres.sql")) + otherCopy + "-- PostgreSQL database dump complete\n"
+	if actual, err := importText(t, dump, ImportOptions{}); err != nil || strings.Count(actual, "\n") != 2 {
+		t.Errorf("error = %v, records:\n%s", err, actual)
+	}
+}
