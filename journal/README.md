@@ -53,6 +53,12 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K23: `accept-loss` omitted the cells without a seed](bugs/k23-accept-loss-omits-cells.md)
 - Bug: [K29: after a lost finalization, a restore lowered the versions of the data shards](bugs/k29-restore-lowers-shard-versions.md)
 - Bug: [M6: after a redirect, a command reported success for nothing](bugs/m6-redirected-command-reports-success.md)
+- Bug: [M8: an import dropped rows, and exited with 0](bugs/m8-import-drops-rows.md)
+- Bug: [M9: an import misread values, and exited with 0](bugs/m9-import-misreads-values.md)
+- Bug: [M10: a cosine collection of Chroma 0.x was copied as `l2`](bugs/m10-chroma-space.md)
+- Bug: [M11: a repeated import undid later writes and deletes](bugs/m11-repeated-import.md)
+- Bug: [M16: copies from Chroma never finished, and some exports could not be imported](bugs/m16-unfinished-copies.md)
+- Bug: [M17: ordinary files were refused, and `--dry-run` passed a file that failed](bugs/m17-refused-files.md)
 - Bug: [K2: the restore of a tenant reported success without a collection's records](bugs/k2-tenant-restore-omits-collection.md)
 - Bug: [K16: a resumed restore skipped records that a rollback had removed](bugs/k16-resumed-restore-skips-lost-records.md)
 - Bug: [K17: a paused restore recreated a deleted collection](bugs/k17-paused-restore-recreates-collection.md)
