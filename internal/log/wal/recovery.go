@@ -79,7 +79,7 @@ func (l *Log) recoverFiles(visit Visitor) error {
 		}
 	}
 	if unsealed != nil {
-		if err := unsealed.rewritePages(); err != nil {
+		if err := l.rewritePages(unsealed); err != nil {
 			return fmt.Errorf("rewrite the last batch: sequence=%d: %w", l.lastSequence, err)
 		}
 	}
@@ -106,10 +106,10 @@ func findUnsealedBatch(f *file, contents []byte) *unsealedBatch {
 }
 
 // rewritePages evicts first, because the cached pages also hold the block mapping of the failed write.
-func (b *unsealedBatch) rewritePages() error {
+func (l *Log) rewritePages(b *unsealedBatch) error {
 	handle := b.file.handle
 	EvictCachedPages(handle, int64(b.offset&^(evictionBytes-1)), 0)
-	if _, err := handle.WriteAt(b.pages, int64(b.offset)); err != nil {
+	if err := l.writeData(b.file, b.pages, b.offset); err != nil {
 		return err
 	}
 	if err := handle.SyncData(); err != nil {
