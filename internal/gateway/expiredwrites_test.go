@@ -69,3 +69,16 @@ func TestWriteOfAPastTimeTakesEffectWithoutAnExpiry(t *testing.T) {
 		s.requireResponse(owner.key, "POST", path+"/get", `{}`, 200, `"ids":["added","first","second"]`, `"metadatas":[null,{"k":1},{"k":1}]`)
 	})
 }
+
+func TestAddInATransactionCanOmitTheTTL(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
+		owner := s.createTenant("acme")
+		path := s.createEmptyCollection(owner)
+		s.requireResponse(owner.key, "PUT", path, `{"new_metadata":{"logvec:ttl_seconds":1}}`, 200)
+		s.requireResponse(owner.key, "POST", path+"/conditional/commit", `{"read_ids":[],"operations":[{"operation":"add","payload":{
+			"ids":["null","literal","default"],"embeddings":[[1],[1],[1]],
+			"metadatas":[{"logvec:expires_at":null},{"logvec:literal:expires_at":1},null]}}]}`, 200)
+		time.Sleep(time.Minute)
+		s.requireResponse(owner.key, "POST", path+"/get", `{}`, 200, `"ids":["null","literal"]`)
+	})
+}

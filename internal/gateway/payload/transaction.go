@@ -133,7 +133,8 @@ func findOperandProblem(operand *record.Record) string {
 		return "has values besides its ID"
 	}
 	for key, value := range operand.Metadata.IterateFields() {
-		if operand.Operation == record.OperationAdd && value.GetType() == record.TypeNull && string(key) != record.ExpiresAtKey {
+		isExpiry := string(key) == record.ExpiresAtKey || string(key) == record.HiddenExpiryKey
+		if operand.Operation == record.OperationAdd && value.GetType() == record.TypeNull && !isExpiry {
 			return "has a null metadata value"
 		}
 	}

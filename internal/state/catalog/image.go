@@ -125,7 +125,7 @@ func (i *Image) ApplyDeletions(shardID statemachine.ShardID, deletions Deletions
 		database, recycled, origin := stored.database, m.bin.byDatabaseID[stored.database.ID], m.lineages[id]
 		spec := shardproto.ForkSpec{StaysHidden: recycled != nil, Origin: origin.Origin, CollectionSpec: shardproto.CollectionSpec{
 			Reference:  collection.Reference{Tenant: database.tenantName, Database: database.Name, ID: id},
-			DatabaseID: database.ID, Space: stored.space, Position: position,
+			DatabaseID: database.ID, Space: stored.space, Position: position, HasTTL: stored.mayHaveTTL(),
 		}}
 		// An earlier state of the source is an earlier state of a restored collection, but was never that of a fork.
 		if origin.IsRestored && deletions.HasCollection(origin.Source) {

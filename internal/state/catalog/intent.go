@@ -97,6 +97,7 @@ func NewService(recycleAge time.Duration) statemachine.Service {
 					deletelock.RunResolver(ctx, log, deletelock.Participant{Shard: shardID, Service: service}, client.abortDeletion)
 				})
 			}
+			resolvers.Go(func() { client.runTTLRepair(ctx, shardID) })
 			var end intentSequence
 			for {
 				// Intents younger than one interval are left to their clients.

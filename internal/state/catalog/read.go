@@ -74,6 +74,8 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		result.Listed, result.PendingIDs = m.listSelectedEntries(arguments.SelectedIDs), m.listPendingIDs(arguments.SelectedIDs)
 	case readUndeletedEntries:
 		result.Listed, result.SkipTarget = m.listUndeletedEntries(), m.getSkipTarget(query.Log, query.Version)
+	case readTTLCandidates:
+		result.Listed = m.listTTLCandidates()
 	case readEntryAttributes:
 		if found := m.findEntryByID(arguments.Collection.ID); found != nil {
 			return m.createEntryReply(result, found.detachEntry()), nil

@@ -65,3 +65,9 @@ func (c *Client) PrepareCheckedAppend(ctx context.Context, reference collection.
 func (c *Client) EnableTTL(ctx context.Context, reference collection.Reference) error {
 	return c.proposeToOwner(ctx, reference.ID, shardproto.CommandEnableTTL, reference)
 }
+
+// IsTTLEnabled reports whether the presumed leader of the collection's shard has applied EnableTTL.
+func (c *Client) IsTTLEnabled(ctx context.Context, reference collection.Reference) (bool, error) {
+	checks, err := callControlOnOwner[shardproto.WriteChecks](ctx, c, c.log.ReadHint, reference.ID, shardproto.ReadWriteChecks, reference)
+	return checks.HasTTL, err
+}

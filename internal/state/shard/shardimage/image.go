@@ -76,7 +76,12 @@ func (i *Image) SetCollections(specs map[collection.ID]shardproto.ForkSpec) erro
 		return errcode.Errorf(errcode.Corruption, "shard=%d has deleted collection_count=%d", i.shardID, deletedCount)
 	}
 	for _, c := range i.registry.ListCollections() {
-		switch spec, isKept := specs[c.ID]; {
+		spec, isKept := specs[c.ID]
+		if spec.HasTTL { // The catalog's checkpoint may be the later one.
+			c.Stored.HasTTL = true
+			i.registry.MarkCollection(c)
+		}
+		switch {
 		case !isKept:
 			_, err = i.machine.DeleteCollection(c.ID, i.now)
 		case spec.DatabaseID == collection.DatabaseID(c.ID):

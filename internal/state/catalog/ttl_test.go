@@ -1,0 +1,48 @@
+package catalog
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
+)
+
+func TestNewLeaderRepairsTheLostFlagOfATTL(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		// The data shards lose the command, as in a rollback.
+		f.cluster.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+			if isCommand && address == shardproto.GetAddress(address.Shard, shardproto.CommandEnableTTL) {
+				return wire.Marshal(shardproto.Empty{}), nil
+			}
+			return execute()
+		})
+		padding := `"k":"` + strings.Repeat("x", 2*maxSmallAttributeBytes) + `"}`
+		hasTTL := map[collection.ID]bool{}
+		for name, metadata := range map[string]string{
+			"small": ` {"logvec:ttl_seconds":1}`, "large": ` {"logvec:ttl_seconds":1,` + padding, "plain": `{` + padding,
+		} {
+			id := f.createCollection(defaultTenant, name, errcode.OK).ID
+			requireCode(t, f.UpdateCollection(t.Context(), defaultTenant, DefaultDatabaseName, id, UpdateRequest{Metadata: []byte(metadata)}), errcode.OK)
+			hasTTL[id] = name != "plain"
+		}
+		restarted := statemachinetest.NewClusterAfterLoss(f.cluster.CopyDisks(), 0,
+			shard.NewService(shard.Config{}), NewService(recycleAge), NewTenantService(recycleAge))
+		defer restarted.Close()
+		time.Sleep(time.Second)
+		for id, expected := range hasTTL {
+			isEnabled, err := NewClient(restarted).data.IsTTLEnabled(t.Context(), collection.Reference{Tenant: tenant.DefaultName, Database: DefaultDatabaseName, ID: id})
+			if err != nil || isEnabled != expected {
+				t.Errorf("collection_id=%s: is_enabled=%t error=%v, expected %t", id, isEnabled, err, expected)
+			}
+		}
+	})
+}

@@ -1,0 +1,13 @@
+# K18: a restored collection listed its TTL and ignored it
+
+Found by an independent test of the operator's tools, by a model. A collection got its TTL while a backup ran. After a restore, its new records had no expiry time (38 to 55 of about 200 collections).
+
+A TTL is in the catalog's metadata, and the data shard has a flag that makes writes look it up. The restore combined a later catalog with an earlier data shard, and did not set the flag. An accepted loss can do the same.
+
+- The restore sets the flag from the catalog, also in the recycle bin.
+- A catalog's leader compares its collections that have a TTL with their data shards, once per leadership and per accepted loss. That repairs clusters that were restored earlier, and needs no cluster version.
+  It costs one scan of the catalog and one small read per such collection, one at a time, and a poll of the local replica every 5 s.
+
+Records that were written before the repair keep no expiry time. The leader cannot repair a collection in the recycle bin, so after an accepted loss an undeleted one lacks the flag until the next election or a `PUT` of its metadata.
+
+Tests: `backup` `TestRestoreKeepsATTLThatAnEarlierCheckpointLacks`; `catalog` `TestNewLeaderRepairsTheLostFlagOfATTL`.
