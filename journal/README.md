@@ -108,6 +108,8 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [J1: a write of an expired ID was lost, and a read returned an expired record](bugs/record-returned-after-expiry.md)
 - Bug: [J2: an add beside a write of a past expiry time was lost](bugs/j2-add-beside-expired-write.md)
 - Bug: [J3: a read returned a record that was written with a past expiry time](bugs/j3-read-beside-expired-write.md)
+- Bug: [K18: a restored collection listed its TTL and ignored it](bugs/k18-restored-collection-ignores-ttl.md)
+- Bug: [R6: a transaction's add could not be exempted from the TTL](bugs/r6-transaction-add-without-ttl.md)
 - Bug: [Q1: one expired record could stop all reads of a large collection](bugs/q1-expiry-scans-all-metadata.md)
 - Bug: [Q11: expired records kept a tenant at its storage quota for 45 minutes](bugs/q11-expired-records-at-the-quota.md)
 - Bug: [R8: requests to a collection with an expiry time waited for a timer](bugs/r8-expiry-waits-for-timers.md)
