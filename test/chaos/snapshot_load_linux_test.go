@@ -97,15 +97,18 @@ func (l *snapshotLoad) runCollection(ctx context.Context, path string) {
 	readers.Wait()
 }
 
-// updateAbsentIDs changes no row. The write rate is estimated from offsets, so it reaches that of a bulk load on any machine.
+// updateAbsentIDs changes no row. The write rate is estimated from offsets, and a bulk load needs about 8,000 per second.
+// A request therefore grows with the latency of the previous one, so that the rate does not fall on busy cores.
 func (l *snapshotLoad) updateAbsentIDs(ctx context.Context, path string) {
+	const minIDCount, maxIDCount, interval = 3000, 24_000, 2 * pollInterval
 	var ids []string
-	for index := range 3000 {
+	for index := range maxIDCount {
 		ids = append(ids, fmt.Sprint("absent-", index))
 	}
-	body := nodetest.Object{"ids": ids, "documents": slices.Repeat([]string{"x"}, len(ids))}
-	for clock.SleepFor(ctx, 2*pollInterval) {
+	for idCount := minIDCount; clock.SleepFor(ctx, interval); {
+		startTime, body := time.Now(), nodetest.Object{"ids": ids[:idCount], "documents": slices.Repeat([]string{"x"}, idCount)}
 		_, _ = l.getAPI(l.queryNodes[rand.IntN(len(l.queryNodes))]).SendRequest(ctx, http.MethodPost, path+"/update", body, nil) // A fault may fail it.
+		idCount = min(minIDCount*int(1+time.Since(startTime)/interval), maxIDCount)
 	}
 }
 
