@@ -13,6 +13,8 @@ PYTHON_BIN := $(abspath $(TOOLS))/python/bin
 PYTHON_READY := $(TOOLS)/python/installed
 NODE_READY := examples/javascript/node_modules/.package-lock.json
 PYTEST := LOGVEC_BINARY=$(abspath bin/logvec) $(PYTHON_BIN)/pytest
+# A failed test of test/chaos keeps its nodes' logs, metrics and stacks here.
+export CHAOS_ARTIFACTS ?= $(abspath $(TOOLS))/failures
 GO_MODULES := $(dir go.mod $(wildcard tools/*/go.mod internal/*/*/*/go.mod))
 
 # Each stage uses several cores, so small machines run one at a time.

@@ -223,7 +223,7 @@ func (c *cluster) stopCluster() {
 		if c.hasSmallDisks && member != c.storeNode {
 			_ = syscall.Unmount(member.diskPath, syscall.MNT_DETACH) // The removal of the directory reports a failure.
 		}
-		if c.t.Failed() && *artifactsFlag == "" {
+		if c.t.Failed() {
 			c.t.Logf("end of the output of %s:\n%s", member, member.readOutputTail())
 		}
 	}

@@ -40,7 +40,7 @@ var (
 	storeStallFlag    = flag.Duration("chaos.store-stall", 0, "hold the object store's traffic for this long, during half of the time")
 	endpointsFlag     = flag.String("chaos.endpoints", "", "comma-separated URLs of the query nodes of TestExternalCluster")
 	durationFlag      = flag.Duration("chaos.duration", time.Minute, "duration of the load of TestExternalCluster")
-	artifactsFlag     = flag.String("chaos.artifacts", "", "directory that keeps the nodes' output after a failure")
+	artifactsFlag     = flag.String("chaos.artifacts", os.Getenv("CHAOS_ARTIFACTS"), "directory that keeps the nodes' output after a failure")
 )
 
 const (
