@@ -39,10 +39,15 @@ func TestRollingUpgradeCanBeUndoneUntilItIsFinalized(t *testing.T) {
 		clients.replaceBinary(target, logvecPath, paths)
 	}
 	clients.requireShardVersions(previousVersion)
+	clients.recorder.EnableExpiry()
 	clients.requireNoFailedRequest("finalization", nil, paths, clients.finalizeUpgrade)
 
-	clients.requirePreviousLogNodeExits(clients.logNodes[1])
-	clients.requirePreviousQueryNodeReadsNothing(clients.queryNodes[1], paths[1])
+	clients.requirePreviousNodeExits(clients.logNodes[1])
+	if previousVersion >= version.JoinCheck {
+		clients.requirePreviousNodeExits(clients.queryNodes[1])
+	} else {
+		clients.requirePreviousQueryNodeReadsNothing(clients.queryNodes[1], paths[1])
+	}
 	for _, member := range clients.logNodes {
 		if _, err := os.Stat(filepath.Join(member.getDataPath(), "quarantine")); !errors.Is(err, os.ErrNotExist) {
 			t.Fatalf("node=%s has discarded its state; stat error=%v", member, err)
@@ -65,7 +70,7 @@ func (c *cluster) requireShardVersions(expected version.Version) {
 	}
 }
 
-func (c *cluster) requirePreviousLogNodeExits(target *node) {
+func (c *cluster) requirePreviousNodeExits(target *node) {
 	target.stopProcess(syscall.SIGTERM)
 	ctx, cancel := context.WithTimeout(c.t.Context(), hangTimeout)
 	defer cancel()

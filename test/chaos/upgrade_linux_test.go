@@ -38,6 +38,8 @@ func startPreviousRelease(t *testing.T) (clients *load, probePaths []string) {
 // finishUpgrade finalizes, rebuilds a replica from the upgraded state, and then checks the backup and the history.
 func (l *load) finishUpgrade() {
 	l.waitUntilHealthy()
+	l.recorder.EnableExpiry()
+	l.waitForSuccesses(2000)
 	l.finalizeUpgrade()
 	(&injection{cluster: l.cluster, logNode: l.logNodes[0]}).loseDisk()()
 	l.waitUntilHealthy()

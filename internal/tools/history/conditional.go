@@ -92,6 +92,9 @@ func (r *Recorder) sendConditionalWrite(
 		kind: kindPatch + operationKind(random.IntN(4)), writer: r.lastWriter.Add(1),
 		members: uint8(random.IntN(2) * random.IntN(allMembers+1)), fields: 1 << fieldVector, returned: read.returned,
 	}
+	if op.kind == kindExpire && !r.sendsExpiry() {
+		op.kind = kindPatch
+	}
 	route, body := r.createConditionalBody(groupIndex, op, &snapshot)
 	r.recordOperation(group, op, func() error {
 		var answer struct{ Patched int }

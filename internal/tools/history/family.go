@@ -179,6 +179,9 @@ func (f *family) planIncrement() {
 
 // planExpiringRecord adds a record. With exact clocks it may add that ID again once it has expired, without a read in between.
 func (f *family) planExpiringRecord() {
+	if !f.sendsExpiry() {
+		return
+	}
 	recentAge := time.Duration(f.random.Int64N(int64(maxRecentExpiryAge)))
 	lifetimes := [...]time.Duration{-recentAge, 0, time.Second, 3 * time.Second, 30 * time.Minute}
 	id, lifetime := f.generateName(), lifetimes[f.random.IntN(len(lifetimes))]

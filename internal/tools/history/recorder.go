@@ -42,6 +42,8 @@ type Config struct {
 	RecreateInterval time.Duration
 	// HasExactClocks says that the client's wall clock and all of the cluster's agree. Recent expiry times need that.
 	HasExactClocks bool
+	// DefersExpiry makes the clients send no expiry time before Recorder.EnableExpiry. Release 7af6b8b loses writes beside one.
+	DefersExpiry bool
 	// CheckTimeout bounds the check of one group; the default is 5 minutes.
 	CheckTimeout time.Duration
 }
@@ -50,9 +52,10 @@ type Config struct {
 type Recorder struct {
 	deletionCount atomic.Uint64
 
-	config     Config
-	startTime  time.Time
-	lastWriter atomic.Uint32
+	config          Config
+	startTime       time.Time
+	lastWriter      atomic.Uint32
+	isExpiryEnabled atomic.Bool
 	// names starts with the Config.CollectionCount names of the default database.
 	names      []*collectionName
 	lifecycles []*lifecycle
@@ -62,6 +65,11 @@ type Recorder struct {
 	result        Result
 	slowestRecent SlowAnswer
 }
+
+// EnableExpiry ends Config.DefersExpiry.
+func (r *Recorder) EnableExpiry() { r.isExpiryEnabled.Store(true) }
+
+func (r *Recorder) sendsExpiry() bool { return !r.config.DefersExpiry || r.isExpiryEnabled.Load() }
 
 // Result summarizes a checked history.
 type Result struct {
