@@ -39,4 +39,6 @@ and `TestAcceptedLossRevivesNoKeyAndDropsNoneOfANewerBackup` on whole nodes.
 
 - A tenant's deletion does not wait for the upload. A rollback before it returns the tenant with its keys.
 - A lost resumption is not repeated.
-- Below `StateValidation` nothing changes: both bugs remain for a revocation from before the finalization, and K9 for a backup from then.
+- Below `StateValidation`, only revoked and rotated keys are listed, from the replicas' memory, and each new leader revokes them again with the old command (`TestRevocationBeforeTheFinalizationIsRepeatedAfterARollback`).
+  No request waits, so a key can work for a moment after a rollback, and one that was revoked in an outage of the store can return. A suspension is not listed, because a leader of `7af6b8b` would not remove it at the resumption.
+- K9 remains for a backup from before the finalization. Only `api-keys/valid` has the revocations that `7af6b8b` made.

@@ -33,6 +33,7 @@ type revocationPublisher struct {
 	demand   chan struct{}
 	// isStoreUnreachable describes the last read of the list.
 	isStoreUnreachable atomic.Bool
+	early              earlyRevocations
 }
 
 // AddRevocationList returns service, a result of NewService, with a RevocationList in the store that getStore returns for the leader's client.
@@ -62,16 +63,27 @@ func (p *revocationPublisher) requestPublication() {
 func (p *revocationPublisher) runPublications(ctx context.Context, client statemachine.Client) {
 	defer p.isStoreUnreachable.Store(false)
 	warning := rate.Sometimes{Interval: time.Minute}
-	for ctx.Err() == nil {
-		work, err := readMessage[revocationWork](ctx, client.ReadBulkHint, readRevocationWork, request{})
-		if err == nil && (work.NeedsCheck || len(work.Statuses) > 0) {
+	for hasRepeated := false; ctx.Err() == nil; {
+		work, readErr := readMessage[revocationWork](ctx, client.ReadBulkHint, readRevocationWork, request{})
+		var err error
+		switch {
+		case readErr != nil:
+		case work.NeedsCheck || len(work.Statuses) > 0:
 			if err = p.synchronizeList(ctx, client); err == nil {
 				continue
-			} else if ctx.Err() == nil {
-				warning.Do(func() {
-					p.logger.Warn("reading or storing the list of revoked API keys failed; retrying", "refuses_keys", work.NeedsCheck, "error", err)
-				})
 			}
+		case work.IsEarly && !hasRepeated:
+			if err = p.repeatEarlyRevocations(ctx, client); err == nil {
+				hasRepeated = true
+				continue
+			}
+		default:
+			err = p.storeEarlyRevocations(ctx, client)
+		}
+		if err != nil && ctx.Err() == nil {
+			warning.Do(func() {
+				p.logger.Warn("reading or storing the list of revoked API keys failed; retrying", "refuses_keys", work.NeedsCheck, "error", err)
+			})
 		}
 		select {
 		case <-ctx.Done():

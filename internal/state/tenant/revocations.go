@@ -84,8 +84,9 @@ func (s *revocationState) isChecked(restartTerm uint64) bool {
 	return s.CheckedTerm != nil && *s.CheckedTerm == restartTerm
 }
 
-// revocationWork is the reply to readRevocationWork. It is empty below version.StateValidation.
+// revocationWork is the reply to readRevocationWork. Below version.StateValidation it has only IsEarly.
 type revocationWork struct {
+	IsEarly     bool     `cbor:"6,keyasint,omitempty"`
 	RestartTerm uint64   `cbor:"1,keyasint,omitempty"`
 	NeedsCheck  bool     `cbor:"2,keyasint,omitempty"`
 	ListID      [16]byte `cbor:"3,keyasint,omitzero"`
@@ -124,11 +125,18 @@ func (m *machine) recordSuspension(current *Tenant) {
 	m.setPendingStatus(status, current.listSubjectIDs()...)
 }
 
-func (m *machine) recordRemovedKeys(previous, current *Tenant) {
+func listRemovedKeys(previous, current *Tenant) (ids []subjectID) {
 	for _, key := range previous.Keys {
 		if !slices.ContainsFunc(current.Keys, func(kept Key) bool { return kept.Hash == key.Hash }) {
-			m.setPendingStatus(statusRevoked, key.getSubjectID())
+			ids = append(ids, key.getSubjectID())
 		}
+	}
+	return ids
+}
+
+func (m *machine) recordRemovedKeys(previous, current *Tenant) {
+	if ids := listRemovedKeys(previous, current); len(ids) > 0 {
+		m.setPendingStatus(statusRevoked, ids...)
 	}
 }
 
@@ -137,6 +145,10 @@ func (m *machine) recordRemovedKeys(previous, current *Tenant) {
 func (m *machine) recordAccessChange(previous, current *Tenant, clusterVersion version.Version) {
 	switch {
 	case clusterVersion < version.StateValidation:
+		if m.publisher != nil && current != nil && current.Incarnation == previous.Incarnation {
+			m.publisher.early.addKeys(listRemovedKeys(previous, current))
+			m.publisher.requestPublication()
+		}
 	case current == nil:
 		m.setPendingStatus(statusDeleted, previous.listSubjectIDs()...)
 	case current.Incarnation != previous.Incarnation:
@@ -198,7 +210,7 @@ func (m *machine) restrictBinEntries(statuses accessStatuses) {
 
 func (m *machine) collectRevocationWork(query *statemachine.Query) (work revocationWork) {
 	if query.Version < version.StateValidation {
-		return work
+		return revocationWork{IsEarly: true}
 	}
 	work = revocationWork{RestartTerm: query.Log.RestartTerm, ListID: m.revocations.ListID, Version: m.version, Statuses: accessStatuses{}}
 	if work.NeedsCheck = !m.revocations.isChecked(work.RestartTerm); !work.NeedsCheck {

@@ -232,3 +232,25 @@ func TestAcknowledgedRevocationsSurviveRandomRollbacks(t *testing.T) {
 		})
 	}
 }
+
+func TestRevocationBeforeTheFinalizationIsRepeatedAfterARollback(t *testing.T) {
+	runWithList(t, version.CreationFences, func(t *testing.T, f *listFixture) {
+		ctx := t.Context()
+		revoked, revokedSecret := f.createTenantWithKey(t, "revoked", false)
+		rotated, rotatedSecret := f.createTenantWithKey(t, "rotated", false)
+		_, keptSecret := f.createTenantWithKey(t, "kept", false)
+		disks := f.cluster.CopyDisks()
+		f.setStoreOutage(true)
+		requireCode(t, f.local.RevokeKey(ctx, &Tenant{Name: "revoked"}, revoked.ID), errcode.OK)
+		_, _, err := f.local.RotateKey(ctx, &Tenant{Name: "rotated"}, rotated.ID)
+		requireCode(t, err, errcode.OK)
+		time.Sleep(time.Minute)
+		f.setStoreOutage(false)
+		time.Sleep(2 * publicationPollInterval)
+		f.restartMajority(disks)
+		time.Sleep(2 * refreshInterval)
+		requireAuthentication(t, f.local, revokedSecret, errcode.Unauthenticated)
+		requireAuthentication(t, f.local, rotatedSecret, errcode.Unauthenticated)
+		requireAuthentication(t, f.local, keptSecret, errcode.OK)
+	})
+}

@@ -1,0 +1,79 @@
+package tenant
+
+// Below version.StateValidation the replicated state cannot track revocations, and a leader of an earlier release stores
+// none. So the RevocationList then gets only statusRevoked, which is final and never becomes wrong. Each replica
+// remembers the keys that it has seen removed, and each new leader revokes the listed keys again. No request waits for either.
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// earlyRevocations has the keys that this process has seen removed below version.StateValidation, and has not stored.
+type earlyRevocations struct {
+	mutex    sync.Mutex
+	statuses accessStatuses
+}
+
+func (e *earlyRevocations) addKeys(ids []subjectID) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.statuses == nil {
+		e.statuses = accessStatuses{}
+	}
+	for _, id := range ids {
+		e.statuses[id] = statusRevoked
+	}
+}
+
+func (e *earlyRevocations) takeStatuses() (taken accessStatuses) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	taken, e.statuses = e.statuses, nil
+	return taken
+}
+
+func (p *revocationPublisher) storeEarlyRevocations(ctx context.Context, client statemachine.Client) error {
+	statuses := p.early.takeStatuses()
+	if len(statuses) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	list, err := ReadRevocationList(ctx, p.getStore(client))
+	if err == nil {
+		err = list.storeChanges(ctx, p.getStore(client), statuses)
+	}
+	if err != nil {
+		p.early.addKeys(slices.Collect(maps.Keys(statuses)))
+	}
+	return err
+}
+
+// repeatEarlyRevocations replaces commandApplyRevocations below version.StateValidation.
+func (p *revocationPublisher) repeatEarlyRevocations(ctx context.Context, client statemachine.Client) error {
+	storeContext, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	list, err := ReadRevocationList(storeContext, p.getStore(client))
+	if err != nil || len(list.statuses) == 0 {
+		return err
+	}
+	owners, _, err := ReadAllTenants(ctx, client)
+	for _, owner := range owners {
+		for _, key := range owner.Keys {
+			if err == nil && list.statuses[key.getSubjectID()] == statusRevoked {
+				arguments := request{Name: owner.Name, Incarnation: owner.Incarnation, Key: Key{ID: key.ID}}
+				if _, err = client.Propose(ctx, getAddress(commandRevokeKey), wire.Marshal(arguments)); errcode.GetCode(err) == errcode.NotFound {
+					err = nil
+				}
+			}
+		}
+	}
+	return err
+}
