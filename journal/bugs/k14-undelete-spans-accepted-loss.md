@@ -36,11 +36,10 @@ A restore of a backup resets the stored history, because the new cluster starts 
 
 ## Answers without a result
 
-Both were found by reading, in a model's review of discarded results.
+These were found by reading, in a model's review of discarded results.
 
 | Request | Before | Now | Test |
 |---|---|---|---|
 | The fork or the undelete of a lost collection | 200, and a second lost collection. After an undetected rollback it was empty | 503 with the cause, before the catalog changes. It costs one read of the data shard | `TestLostCollectionNeverReturnsEmpty` |
 | A tenant's undelete that was aborted, and whose entry was then purged | 200 without a tenant | 504. It costs one read of the system shard | `TestUndeleteOfATenantFailsAfterItsAbortAndPurge` |
-
-**Open.** By reading, the undelete of a whole database after an undetected rollback still returns a lost collection as an empty one (`forkCollection` in the data shard).
+| The undelete of a database with a lost collection, after an undetected rollback | That collection was empty | From `StateValidation` it stays lost, as after an accepted loss | `TestUndeletedDatabaseHasNoEmptyCollectionForALostOne` |

@@ -309,3 +309,21 @@ func TestRenameWaitsForAnAdmittedDeletionThatApplyWouldNotDefer(t *testing.T) {
 		t.Error("the rename waits for an abandoned deletion")
 	}
 }
+
+func TestUndeletedDatabaseHasNoEmptyCollectionForALostOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, ctx := startClusterAtVersion(t, version.StateValidation), t.Context()
+		copiedDisks, lostShard := c.cluster.CopyDisks(), c.selectShard("acme")%lifecycleShardCount+1
+		c.requireNoError(c.addTenant("acme"))
+		c.executeOperation(c.selectOperations("database", "delete")[0])
+		c = wrapCluster(t, statemachinetest.NewClusterAfterLoss(c.stopWithRollback(copiedDisks, lostShard), 0, listServices()...))
+		c.requireNoError(c.selectOperations("database", "undelete")[0].execute())
+		_, live := c.listOperations()
+		for _, listed := range live {
+			found, err := c.data.FindCollection(ctx, listed.ID)
+			if c.requireNoError(err); (found == nil) != (c.data.SelectShard(listed.ID) == lostShard) {
+				t.Errorf("collection=%s of shard=%d: found=%v, expected only those of shard=%d to be lost", listed.Name, c.data.SelectShard(listed.ID), found, lostShard)
+			}
+		}
+	})
+}

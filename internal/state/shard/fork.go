@@ -3,13 +3,25 @@ package shard
 import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// ForkCollections creates each fork that neither exists nor was deleted, and counts the deleted ones.
+// ForkCollections creates each fork that neither exists nor was deleted, and counts the deleted ones. The fork of a
+// missing source is empty.
 func (m *Machine) ForkCollections(specs []shardproto.ForkSpec, now statemachine.Time) (deletedCount int, _ error) {
+	return m.forkCollections(specs, now, false)
+}
+
+// applyForks is ForkCollections for the catalog, which executes a source's creation before a fork, and the fork before
+// the source's deletion. So only a rollback leaves a source missing, and the fork is then lost too.
+func (m *Machine) applyForks(specs []shardproto.ForkSpec, command *statemachine.Command) (deletedCount int, _ error) {
+	return m.forkCollections(specs, command.Time, command.Version >= version.StateValidation || m.blobs.GetHistory() > 0)
+}
+
+func (m *Machine) forkCollections(specs []shardproto.ForkSpec, now statemachine.Time, requiresSources bool) (deletedCount int, _ error) {
 	for index := range specs {
 		if err := m.slots.CheckWritable(specs[index].Reference.ID); err != nil {
 			return 0, err
@@ -20,7 +32,7 @@ func (m *Machine) ForkCollections(specs []shardproto.ForkSpec, now statemachine.
 		if m.registry.IsCollectionDeleted(&spec.CollectionSpec) || m.registry.IsDatabaseDeleted(spec.DatabaseID) {
 			deletedCount++
 		} else if m.registry.FindCollection(spec.Reference.ID) == nil {
-			m.forkCollection(spec, now)
+			m.forkCollection(spec, now, requiresSources)
 		}
 	}
 	return deletedCount, nil
@@ -28,12 +40,9 @@ func (m *Machine) ForkCollections(specs []shardproto.ForkSpec, now statemachine.
 
 // forkCollection copies no record: the fork refers to the blobs and the log entries of its source. The entries and the
 // batches keep their times, so rows that were deleted before the fork leave both collections on time.
-//
-// The catalog executes a fork before it deletes the source. A missing source therefore never got its creation,
-// unless an accepted loss has removed it. The fork is then lost too.
-func (m *Machine) forkCollection(spec *shardproto.ForkSpec, now statemachine.Time) {
+func (m *Machine) forkCollection(spec *shardproto.ForkSpec, now statemachine.Time, requiresSource bool) {
 	source := m.registry.FindCollection(spec.Source)
-	if source == nil && spec.Source != (collection.ID{}) && m.blobs.GetHistory() > 0 {
+	if source == nil && spec.Source != (collection.ID{}) && requiresSource {
 		m.registry.Locks.RemoveLock(deletelock.Target{ID: spec.Reference.ID})
 		return
 	}

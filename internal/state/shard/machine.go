@@ -232,7 +232,7 @@ func (m *Machine) registerHandlers(table *dispatch.Table) {
 	table.AddCommand(shardproto.CommandStartHistory, version.Histories, statemachine.HandleControl(m.startHistory))
 	dispatch.AddCommand(table, shardproto.CommandFinishReconciliation, version.RecycleBin, m.finishReconciliation)
 	dispatch.AddCommand(table, shardproto.CommandMaintain, version.Base, m.applyMaintenance)
-	dispatch.AddCommand(table, shardproto.CommandForkCollections, version.RecycleBin, m.ForkCollections)
+	table.AddCommand(shardproto.CommandForkCollections, version.RecycleBin, statemachine.HandleControl(m.applyForks))
 	dispatch.AddCommand(table, shardproto.CommandHideCollection, version.RecycleBin, m.hideCollection)
 	dispatch.AddRead(table, shardproto.ReadForkAdmission, m.admitFork)
 	table.AddCommand(shardproto.CommandWithSlots, version.SlotMoves, m.applyWrappedCommand)
