@@ -176,6 +176,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [M3: the Python package stored new documents with old vectors](bugs/m3-python-old-vectors.md)
 - Bug: [M4, M19: the change of the embedding model lost fields and locked out keys](bugs/m4-model-change-loses-fields.md)
 - Bug: [M5: a second `swap_names` renamed the wrong collections](bugs/m5-second-swap-renames-other-collections.md)
+- Bug: [R10 and A1: a write ignored its idempotency key, and `#id` formed one group](bugs/r10-ignored-keys-and-id-groups.md)
 
 ## Log and replication
 

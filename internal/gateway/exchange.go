@@ -148,7 +148,7 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 	if err := e.validateQueryParameters(); err != nil {
 		return err
 	}
-	if e.route.method == http.MethodPost && e.route.isWrite() {
+	if e.route.isWrite() {
 		if err := e.parseIdempotencyHeaders(); err != nil {
 			return err
 		}

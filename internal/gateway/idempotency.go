@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -17,6 +18,9 @@ const (
 	maxIdempotencyKeyBytes = 128
 )
 
+// keyedRouteNames are the writes that take an idempotency key. A repetition of issue_time changes nothing.
+var keyedRouteNames = []string{"add", "upsert", "update", "delete", "patch", commitRoute, "cancel", "issue_time"}
+
 // parseIdempotencyHeaders sets e.writeKey if the request has a key. No error quotes the key.
 func (e *exchange) parseIdempotencyHeaders() error {
 	key, keyCount := e.connection.peekHeader(idempotencyKeyHeader)
@@ -24,11 +28,10 @@ func (e *exchange) parseIdempotencyHeaders() error {
 	switch {
 	case keyCount+issueTimeCount == 0:
 		return nil
-	case e.route.name == "swap_collections":
+	case !slices.Contains(keyedRouteNames, e.route.name):
 		return errcode.Errorf(errcode.InvalidArgument,
-			"a swap accepts no %s, and a repetition undoes it: get a name's ID before a retry", idempotencyKeyHeader)
-	case !e.route.hasCollectionID:
-		return nil
+			"route=%s accepts no %s or %s header, which only protect writes to records; read the resource before a retry",
+			e.route.name, idempotencyKeyHeader, issueTimeHeader)
 	case keyCount != 1 || issueTimeCount > 1:
 		return errcode.Errorf(errcode.InvalidArgument, "expected one %s header and at most one %s header, got %d and %d",
 			idempotencyKeyHeader, issueTimeHeader, keyCount, issueTimeCount)

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // sendWithHeaders posts body with the headers in namesAndValues.
@@ -89,4 +91,26 @@ func TestKeysOfAnotherTenantsCollectionAreUnreachable(t *testing.T) {
 	deleteWithKey(foreignPath, "used").requireContent(t, "foreign repetition", 404)
 	s.sendWithHeaders(foreignPath+"/cancel", "", idempotencyKeyHeader, "new").requireContent(t, "foreign cancel", 404)
 	deleteWithKey(owner.collectionPath, "new").requireContent(t, "second delete", 200)
+}
+
+func TestNoWriteIgnoresAnIdempotencyKey(t *testing.T) {
+	s := startServer(t, Config{AllowReset: true})
+	owner, recordRoutes := s.createTenant("other"), []string{"add", "upsert", "update", "delete", "patch", commitRoute}
+	sendKeyed := func(method, path, body string) testResponse {
+		request := s.createRequest(testAdminKey, method, path, strings.NewReader(body))
+		request.Header.Set(idempotencyKeyHeader, fmt.Sprintf("%x", xxhash.Sum64String(path+body)))
+		return s.sendRequest(request)
+	}
+	forEachRequest(s, owner, owner, func(r *route, method, path, body string) {
+		if r.isWrite() && !slices.Contains(recordRoutes, r.name) && r.name != "cancel" && r.name != "issue_time" {
+			sendKeyed(method, path, body).requireContent(t, r.name, 400, "accepts no "+idempotencyKeyHeader)
+		}
+	})
+	s.requireUnchanged(owner)
+	forEachRequest(s, owner, owner, func(r *route, method, path, body string) {
+		if slices.Contains(recordRoutes, r.name) && sendKeyed(method, path, body).status/100 == 2 {
+			key := fmt.Sprintf("%x", xxhash.Sum64String(path+body))
+			s.sendWithHeaders(owner.collectionPath+"/cancel", "", idempotencyKeyHeader, key).requireContent(t, r.name+body, 200, `"applied":true`)
+		}
+	})
 }

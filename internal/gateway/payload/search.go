@@ -169,7 +169,7 @@ func (p *Parser) readGrouping() *plan.Grouping {
 func (p *Parser) readGroupingKeys(invalidKeys ...string) []string {
 	keys := p.readKeys(maxOrderKeyCount)
 	for _, key := range keys {
-		if slices.Contains(invalidKeys, key) {
+		if key == idKey || slices.Contains(invalidKeys, key) {
 			p.decoder.Failf("expected a metadata key, got %q", key)
 		}
 	}

@@ -47,6 +47,16 @@ func TestSearchLimitsAreExact(t *testing.T) {
 	}
 }
 
+func TestGroupingRefusesTheID(t *testing.T) {
+	for keys, isValid := range map[[2]string]bool{{"k", "#score"}: true, {"#id", "#score"}: false, {"k", "#id"}: false} {
+		grouping := `{"keys":["` + keys[0] + `"],"aggregate":{"$min_k":{"keys":["` + keys[1] + `"],"k":1}}}`
+		_, err := new(Parser).ParseSearch([]byte(`{"searches":[{"rank":{"$knn":{"query":[1]}},"group_by":` + grouping + `}]}`))
+		if (err == nil) != isValid {
+			t.Errorf("group_by=%s: error=%v, expected is_valid=%t", grouping, err, isValid)
+		}
+	}
+}
+
 // Every accepted search must run, and give valid JSON.
 func FuzzParseSearch(f *testing.F) {
 	f.Add(`{"searches":[{"filter":{},"limit":{"offset":1}},{"filter":{"$or":[{"#id":{"$nin":["a"]}},{"k":1}]}}],"read_level":"index_only"}`)
