@@ -264,6 +264,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [F37: `logvec up` kept deleted records in the caches of its earlier mode](bugs/f37-unused-caches-of-up.md)
 - Bug: [F39: a slow object store of `logvec up` was opened read-only](bugs/f39-read-only-store-after-slow-probe.md)
 - Bug: [J6: a front end's redirect or page counted as the object store's answer](bugs/j6-front-end-response-counts-as-the-store.md)
+- Bug: [Q13: renewed credentials of an AWS profile were never read](bugs/q13-renewed-profile-is-ignored.md)
 
 ## Placement and operations
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/smithy-go"
@@ -36,6 +37,10 @@ func getAPIErrorCode(err error) string {
 	return ""
 }
 
+func isCredentialsError(err error) bool {
+	return slices.Contains([]string{"InvalidAccessKeyId", "SignatureDoesNotMatch", "InvalidToken", "ExpiredToken"}, getAPIErrorCode(err))
+}
+
 // isWrongEndpoint reports S3's redirect to a bucket's region. The SDK also gives its code to a 308 without a body.
 func isWrongEndpoint(err error) bool {
 	response, hasResponse := errors.AsType[*awshttp.ResponseError](err)
@@ -52,12 +57,13 @@ func (s *s3Store) classifyError(requested action, key string, err error) error {
 		return createNotFoundError(key)
 	case "AccessDenied":
 		remedy = fmt.Sprintf("the credentials need the permission %s on bucket=%s", requested.permission, s.bucket)
-	case "InvalidAccessKeyId", "SignatureDoesNotMatch", "InvalidToken", "ExpiredToken":
-		remedy = "the access key, the secret key or the session token is wrong"
 	case "NoSuchBucket":
 		remedy = fmt.Sprintf("bucket=%s does not exist", s.bucket)
 	case "NotImplemented":
 		remedy = "it does not implement this request or one of its headers, such as the precondition of a conditional PUT"
+	}
+	if isCredentialsError(err) {
+		remedy = "the access key, the secret key or the session token is wrong"
 	}
 	if getAPIErrorCode(err) == "AuthorizationHeaderMalformed" || isWrongEndpoint(err) {
 		remedy = fmt.Sprintf("the region or the endpoint is not that of bucket=%s", s.bucket)

@@ -76,16 +76,7 @@ func TestAWSCredentialsHaveASessionTokenAndAreRenewed(t *testing.T) {
 		_, _ = fmt.Fprintf(writer, `{"AccessKeyId":"role","SecretAccessKey":"secret","Token":"token-%d","Expiration":%q}`,
 			issuedCount.Add(1), time.Now().Add(3*time.Second).UTC().Format(time.RFC3339))
 	}))
-	// Only the mock can supply credentials.
-	missingPath := filepath.Join(t.TempDir(), "missing")
-	for _, entry := range os.Environ() {
-		if name, _, _ := strings.Cut(entry, "="); strings.HasPrefix(name, "AWS_") {
-			t.Setenv(name, "")
-		}
-	}
-	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
-	t.Setenv("AWS_CONFIG_FILE", missingPath)
-	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", missingPath)
+	isolateAWSConfiguration(t)
 	t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", provider)
 	endpoint := startMock(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("ETag", `"tag"`)
@@ -101,5 +92,40 @@ func TestAWSCredentialsHaveASessionTokenAndAreRenewed(t *testing.T) {
 		if string(token) != "token-1" {
 			return
 		}
+	}
+}
+
+// isolateAWSConfiguration leaves the SDK's chain only the sources that the test then sets.
+func isolateAWSConfiguration(t *testing.T) {
+	missingPath := filepath.Join(t.TempDir(), "missing")
+	for _, entry := range os.Environ() {
+		if name, _, _ := strings.Cut(entry, "="); strings.HasPrefix(name, "AWS_") {
+			t.Setenv(name, "")
+		}
+	}
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	t.Setenv("AWS_CONFIG_FILE", missingPath)
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", missingPath)
+}
+
+func TestRewrittenProfileIsReadAfterARefusal(t *testing.T) {
+	for _, code := range []string{"ExpiredToken", "InvalidAccessKeyId"} {
+		isolateAWSConfiguration(t)
+		path := filepath.Join(t.TempDir(), "credentials")
+		t.Setenv("AWS_SHARED_CREDENTIALS_FILE", path)
+		writeProfile := func(token string) {
+			text := "[default]\naws_access_key_id=access\naws_secret_access_key=secret\naws_session_token=" + token
+			requireSuccess(t, os.WriteFile(path, []byte(text), 0o600))
+		}
+		writeProfile("expired")
+		endpoint := startMock(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if writer.Header().Set("ETag", `"tag"`); request.Header.Get("X-Amz-Security-Token") != "renewed" {
+				http.Error(writer, "<Error><Code>"+code+"</Code></Error>", http.StatusBadRequest)
+			}
+		}))
+		store, err := objectstore.NewS3(objectstore.S3Config{Endpoints: []string{endpoint}, Bucket: "logvec", UsesAWSCredentials: true})
+		requireSuccess(t, err)
+		writeProfile("renewed")
+		requireSuccess(t, store.PutObject(t.Context(), "key", nil))
 	}
 }

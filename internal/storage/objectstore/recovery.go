@@ -5,8 +5,6 @@ import (
 	"errors"
 	"syscall"
 	"time"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
 )
 
 // runRequest is runAttempts, and discards the cached state with which the next attempt would fail as well.
@@ -14,7 +12,7 @@ func (s *s3Store) runRequest(ctx context.Context, stallTimeout time.Duration, se
 	return runAttempts(ctx, stallTimeout, func(current attempt) error {
 		err := send(current)
 		// A token can expire in transit, or earlier by the server's clock than by ours.
-		if cache, isCached := s.credentials.(*aws.CredentialsCache); isCached && getAPIErrorCode(err) == "ExpiredToken" {
+		if cache, isCached := s.credentials.(interface{ Invalidate() }); isCached && isCredentialsError(err) {
 			cache.Invalidate()
 			current.stallTimer.Reset(current.stallTimeout)
 			err = send(current)

@@ -15,8 +15,6 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
-	awsconfig "github.com/aws/aws-sdk-go-v2/config"
-	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/middleware"
 
@@ -123,14 +121,6 @@ func setAcceptEncodingAfterSigning(stack *middleware.Stack) error {
 		return err
 	}
 	return stack.Finalize.Add(setHeader, middleware.After)
-}
-
-func (c *S3Config) createCredentialsProvider() (aws.CredentialsProvider, error) {
-	if !c.UsesAWSCredentials {
-		return credentials.NewStaticCredentialsProvider(c.AccessKey, c.SecretKey, ""), nil
-	}
-	loaded, err := awsconfig.LoadDefaultConfig(context.Background(), awsconfig.WithRegion(c.Region))
-	return loaded.Credentials, err
 }
 
 // FormatChecksum returns the value of the x-amz-checksum-crc32c header.
