@@ -306,6 +306,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [`cluster remove` refused a drained node after a leader change](bugs/remove-after-leader-change.md)
 - Bug: [M7: HAProxy answered 400 for a write that was applied](bugs/m7-haproxy-answers-400-for-applied-write.md)
 - Bug: [M12 and M21: HAProxy aborted at a change of the routing table, or kept a truncated one](bugs/m12-haproxy-aborts-on-table-update.md)
+- Bug: [M15: HAProxy 3.3 and later could not reach nodes with TLS](bugs/m15-haproxy-3-3-refuses-tls-nodes.md)
 
 ## Queries and views
 

@@ -186,9 +186,7 @@ func TestHAProxyVerifiesTheCertificatesOfNodes(t *testing.T) {
 	c := &mockCluster{}
 	c.startNodes(t, 3, httptest.NewTLSServer, func(int, *http.Request) {})
 	paths := c.publishTable(1, 7)
-	authorityPath := filepath.Join(t.TempDir(), "ca.pem")
-	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: c.servers[0].Certificate().Raw})
-	requireNoError(t, os.WriteFile(authorityPath, certificate, 0o600))
+	authorityPath := c.writeAuthority(t)
 
 	url := c.startHAProxy(t, "LOGVEC_PROXY_CA_FILE="+authorityPath, "LOGVEC_PROXY_CERTIFICATE_NAME=example.com")
 	c.waitUntilRouted(t, paths[:20], "", func(path string) string {
@@ -198,4 +196,25 @@ func TestHAProxyVerifiesTheCertificatesOfNodes(t *testing.T) {
 	if response := <-startRequest(t, http.MethodPost, url+paths[1], 2); response.status != http.StatusServiceUnavailable {
 		t.Errorf("response=%v from a node with another name's certificate, expected 503", response)
 	}
+}
+
+func TestHAProxySendsTheCertificateNameAsTheSNI(t *testing.T) {
+	t.Parallel()
+	c := &mockCluster{}
+	c.startNodes(t, 3, httptest.NewTLSServer, func(_ int, request *http.Request) {
+		if request.Method == http.MethodPost && request.TLS.ServerName != "example.com" {
+			t.Errorf("sni=%q host=%q, expected the certificate's name", request.TLS.ServerName, request.Host)
+		}
+	})
+	paths := c.publishTable(1, 7)
+	url := c.startHAProxy(t, "LOGVEC_PROXY_CA_FILE="+c.writeAuthority(t), "LOGVEC_PROXY_CERTIFICATE_NAME=example.com")
+	c.waitUntilRouted(t, paths[:2], "", func(path string) string { return (<-startRequest(t, http.MethodPost, url+path, 2)).body })
+}
+
+// writeAuthority returns the path of a file with the nodes' certificate.
+func (c *mockCluster) writeAuthority(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "ca.pem")
+	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: c.servers[0].Certificate().Raw})
+	requireNoError(t, os.WriteFile(path, certificate, 0o600))
+	return path
 }
