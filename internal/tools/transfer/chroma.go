@@ -10,7 +10,9 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"time"
 
+	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
 	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/platform/clock"
@@ -178,11 +180,21 @@ func (m *Migration) copyRecords(ctx context.Context, ids []string, result *Migra
 	if err != nil {
 		return err
 	}
-	var writtenIDs, changedIDs, extraIDs []string
+	mayWrite := m.Merges || m.DeletesMissing || !m.Destination.HasHadRecords()
+	var writtenIDs, changedIDs, expiredIDs, extraIDs []string
 	for _, id := range ids {
-		switch sourceLine, destinationLine := sourceLines[id], destinationLines[id]; {
-		case bytes.Equal(sourceLine, destinationLine):
-		case sourceLine != nil && !m.Merges && !m.DeletesMissing && m.Destination.HasHadRecords():
+		sourceLine, destinationLine := sourceLines[id], destinationLines[id]
+		if bytes.Equal(sourceLine, destinationLine) {
+			continue
+		}
+		switch isExpired, err := inspectReservedKeys(sourceLine); {
+		case err != nil:
+			return fmt.Errorf("record %.80q: %w", id, err)
+		case isExpired && destinationLine == nil:
+			if mayWrite {
+				expiredIDs = append(expiredIDs, id)
+			}
+		case sourceLine != nil && !mayWrite:
 			return fmt.Errorf("the record %.80q differs or is missing in logvec, whose collection has had records; "+
 				"set --merge to resume the copy, which undoes the writes and deletes that logvec has received since", id)
 		case sourceLine != nil:
@@ -199,10 +211,25 @@ func (m *Migration) copyRecords(ctx context.Context, ids []string, result *Migra
 	if result.WrittenCount += writtenCount; err != nil {
 		return err
 	}
+	// Destination drops these records, so they are no difference. They are sent because its clock decides that.
+	if _, err := m.upsertRecords(ctx, expiredIDs, sourceLines); err != nil {
+		return err
+	}
 	if err := m.replaceMergedRecords(ctx, changedIDs, sourceLines, result); err != nil {
 		return err
 	}
 	return m.deleteRecords(ctx, extraIDs, result)
+}
+
+// inspectReservedKeys validates the logvec: keys of a line of Source, which may be nil, and reports whether its expiry time has passed.
+func inspectReservedKeys(line []byte) (isExpired bool, _ error) {
+	if !bytes.Contains(line, []byte(`"logvec:`)) {
+		return false, nil
+	}
+	var parser payload.Parser
+	parsed, err := parser.ParseLine(line, &payload.DefaultLineFields, nil)
+	expiry := parsed.Metadata.FindValue([]byte(record.ExpiresAtKey))
+	return expiry.IsNumber() && expiry.GetNumber() <= float64(time.Now().Unix()), cmp.Or(err, parser.CheckReservedKeys(parsed.Metadata))
 }
 
 // replaceMergedRecords follows an upsert of ids, which keeps the keys and the document that Source has removed. It deletes

@@ -145,3 +145,11 @@ func TestBatchSizeAboveTheLimitOfARequestIsReduced(t *testing.T) {
 	text := strings.Repeat(`{"id":"a","embedding":[1]}`+"\n", lineCount)
 	requireNoError(t, importBytes(t.Context(), FormatJSONLines, []byte(text), &lineRecorder{}, ImportOptions{BatchSize: lineCount}))
 }
+
+// pg_dump --table omits the CREATE DOMAIN.
+func TestEmbeddingOfAnUnknownSQLTypeIsReadByItsBrackets(t *testing.T) {
+	dump := strings.Replace(formatDump("text", "x"), "public.vector(1)", "public.embedding_domain", 1)
+	if actual, err := importText(t, dump, ImportOptions{}); err != nil || !strings.Contains(actual, `"embedding":[1.0]`) {
+		t.Errorf("error = %v, records:\n%s", err, actual)
+	}
+}

@@ -158,3 +158,23 @@ func TestCreationKeepsMetadataThatContradictsTheConfiguration(t *testing.T) {
 		}
 	})
 }
+
+// Chroma stores a key that starts with logvec: like any other.
+func TestMigrationOfReservedKeysFinishesOrNamesTheRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		createSource := func(name, key string) Migration {
+			return Migration{Source: c.fillCollection(name, "l2", `{"id":"a","embedding":[1]}`+"\n"+`{"id":"b","embedding":[1],"metadata":{"`+key+`":1}}`)}
+		}
+		expired := createSource("expired", "logvec:literal:expires_at")
+		for _, expectedCount := range []int{1, 0} {
+			if _, result, err := c.copyAsL2(expired, "expired-copy", "null"); err != nil || result.WrittenCount != expectedCount {
+				t.Errorf("a past expiry time: result=%+v error=%v, expected written_count=%d", result, err, expectedCount)
+			}
+		}
+		_, _, err := c.copyAsL2(createSource("other", "logvec:literal:other"), "other-copy", "null")
+		if !strings.HasPrefix(fmt.Sprint(err), `record "b": logvec:other: `) {
+			t.Errorf("another key: error = %v", err)
+		}
+	})
+}

@@ -138,14 +138,12 @@ func (s *dumpSchema) selectTable(options *ImportOptions) (string, error) {
 	return "", fmt.Errorf("set --table to one of %.80q", names[:min(len(names), maxListedFieldCount)])
 }
 
-// vectorTypeName matches the types, and the element types of arrays, whose text appendVectorCell reads. The empty name is
-// that of a column whose parent table the dump omits.
-var vectorTypeName = regexp.MustCompile(
-	`^(|(.*\.)?(vector|halfvec|vecf16|citext)|jsonb?|text|character( varying)?|smallint|integer|bigint|real|double precision|numeric)(\[\])?$`)
+// packedTypeName matches the types that hold a vector in a form that appendVectorCell does not read.
+var packedTypeName = regexp.MustCompile(`^(bit|bit varying|bytea|(.*\.)?sparsevec)(\[\])?$`)
 
 // createColumns takes the column list of a COPY.
 func (t *dumpTable) createColumns(columnList, embeddingName string) (columns []textColumn, _ error) {
-	if sqlType := t.types[embeddingName]; !vectorTypeName.MatchString(sqlType) {
+	if sqlType := t.types[embeddingName]; packedTypeName.MatchString(sqlType) {
 		return nil, fmt.Errorf("%s: the SQL type %s is not read as an embedding; convert the column to vector, halfvec or real[]", embeddingName, sqlType)
 	}
 	for _, name := range listColumnNames(columnList) {
