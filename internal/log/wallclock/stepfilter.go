@@ -26,19 +26,34 @@ func (s *clockSetting) addReading(origin, uptime time.Duration) bool {
 }
 
 // stepFilter ignores a step of the wall clock in either direction until it has lasted for settlingDuration.
-type stepFilter struct{ accepted, pending clockSetting }
+type stepFilter struct {
+	accepted, pending clockSetting
+	// deviation spans the latest readings on one side of accepted, and has the nearest of their origins. That part of
+	// the steps has lasted, also if further steps replace pending before it settles. It is zero if there are none.
+	deviation clockSetting
+}
 
 // addReading reports whether the reading belongs to the accepted setting.
 func (f *stepFilter) addReading(origin, uptime time.Duration) bool {
-	switch {
-	case f.accepted.addReading(origin, uptime):
-		f.pending = clockSetting{}
+	if f.accepted.addReading(origin, uptime) {
+		f.pending, f.deviation = clockSetting{}, clockSetting{}
 		return true
-	case !f.pending.addReading(origin, uptime):
+	}
+	if !f.pending.addReading(origin, uptime) {
 		f.pending = clockSetting{origin, uptime, uptime}
+	}
+	offset, nearestOffset := origin-f.accepted.origin, f.deviation.origin-f.accepted.origin
+	if f.deviation == (clockSetting{}) || (offset > 0) != (nearestOffset > 0) {
+		f.deviation = clockSetting{origin, uptime, uptime}
+	} else if f.deviation.lastUptime = uptime; offset.Abs() < nearestOffset.Abs() {
+		f.deviation.origin = origin
+	}
+	switch {
 	case f.pending.isSettled():
-		f.accepted = f.pending
+		f.accepted, f.deviation = f.pending, clockSetting{}
 		return true
+	case f.deviation.isSettled():
+		f.accepted, f.deviation = f.deviation, clockSetting{}
 	}
 	return false
 }
