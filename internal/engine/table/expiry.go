@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/model/collection"
 )
@@ -75,4 +76,16 @@ func (s *openSegment) getExpiringRowBytes() int {
 		return len(*rows) * int(unsafe.Sizeof(expiringRow{}))
 	}
 	return 0
+}
+
+// FindNextExpiry returns the earliest expiry time of the current rows, or 0 if none has one.
+func (t *Table) FindNextExpiry(ctx context.Context) (next collection.ExpirySecond, _ error) {
+	key := []byte(record.HiddenExpiryKey)
+	request := GetRequest{Limit: 1, Include: IncludeMetadata}
+	request.Filter = filter.NewRange(key, filter.GreaterOrEqual, record.AppendIntValue(nil, 0))
+	rows, _, err := Group{t}.GetOrdered(ctx, &request, &Order{Keys: []OrderKey{{MetadataKey: key}}})
+	for row := range rows.IterateRows() {
+		next = row.Metadata.GetExpiry()
+	}
+	return next, err
 }

@@ -64,7 +64,8 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 
 	v.hasUnfoldedRecords = tail.HeadOffset > request.Cursor
 	state := State{Snapshot: makeSnapshot(&tail), Space: tail.Space}
-	for {
+	for hasExpiry := false; ; {
+		hasExpiry = hasExpiry || v.key.Hashes.Bits == 0 && priority == priorityQuery && containsExpiry(tail.Batches)
 		state.PartitionBits = tail.PartitionBits
 		// A table that was serving before a split continues from the log alone, until the new partitions
 		// are ready. It cannot use their segments.
@@ -103,7 +104,9 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 			}
 		}
 		if cursor >= state.HeadOffset {
-			state.Table = rows
+			if state.Table = rows; hasExpiry {
+				v.startPostponement(&state)
+			}
 			return state, nil
 		}
 		if cursor <= request.Cursor {
@@ -154,7 +157,7 @@ func (v *View) readFirstPage(ctx context.Context, request shardproto.TailRequest
 	case v.key.Hashes.Bits > 0:
 		tail, err = v.readCommittedPage(ctx, collection.Offset(v.requiredOffset.Load()), request.KnownVersion, request)
 	default:
-		// The leader confirms the head, and a follower sends the records.
+		// The leader confirms the head, and a follower sends the records. Later ones may lack their expiry.
 		barrier := request
 		barrier.OmitBatches, barrier.IsBulk = true, false
 		if tail, err = v.readTail(ctx, barrier); err == nil && tail.HeadOffset > request.Cursor {
@@ -162,7 +165,14 @@ func (v *View) readFirstPage(ctx context.Context, request shardproto.TailRequest
 			if isRootLoad {
 				minVersion = tail.Version
 			}
-			tail, err = v.readCommittedPage(ctx, tail.HeadOffset, minVersion, request)
+			headOffset, fingerprint := tail.HeadOffset, tail.HeadFingerprint
+			request.EndOffset = headOffset
+			if tail, err = v.readCommittedPage(ctx, headOffset, minVersion, request); err == nil && tail.CompactedOffset <= headOffset {
+				tail.HeadOffset, tail.HeadFingerprint = headOffset, fingerprint
+			} else if err == nil {
+				request.EndOffset = 0
+				tail, err = v.readTail(ctx, request)
+			}
 		}
 	}
 	v.recordPageSize(&tail)
@@ -218,6 +228,9 @@ func (v *View) foldPage(
 			MaxBytes: pageBytes << v.key.Hashes.Bits, IsBackground: priority == priorityAssigned,
 			KnownVersion: collection.ManifestVersion(v.knownVersion.Load()),
 			OnLargeReply: func() error { return errPageTooLarge },
+		}
+		if v.key.Hashes.Bits == 0 {
+			request.EndOffset = headOffset // A read sees all that a root view has folded, and later records may lack their expiry.
 		}
 		if nextTail, err = v.readCommittedPage(ctx, headOffset, minVersion, request); errors.Is(err, errPageTooLarge) {
 			// The read that notices a flush during the transfer shares its connection with barriers, so it must be small.

@@ -91,6 +91,8 @@ type View struct {
 	isTextIndexRequested atomic.Bool
 	// predatesWriteOffsets is set unless the shard had reached version.ConditionalWrites before the table began to load.
 	predatesWriteOffsets atomic.Bool
+	// postponementTime, if not nil, is when startPostponement may start its next task.
+	postponementTime atomic.Pointer[time.Time]
 	// requiredOffset is the highest offset at which a coordinator has asked a partition to answer.
 	requiredOffset atomic.Uint64
 	// excerptCount counts the calls of RecordExcerptSearch.

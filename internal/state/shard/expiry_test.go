@@ -200,3 +200,23 @@ func TestPurgeRequestLogsTheExpiryOfAnIdleCollection(t *testing.T) {
 		}
 	})
 }
+
+func TestPostponementNeedsTheVersionAndTheCurrentHead(t *testing.T) {
+	runWithExpiryFixture(t, Config{}, func(f expiryFixture) {
+		tail := f.readTail(shardproto.TailRequest{Reference: f.reference})
+		request := shardproto.Postponement{Reference: f.reference, Head: shardproto.LogMark{Offset: tail.HeadOffset, Fingerprint: tail.HeadFingerprint}}
+		if f.client.RequireVersion(f.Context(), f.reference, version.StateValidation, "") != nil {
+			f.expectCode(f.client.PostponeExpiry(f.Context(), request), errcode.VersionNotActive)
+			return
+		}
+		lostHead, earlier := request, request
+		lostHead.Head.Fingerprint += 2
+		earlier.NextExpiry = 1
+		f.expectCode(f.client.PostponeExpiry(f.Context(), lostHead), errcode.Conflict)
+		f.expectCode(f.client.PostponeExpiry(f.Context(), earlier), errcode.Conflict)
+		f.expectCode(f.appendExpiring(1, time.Hour), errcode.OK)
+		f.expectCode(f.client.PostponeExpiry(f.Context(), request), errcode.Conflict)
+		time.Sleep(time.Hour + 2*time.Second)
+		f.expectLastBatches("expiring", "expiry")
+	})
+}

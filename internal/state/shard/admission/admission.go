@@ -180,6 +180,8 @@ func (a *Admitter) Admit(command *statemachine.Command, log statemachine.LogStat
 		return statemachine.Admission{IsUrgent: true}, nil
 	case kind == shardproto.CommandStoreKey:
 		return a.admitKeyRequest(command, log)
+	case kind == shardproto.CommandPostponeExpiry:
+		return statemachine.Admission{}, a.expiry.AdmitPostponement(command.Body)
 	case kind == deletelock.CommandLock:
 		return admitLock(command, log)
 	case kind == shardproto.CommandPrepareAppend:

@@ -86,6 +86,7 @@ func NewTable(config *policy.Config, collections *registry.Registry) *Table {
 func (t *Table) Register(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandSetWallClock, version.Expiry, t.setClock)
 	dispatch.AddCommand(table, shardproto.CommandEnableTTL, version.Expiry, t.enableTTL)
+	dispatch.AddCommand(table, shardproto.CommandPostponeExpiry, version.StateValidation, t.postponeExpiry)
 	dispatch.AddRead(table, shardproto.ReadExpiryStatus, t.readStatus)
 	dispatch.AddRead(table, shardproto.ReadAnnounceClock, t.announceClock)
 	dispatch.AddRead(table, shardproto.ReadDueExpiries, t.listDueExpiries)

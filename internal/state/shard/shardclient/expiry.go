@@ -71,3 +71,8 @@ func (c *Client) IsTTLEnabled(ctx context.Context, reference collection.Referenc
 	checks, err := callControlOnOwner[shardproto.WriteChecks](ctx, c, c.log.ReadHint, reference.ID, shardproto.ReadWriteChecks, reference)
 	return checks.HasTTL, err
 }
+
+// PostponeExpiry returns errcode.Conflict if the collection's head has changed, or if its next expiry is no earlier.
+func (c *Client) PostponeExpiry(ctx context.Context, request shardproto.Postponement) error {
+	return c.proposeToOwner(ctx, request.Reference.ID, shardproto.CommandPostponeExpiry, request)
+}

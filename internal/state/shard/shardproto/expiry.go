@@ -17,6 +17,9 @@ const (
 	// CommandEnableTTL takes a collection.Reference, and sets WriteChecks.HasTTL permanently.
 	CommandEnableTTL
 
+	// CommandPostponeExpiry takes a Postponement, and needs version.StateValidation.
+	CommandPostponeExpiry statemachine.Kind = 48
+
 	// ReadWriteChecks takes a collection.Reference.
 	ReadWriteChecks statemachine.Kind = 41
 	// ReadExpiryStatus takes no argument.
@@ -64,4 +67,11 @@ type ExpiryStatus struct {
 	IsEntryDue bool
 	// OverdueIDs lists collections whose expired records no request has removed.
 	OverdueIDs []collection.ID
+}
+
+// Postponement states the earliest expiry time, or 0 for none, among the records of a collection at Head.
+type Postponement struct {
+	Reference  collection.Reference
+	Head       LogMark
+	NextExpiry collection.ExpirySecond
 }

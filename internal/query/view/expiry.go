@@ -1,0 +1,60 @@
+package view
+
+import (
+	"context"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/platform/panics"
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// postponementIdleFactor bounds the share of the time in which a view searches its next expiry.
+const postponementIdleFactor = 20
+
+// containsExpiry reports whether one of the concatenated batches is an expiry.
+func containsExpiry(batches []byte) bool {
+	for len(batches) > 0 {
+		batch, remaining, err := record.ReadBatch(batches)
+		if err != nil || filter.IsExpiry(batch.Filter) {
+			return err == nil
+		}
+		batches = remaining
+	}
+	return false
+}
+
+// startPostponement follows the barrier of a root view that has folded an expiry. A shard reads no record, so it would
+// log another one in each second of use until a merge. This tells it in the background when the next record expires.
+func (v *View) startPostponement(state *State) {
+	if startTime := v.postponementTime.Load(); startTime != nil && time.Now().Before(*startTime) {
+		return
+	}
+	v.postponementTime.Store(new(time.Now().Add(statemachine.RequestTimeout)))
+	rows, head := state.Table, shardproto.LogMark{Offset: state.HeadOffset, Fingerprint: state.HeadFingerprint}
+	v.startPinnedTask(func(ctx context.Context) {
+		searchDuration, _ := v.postponeExpiry(ctx, rows, head) // The next expiry repeats a failed attempt.
+		v.postponementTime.Store(new(time.Now().Add(postponementIdleFactor * searchDuration)))
+	})
+}
+
+// postponeExpiry may read rows beyond head. The shard's head is then later too, and it ignores the result.
+func (v *View) postponeExpiry(ctx context.Context, rows *table.Table, head shardproto.LogMark) (searchDuration time.Duration, err error) {
+	defer panics.Recover(&err)
+	ctx, cancel := statemachine.LimitDeadline(ctx)
+	defer cancel()
+	shards := v.cache.config.Shards
+	if err := shards.RequireVersion(ctx, v.key.Collection, version.StateValidation, "the postponement of an expiry"); err != nil {
+		return 0, err
+	}
+	startTime := time.Now()
+	next, err := rows.FindNextExpiry(ctx)
+	if searchDuration = time.Since(startTime); err != nil {
+		return searchDuration, err
+	}
+	return searchDuration, shards.PostponeExpiry(ctx, shardproto.Postponement{Reference: v.key.Collection, Head: head, NextExpiry: next})
+}

@@ -1,0 +1,69 @@
+package view
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// insertExpiring logs a record as the gateway of an earlier release does, also if it has expired.
+func (f *fixture) insertExpiring(id string, lifetime time.Duration) {
+	f.t.Helper()
+	builder := record.StartBatch(nil, record.OperationUpsert, nil)
+	builder.AddRecord(&record.Record{ID: []byte(id), Vector: []float32{1}})
+	batch, err := record.ActivateExpiry(builder.FinishBatch(), record.AppendIntValue(nil, time.Now().Add(lifetime).Unix()))
+	f.requireNoError(err)
+	_, err = f.shards.AppendWithOptions(f.t.Context(), f.reference, batch, shardclient.AppendOptions{IsChecked: true})
+	f.requireNoError(err)
+}
+
+func TestReadsLogOnlyExpiriesThatRemoveARecord(t *testing.T) {
+	runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+		ids := []string{"first", "second", "third"}
+		for index, id := range ids {
+			f.insertExpiring(id, time.Duration(1+4*index)*time.Second)
+		}
+		headOffset := f.synchronizeRoot().HeadOffset
+		for range ids {
+			for range 4 {
+				time.Sleep(time.Second)
+				f.synchronizeRoot()
+			}
+			state := f.synchronizeRoot()
+			ids, headOffset = ids[1:], headOffset+1
+			if f.requireIDs(table.Group{state.Table}, ids...); state.HeadOffset != headOffset {
+				t.Fatalf("head_offset=%d with ids=%v, expected %d", state.HeadOffset, ids, headOffset)
+			}
+		}
+	})
+}
+
+// advancedLog has a follower that calls beforeRead first.
+type advancedLog struct {
+	*switchedLog
+	beforeRead func()
+}
+
+func (l *advancedLog) ReadFollower(
+	ctx context.Context, address statemachine.Address, body []byte, _ statemachine.FollowerOptions,
+) ([]byte, error) {
+	l.beforeRead()
+	return l.Read(ctx, address, body)
+}
+
+func TestViewTakesNoRecordBeyondItsBarrierFromAFollower(t *testing.T) {
+	runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+		f.insertExpiring("kept", time.Hour)
+		log, config := &advancedLog{&f.log, func() { f.insertExpiring("expired", -time.Minute) }}, f.cache.config
+		config.Shards, config.HasLocalFollower = shardclient.NewClient(log), func(collection.ID) bool { return true }
+		f.cache = NewCache(config)
+		t.Cleanup(f.cache.Close)
+		f.requireIDs(table.Group{f.synchronizeRoot().Table}, "kept")
+	})
+}
