@@ -10,4 +10,8 @@ an `upsert` or `update` by a delete. The result is a transaction's batch with th
 
 Such a write takes two more round trips, and saves the expiry's entry. It still sets the dimension, and counts as written records.
 
-Tests: `gateway` `TestWriteOfAPastTimeTakesEffectWithoutAnExpiry`; `shard` `TestBarrierIncludesTheExpiryOfAConcurrentWrite`. The script had 0 wrong gets in 15,658.
+A record can still expire between its check and its commit, or come from a query node of `7af6b8b`. An unpartitioned view therefore also stops at its barrier's head.
+**One window remains, by reading:** a request that has its barrier's result, and has not begun to read, can see such a record while the next barrier folds it and its expiry. The write must have been committed over 2 s after the record's time.
+Repeating such reads was rejected, because it would restart slow searches in collections with a short TTL.
+
+Tests: `view` `TestViewTakesNoRecordBeyondItsBarrierFromAFollower`; `gateway` `TestWriteOfAPastTimeTakesEffectWithoutAnExpiry`; `shard` `TestBarrierIncludesTheExpiryOfAConcurrentWrite`. The script had 0 wrong gets in 15,658.

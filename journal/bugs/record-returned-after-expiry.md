@@ -32,4 +32,4 @@ Both rules compare with a fixed time. With the current one, a request would neve
 A write that meets a due expiry waits for one commit and up to 5 ms, instead of three more round trips. A shard's first write with an expiry time waits until the leader has read the clocks.
 A barrier's request has one more byte, which earlier releases ignore.
 
-`gateway` `TestRequestFindsNoExpiredRecordAfterASkippedExpiry`; `shard` `TestRequestsCompleteIfEachExpiryOutlastsTheInterval`. The scripts had 0 wrong writes in 130,354 rounds, and 0 wrong reads in 105,445.
+`gateway` `TestRequestFindsNoExpiredRecordAfterASkippedExpiry`; `shard` `TestRequestsCompleteIfEachExpiryOutlastsTheInterval`. The simulation, `historycheck` and `logvec check` now write expired IDs again. On the earlier code, the simulation failed in 2 of 20 seeds, and `historycheck` had 23 violations in 40 s. The scripts had 0 wrong writes in 130,354 rounds, and 0 wrong reads in 105,445.

@@ -23,6 +23,20 @@ let a client write a key with `#`. The shard reads no record: a batch's header a
 Without a request, the delete follows after a 32nd of the purge age. A longer delay would save entries, but the purge counts from the delete. A collection whose records expire
 continuously therefore gets up to 32 small flushes a day.
 
+### The next time
+
+The shard knows only first times, so after one expiry another was due in each second of use until a merge, up to 18 hours later. Those entries removed nothing, and made reads depend on commits.
+
+| Option | Result |
+|---|---|
+| Store the last time too, or a few ranges of times | Not built. It needs a stored field, and one record that expires in a year defeats it unless the ranges are exact |
+| **A view that has folded an expiry reports its earliest remaining time** | Chosen. One ordered get in the background and one entry, and no stored field |
+
+`Apply` accepts the report only at the head that the view had, and admission only with that head's fingerprint, so neither a later write nor a rollback can hide a record. The command needs `StateValidation`.
+A partitioned collection, one that is only written, and one whose head always moves before the report arrives keep an entry per second of use. [Its fold is cheap](../bugs/q1-expiry-scans-all-metadata.md).
+
+Tests: `view` `TestReadsLogOnlyExpiriesThatRemoveARecord`; `shard` `TestPostponementNeedsTheVersionAndTheCurrentHead`.
+
 ## The clock
 
 The replicated state is the offset between Unix time and shard time, which never runs ahead of real time. With the readings of a majority, the highest time that a majority has reached bounds the true time
