@@ -73,14 +73,12 @@ func Build(ctx context.Context, input BuildInput, output io.Writer) (sizeBytes i
 	}
 	b := &builder{BuildInput: input, random: rand.New(rand.NewPCG(formatMagic, uint64(input.RowCount)))}
 	var sample [][]float32
-	sampleRows := b.chooseSampleRows(quantizerSampleRowCount)
-	if err = b.visitRows(ctx, sampleRows, func(_ int, values []float32) {
+	if err = b.visitRows(ctx, b.chooseSampleRows(quantizerSampleRowCount), func(_ int, values []float32) {
 		sample = append(sample, slices.Clone(values))
 	}); err != nil {
 		return 0, err
 	}
 	b.encoder = newRowEncoder(trainQuantizer(input.Space, sample))
-	sample, sampleRows = thinSample(sample), thinSample(sampleRows)
 	x, err := b.buildPartitioned(ctx)
 	if x == nil && err == nil {
 		x, err = b.buildUnpartitioned(ctx)
@@ -94,11 +92,6 @@ func Build(ctx context.Context, input BuildInput, output io.Writer) (sizeBytes i
 		_, writer.err = binary.Encode(x.storage.Data, binary.LittleEndian, &header)
 		writer.writeBytes(x.storage.Data)
 		return writer.sizeBytes, writer.err
-	}
-	if !x.HasLists() {
-		if header.HasDistinctRows, err = b.hasDistinctRows(ctx, x, sampleRows, sample); err != nil {
-			return 0, err
-		}
 	}
 	writer.writePagedIndex(header, x, b.twoBitScales, b.ChecksumSeed)
 	if b.FlatCodes != nil && writer.err == nil {

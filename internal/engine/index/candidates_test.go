@@ -21,7 +21,7 @@ func TestFewRowsPerIndexAreNotAllRead(t *testing.T) {
 		}
 	}
 	results := searchParts(t, nil, Query{Space: space, Vector: data.queries[0], Count: 10}, parts...)
-	if recall := checkResults(t, results, 10, data.computeAllDistances(space, data.queries[0]), data.chooseRows(1)[:20*partCount]); recall < 1 || fetchedCount > 50 {
+	if recall := checkResults(t, results, 10, data.computeAllDistances(space, data.queries[0]), data.chooseRows(1)[:20*partCount]); recall < 1 || fetchedCount > 150 {
 		t.Errorf("recall=%.2f after reading %d of %d vectors", recall, fetchedCount, 20*partCount)
 	}
 }

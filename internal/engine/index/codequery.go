@@ -127,23 +127,22 @@ func (c *codeQuery) deriveTerms(base, squaredDistance float64) centroidTerms {
 	return centroidTerms{
 		base:          base,
 		roundingError: c.distanceError + relativeRoundingError*math.Abs(base) + c.transformError*(c.transformError+math.Sqrt(squaredDistance)),
-		signMargin:    computeMargin(marginDeviationCount, signErrorFactor, squaredDistance, c.tables.GetErrorDeviation()),
-		nibbleMargin:  computeMargin(marginDeviationCount, nibbleErrorFactor, squaredDistance, c.byteErrorDeviation),
+		signMargin:    computeMargin(signErrorFactor, squaredDistance, c.tables.GetErrorDeviation()),
+		nibbleMargin:  computeMargin(getNibbleErrorFactor(len(c.transformed)), squaredDistance, c.byteErrorDeviation),
 	}
 }
 
 // computeMargin bounds the error of a code, for a query at squaredDistance from the centroid, and that of the query.
-func computeMargin(deviationCount, errorFactor, squaredDistance, queryDeviation float64) float64 {
+func computeMargin(errorFactor, squaredDistance, queryDeviation float64) float64 {
 	deviation := math.Sqrt(errorFactor*errorFactor*squaredDistance + queryDeviation*queryDeviation)
-	return max(deviationCount*deviation, queryDeviationCount*queryDeviation)
+	return max(marginDeviationCount*deviation, queryDeviationCount*queryDeviation)
 }
 
 // computeSecondBitTerms is computeCentroidTerms for an Index without lists, whose centroid is zero.
-func (c *codeQuery) computeSecondBitTerms(x *Index, margins scanMargins) centroidTerms {
+func (c *codeQuery) computeSecondBitTerms(x *Index) centroidTerms {
 	terms, norm, tableDeviation := c.computeCentroidTerms(x.getCentroid(0)), vector.ComputeNorm(c.transformed), c.tables.GetErrorDeviation()
 	queryDeviation := math.Hypot(vector.FirstBitLevel*tableDeviation, vector.SecondBitLevel*c.byteErrorDeviation/nibbleMagnitude)
-	terms.signMargin = computeMargin(margins.sign, signErrorFactor, norm*norm, tableDeviation)
-	terms.twoBitMargin = computeMargin(margins.twoBits, twoBitErrorFactor, norm*norm, queryDeviation)
+	terms.twoBitMargin = computeMargin(twoBitErrorFactor, norm*norm, queryDeviation)
 	return terms
 }
 

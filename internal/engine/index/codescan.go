@@ -60,8 +60,6 @@ type codeScan struct {
 	scanTarget
 	scanSchedule
 	query codeQuery
-	// margins is set for an Index.
-	margins scanMargins
 	// terms belong to the only list of an Index. With lists, they have the widest margins of any, and no base.
 	terms centroidTerms
 	// flatTerms belong to the zero centroid of flat records.
@@ -156,14 +154,11 @@ func (c *codeScan) prepareQuery() bool {
 	if !c.query.prepareQuery(c.quantizer, query.Vector, needsTables, query.IsCopyLookup()) {
 		return false
 	}
-	if c.index != nil {
-		c.margins = c.index.margins.selectForSearch(c.search.allowedCount)
-	}
 	if c.hasLists() {
 		c.centroidBounds = newCentroidBounds(&c.query, &c.index.listCentroids)
 		c.terms = c.query.deriveTerms(0, c.centroidBounds.maxSquaredDistance)
 	} else if c.index != nil {
-		c.terms = c.query.computeSecondBitTerms(c.index, c.margins)
+		c.terms = c.query.computeSecondBitTerms(c.index)
 		if needsTables {
 			c.query.secondBits.SetCodes(c.query.bytes)
 		}

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
 // drawCopies returns rowCount rows, each a copy of one of the first distinctCount rows of d.
@@ -69,6 +71,22 @@ func TestCopyLookupReturnsExactlyTheFirstCopies(t *testing.T) {
 					}
 				}
 			}
+		}
+	}
+}
+
+// The nearest row has one later copy, so the search sees no tie if it misses that row. Both are at the threshold.
+func TestSearchReturnsTheEarlierOfTwoCopies(t *testing.T) {
+	const space = collection.SpaceCosine
+	data := newDataset("uniform", minPartitionedRowCount, 128, 3000)
+	part := data.buildUnpartitionedPart(t, space)
+	for queryIndex, values := range data.queries {
+		query := Query{Space: space, Vector: values, Count: 20}
+		nearest := searchParts(t, nil, query, part)[0]
+		tail := dataset{dimension: data.dimension, rowCount: 1, vectors: data.getVector(nearest.Row)}
+		query.Count = 1
+		if result := searchParts(t, nil, query, part, tail.buildSetPart(space))[0]; result.PartIndex != 0 {
+			t.Errorf("query_index=%d: result=%+v is a later copy of row=%d", queryIndex, result, nearest.Row)
 		}
 	}
 }

@@ -62,8 +62,8 @@ type indexHeader struct {
 	// ProbeRowCounts is the result of calibrateProbes, twice. Only earlier releases use it, to order their scan.
 	ProbeRowCounts      [2]uint32
 	InputScale, RowNorm float64
-	// HasDistinctRows is the result of builder.hasDistinctRows, from version 3.
-	HasDistinctRows bool
+	// This byte is written as 0 and disregarded. At 1, which 7af6b8b writes, that release narrows its margins.
+	_ uint8
 }
 
 // getMapWidth returns the width of the elements of the sections rows and positions.

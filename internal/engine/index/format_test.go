@@ -50,7 +50,7 @@ func TestPlaneFixture(t *testing.T) {
 // FuzzOpen checks that a search of any index that opens stays within bounds.
 func FuzzOpen(f *testing.F) {
 	f.Add(newDataset("uniform", 70, 3, 0).serializeIndex(f, collection.SpaceInnerProduct))
-	header := indexHeader{formatMagic, blockFormatVersion, 0, 3, 70, 2, [...]uint32{1, 2}, 1, 1, false}
+	header := indexHeader{formatMagic, blockFormatVersion, 0, 3, 70, 2, [...]uint32{1, 2}, 1, 1, 0}
 	for _, header.Version = range []uint32{blockFormatVersion, pagedFormatVersion} {
 		partitioned := make([]byte, header.getSectionOffsets()[sectionCount])
 		copy(mapIndex(&header, partitioned).listEnds, []uint32{30, 70})

@@ -18,7 +18,6 @@ type Index struct {
 	// secondBits is empty if the index has lists.
 	secondBits                        []byte
 	rowCount, listCount, recordStride int
-	margins                           scanMargins
 	// hasMappedCodes is set if a scan reads Storage.Data, and must verify it afterwards.
 	hasMappedCodes bool
 	// copiedBytes is the size of the sections that Open has copied or derived.
@@ -54,9 +53,6 @@ func mapSections(header *indexHeader, prefix, data []byte) *Index {
 		rowCount: int(header.RowCount), listCount: int(header.ListCount), probeRowCounts: header.ProbeRowCounts,
 		listEnds:  wire.CastFromBytes[uint32](getSection(listEndSection))[:header.ListCount],
 		listRadii: wire.CastFromBytes[float64](getSection(radiusSection)),
-	}
-	if x.margins = defaultMargins; header.Version == pagedFormatVersion && header.HasDistinctRows && !x.HasLists() {
-		x.margins = distinctMargins
 	}
 	if x.HasLists() {
 		// Before version 3, the next section serves as the padding of a packedArray.

@@ -98,7 +98,7 @@ func (c *codeScan) boundPendingRow(terms *centroidTerms, position uint32, scale,
 		if c.index.HasLists() {
 			roundingError += bfloat16Error * magnitude
 		}
-		row.upper = c.query.distanceScale * (terms.base + rowScore + c.margins.upperShare*scale*margin + roundingError)
+		row.upper = c.query.distanceScale * (terms.base + rowScore + upperMarginShare*scale*margin + roundingError)
 	}
 	// An excluded row must not lower the threshold. refineRows tests the others.
 	if c.filter.isExcluded == nil || row.upper >= c.search.pending.getThreshold() || !c.filter.isExcluded(c.index.getRow(position)) {

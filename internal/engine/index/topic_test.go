@@ -42,3 +42,21 @@ func TestEveryQueryTopicHasItsRecallAmongSimilarRows(t *testing.T) {
 		})
 	}
 }
+
+// Each topic is the one of 30,000 or 60,000 that has the lowest recall at a narrower margin. The first needs over 4 deviations,
+// and the second, whose nearest group has a clipped 4-bit code, over 6.
+func TestTopicsWithTheLargestCodeErrorsFindAllNeighbors(t *testing.T) {
+	const rowCount, space = 6000, collection.SpaceCosine
+	for _, test := range []struct {
+		dimension int
+		topic     uint64
+	}{{384, 28931}, {128, 5467}, {32, 25427}} {
+		vectors := generateVectors(drawGroupMember(0, 300, 0.999), rowCount, test.dimension, 1, false)
+		data := &dataset{dimension: test.dimension, rowCount: rowCount, vectors: vectors, queries: [][]float32{make([]float32, test.dimension)}}
+		drawUnitVector(rand.New(rand.NewPCG(12, test.topic)), 0, data.queries[0])
+		scenarios := []recallScenario{{"k10", 10, data.chooseRows(1)}}
+		if recall := data.measureRecall(t, space, scenarios, data.buildIndexPart(t, space))[0][0]; recall < 1 {
+			t.Errorf("%+v: recall=%.2f, expected 1", test, recall)
+		}
+	}
+}
