@@ -50,8 +50,9 @@ const (
 	maxFetchBlockCount = 512
 	// maxVerifyBlockCount blocks take about 0.3 ms to map and verify.
 	maxVerifyBlockCount = 64
-	// maxFetchConcurrency covers the rerank rows of one query in one round.
 	maxFetchConcurrency = 32
+	// valueFetchConcurrency covers the rerank rows of one query in one round. It applies to ranges of up to maxValueBlockCount.
+	valueFetchConcurrency, maxValueBlockCount = 128, 4
 	// sectionFetchConcurrency keeps the reads of a merge from queueing ahead of those of a flush.
 	sectionFetchConcurrency = 4
 )
@@ -164,6 +165,8 @@ func (p *fetchPlan) runPlan(ctx context.Context) error {
 	p.ranges = nil
 	if slices.ContainsFunc(ranges, func(r blockRange) bool { return r.end-r.start > maxVerifyBlockCount }) {
 		concurrency = sectionFetchConcurrency
+	} else if !slices.ContainsFunc(ranges, func(r blockRange) bool { return r.end-r.start > maxValueBlockCount }) {
+		concurrency = valueFetchConcurrency
 	}
 	return visitRanges(ctx, ranges, concurrency, blockRange.fetchBlocks)
 }
