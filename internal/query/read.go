@@ -76,7 +76,7 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 	if readsText && slices.ContainsFunc(tables, (*table.Table).NeedsTextIndex) {
 		views[0].RequestTextIndex()
 	}
-	if bypass.IsBypassing() {
+	if bypass.NeedsCacheSpace() {
 		views[0].FreeCacheSpace()
 	}
 	if err != nil && metered.isRefused() {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/nerola/logvec/internal/engine/text"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 )
@@ -20,6 +21,7 @@ type cachedSource interface {
 	Source
 	PageLoader
 	CanFetchAll() bool
+	TryClaimSpace(sizeBytes int64) (release func(), isClaimed bool)
 }
 
 var _ cachedSource = (*blobcache.File)(nil)
@@ -28,9 +30,9 @@ var _ cachedSource = (*blobcache.File)(nil)
 // nothing more into it, and it reserves the memory of the query's Readers.
 type BypassContext struct {
 	context.Context
-	// root, if not nil, holds isBypassing.
-	root        *BypassContext
-	isBypassing atomic.Bool
+	// root, if not nil, holds isBypassing and hasRemoteSection.
+	root                          *BypassContext
+	isBypassing, hasRemoteSection atomic.Bool
 	// reservedBytes is the memory that the read has reserved for windows. Only the goroutine of its Meter uses it.
 	reservedBytes int
 }
@@ -45,6 +47,11 @@ func (c *BypassContext) Value(key any) any {
 
 // IsBypassing reports whether the read has found the disk cache full.
 func (c *BypassContext) IsBypassing() bool { return cmp.Or(c.root, c).isBypassing.Load() }
+
+// NeedsCacheSpace reports whether the read has downloaded anything for which the disk cache had no space.
+func (c *BypassContext) NeedsCacheSpace() bool {
+	return c.IsBypassing() || cmp.Or(c.root, c).hasRemoteSection.Load()
+}
 
 // ForkBypassContext returns the context for one of several goroutines of a read. Each reserves its own window.
 func ForkBypassContext(ctx context.Context) context.Context {
@@ -168,9 +175,43 @@ func downloadRuns(ctx context.Context, runs []run, windowBytes int) error {
 	return visitRanges(ctx, downloads, maxFetchConcurrency, download.fillTargets)
 }
 
-// downloadSection returns the verified bytes of e on the heap, and adds nothing to the disk cache.
+// downloadSection returns the verified bytes of e on the heap, and adds nothing to the disk cache. A query holds their
+// reservation until its end, when its view is charged for them. It does not wait for memory, because it holds a loader slot.
 func (f *blockFile) downloadSection(ctx context.Context, e extent) ([]byte, error) {
+	if request := overload.GetRequest(ctx); getBypassContext(ctx) != nil && e.length > overload.SmallAllocationBytes {
+		if err := request.RunWithoutMemoryWaits(func() error { return request.ReserveMemory(ctx, e.length) }); err != nil {
+			return nil, err
+		}
+	}
 	data := make([]byte, e.length)
 	downloads := planDownloads([]run{{file: f, extent: e, data: data}})
 	return data, visitRanges(ctx, downloads, maxFetchConcurrency, download.fillTargets)
+}
+
+// remoteSection is a range of a body for which the disk cache has no space.
+type remoteSection struct {
+	file *blockFile
+	extent
+}
+
+// DownloadRanges implements text.RemoteSource. The positions are relative to the section.
+func (s remoteSection) DownloadRanges(ctx context.Context, ranges []text.Range) error {
+	alignLength := func(r text.Range) int { return (r.Length + 7) &^ 7 }
+	sizeBytes := 0
+	for _, r := range ranges {
+		if sizeBytes += alignLength(r); r.Length < 0 || r.Position+r.Length > s.length {
+			return newCorruptionError(&s.file.entry, "position=%d length=%d is outside a section of size=%d", r.Position, r.Length, s.length)
+		}
+	}
+	return overload.GetRequest(ctx).RunWithoutMemoryWaits(func() error {
+		if err := reserveWindow(ctx, sizeBytes); err != nil {
+			return err
+		}
+		data, runs := make([]byte, sizeBytes), make([]run, len(ranges))
+		for index, r := range ranges {
+			ranges[index].Data, data = data[:r.Length:r.Length], data[alignLength(r):]
+			runs[index] = run{file: s.file, extent: extent{s.position + r.Position, r.Length}, data: ranges[index].Data}
+		}
+		return downloadRuns(ctx, runs, sizeBytes)
+	})
 }

@@ -103,7 +103,11 @@ func (s *Indexed) PreloadFields(ctx context.Context, earlier *Indexed) error {
 
 // loadPostings sets sortKeys and rows. They take heapBytes if the disk cache is full.
 func (f *fieldIndex) loadPostings(ctx context.Context, section extent) (heapBytes int, err error) {
-	loaded, heapBytes, err := f.segment.file.loadBytes(ctx, section)
+	loaded, err := f.segment.file.loadBytes(ctx, section)
+	if err == nil && loaded == nil {
+		loaded, heapBytes = new(sectionBytes), section.length
+		loaded.unverified, err = f.segment.file.downloadSection(ctx, section)
+	}
 	if keyBytes := section.length / postingSize * 8; err == nil {
 		f.sortKeys = numberArray[uint64]{wire.CastFromBytes[uint64](loaded.unverified[:keyBytes]), loaded.mappedFile, loaded.position}
 		f.rows = numberArray[uint32]{wire.CastFromBytes[uint32](loaded.unverified[keyBytes:]), loaded.mappedFile, loaded.position + keyBytes}

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -89,23 +90,33 @@ func (b *sectionBytes) ReadBytes(buffer *[]byte, position, length int) []byte {
 	return *buffer
 }
 
-// loadBytes loads section into the disk cache or, if that is full, into heapBytes of memory.
-func (f *blockFile) loadBytes(ctx context.Context, section extent) (_ sectionBytes, heapBytes int, err error) {
-	isFull := false
+// loadBytes loads section into the disk cache. It returns nil if that is full.
+func (f *blockFile) loadBytes(ctx context.Context, section extent) (*sectionBytes, error) {
 	if !f.hasExtent(section) {
-		if isFull, err = fetchUnlessFull(ctx, func() error { return f.fetchExtents(ctx, section) }); err != nil {
-			return sectionBytes{}, 0, err
+		if isFull, err := fetchUnlessFull(ctx, func() error { return f.fetchExtents(ctx, section) }); err != nil || isFull {
+			return nil, err
 		}
 	}
-	if isFull {
-		data, err := f.downloadSection(ctx, section)
-		return sectionBytes{unverified: data}, len(data), err
-	}
-	loaded := sectionBytes{unverified: f.getUnverifiedBytes(section), position: section.position}
+	loaded := &sectionBytes{unverified: f.getUnverifiedBytes(section), position: section.position}
 	if f.isMapped {
 		loaded.mappedFile = f
 	}
-	return loaded, 0, f.loadSections(ctx, section)
+	return loaded, f.loadSections(ctx, section)
+}
+
+// loadIfSpaceRemains is loadBytes, but does not start a fetch that would fill the disk cache.
+func (f *blockFile) loadIfSpaceRemains(ctx context.Context, section extent) (*sectionBytes, error) {
+	if source, isCached := f.source.(cachedSource); isCached && !f.hasExtent(section) {
+		release, isClaimed := source.TryClaimSpace(int64(section.length))
+		if !isClaimed {
+			if c := getBypassContext(ctx); c != nil {
+				cmp.Or(c.root, c).hasRemoteSection.Store(true)
+			}
+			return nil, nil
+		}
+		defer release()
+	}
+	return f.loadBytes(ctx, section)
 }
 
 // acquireSlot locks slot, a channel with a capacity of 1.
@@ -118,6 +129,7 @@ func acquireSlot(ctx context.Context, slot chan struct{}) (release func(), _ err
 	}
 }
 
+// loadOptionalSection returns nil if the disk cache is full. The caller then downloads the ranges that it needs.
 func (s *Indexed) loadOptionalSection(ctx context.Context, section *optionalSection) (*sectionBytes, error) {
 	if loaded := section.loaded.Load(); loaded != nil {
 		return loaded, nil
@@ -128,12 +140,11 @@ func (s *Indexed) loadOptionalSection(ctx context.Context, section *optionalSect
 	}
 	defer release()
 	if section.loaded.Load() == nil {
-		loaded, heapBytes, err := s.file.loadBytes(ctx, section.extent)
+		loaded, err := s.file.loadIfSpaceRemains(ctx, section.extent)
 		if err != nil {
 			return nil, err
 		}
-		s.fieldMemoryBytes.Add(int64(heapBytes))
-		section.loaded.Store(&loaded)
+		section.loaded.Store(loaded)
 	}
 	return section.loaded.Load(), nil
 }

@@ -142,7 +142,7 @@ func FuzzDecodeTermBlocks(f *testing.F) {
 	f.Add([]byte{2, 1, 6, 1, 2})
 	f.Fuzz(func(t *testing.T, headers []byte) {
 		s := &Indexed{directory: directory{rowCount: 2}}
-		blocks, err := s.decodeTermBlocks(new(wire.NewReader(headers)), sectionBytes{unverified: make([]byte, 64)})
+		blocks, err := s.decodeTermBlocks(new(wire.NewReader(headers)), extent{length: 64}, &sectionBytes{unverified: make([]byte, 64)})
 		if err != nil {
 			requireCorruption(t, err, "mutated headers")
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerola/logvec/internal/engine/text"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
@@ -15,8 +16,9 @@ import (
 // whatever their ASCII case. Its parameter is the uvarint bit count of a filter. The filters are transposed: for each group
 // of signatureGroupRowCount rows and each bit, it has a bitmap of the rows. A substring needs only the bitmaps of its grams.
 const (
-	gramBytes              = 4
-	signatureGroupRowCount = 4096
+	gramBytes               = 4
+	signatureGroupRowCount  = 4096
+	signatureGroupWordCount = signatureGroupRowCount / 64
 	// maxSignatureBitCount bounds the writer's buffer to 8 MiB.
 	maxSignatureBitCount = 1 << 14
 	// maxTestedGramCount grams of a literal leave no false match, unless most documents have them.
@@ -96,15 +98,49 @@ func (s *Indexed) ExcludeRowsWithout(ctx context.Context, bitmap []uint64, liter
 	for position := 0; position+gramBytes <= len(literal); position += 1 + len(literal)/maxTestedGramCount {
 		bits = append(bits, hashGram(literal[position:], bitCount))
 	}
+	if err == nil && loaded == nil {
+		return remoteSection{&s.file, section.extent}.intersectSignatures(ctx, bitmap, bitCount, bits)
+	}
 	var buffer []byte
-	for start := 0; start < len(bitmap) && err == nil; start += signatureGroupRowCount / 64 {
-		rows := bitmap[start:min(start+signatureGroupRowCount/64, len(bitmap))]
-		for index := 0; index < len(bits) && err == nil && slices.ContainsFunc(rows, func(word uint64) bool { return word != 0 }); index++ {
-			for wordIndex, word := range wire.CastFromBytes[uint64](loaded.ReadBytes(&buffer, 8*(start*bitCount+bits[index]*len(rows)), 8*len(rows))) {
-				rows[wordIndex] &= word
-			}
+	for start := 0; start < len(bitmap) && err == nil; start += signatureGroupWordCount {
+		rows := bitmap[start:min(start+signatureGroupWordCount, len(bitmap))]
+		for index := 0; index < len(bits) && err == nil && hasSetBit(rows); index++ {
+			intersectRows(rows, loaded.ReadBytes(&buffer, 8*(start*bitCount+bits[index]*len(rows)), 8*len(rows)))
 			err = meter.Charge(readCost)
 		}
 	}
 	return err
+}
+
+func hasSetBit(words []uint64) bool {
+	return slices.ContainsFunc(words, func(word uint64) bool { return word != 0 })
+}
+
+func intersectRows(rows []uint64, storedBitmap []byte) {
+	for wordIndex, word := range wire.CastFromBytes[uint64](storedBitmap) {
+		rows[wordIndex] &= word
+	}
+}
+
+// intersectSignatures clears the rows of bitmap that lack one of bits. It downloads about 1 MiB of bitmaps at a time.
+func (s remoteSection) intersectSignatures(ctx context.Context, bitmap []uint64, bitCount int, bits []int) error {
+	const windowWordCount = 64 * signatureGroupWordCount
+	for windowStart := 0; windowStart < len(bitmap); windowStart += windowWordCount {
+		var ranges []text.Range
+		var groups [][]uint64 // It is parallel to ranges.
+		for start := windowStart; start < min(windowStart+windowWordCount, len(bitmap)); start += signatureGroupWordCount {
+			if rows := bitmap[start:min(start+signatureGroupWordCount, len(bitmap))]; hasSetBit(rows) {
+				for _, bit := range bits {
+					ranges, groups = append(ranges, text.Range{Position: 8 * (start*bitCount + bit*len(rows)), Length: 8 * len(rows)}), append(groups, rows)
+				}
+			}
+		}
+		if err := s.DownloadRanges(ctx, ranges); err != nil {
+			return err
+		}
+		for index, rows := range groups {
+			intersectRows(rows, ranges[index].Data)
+		}
+	}
+	return nil
 }

@@ -49,7 +49,8 @@ func (w *indexedWriter) writeTermBlocks(ctx context.Context, sparseKey string) (
 	return parameters
 }
 
-// FetchTermBlocks returns the inverted index for a text.Query.SparseKey, or nil if the segment has none.
+// FetchTermBlocks returns the inverted index for a text.Query.SparseKey, or nil if the segment has none. The blocks are
+// remote if the disk cache is full.
 func (s *Indexed) FetchTermBlocks(ctx context.Context, sparseKey string) ([]text.Block, error) {
 	kind, name := nameTermSection(sparseKey)
 	for _, section := range s.directory.optionalSections {
@@ -58,26 +59,32 @@ func (s *Indexed) FetchTermBlocks(ctx context.Context, sparseKey string) ([]text
 			if err != nil {
 				return nil, err
 			}
-			return s.decodeTermBlocks(&parameters, *loaded)
+			return s.decodeTermBlocks(&parameters, section.extent, loaded)
 		}
 	}
 	return nil, nil
 }
 
-func (s *Indexed) decodeTermBlocks(headers *wire.Reader, remaining sectionBytes) (blocks []text.Block, _ error) {
-	rowCount := 0
+// decodeTermBlocks returns remote blocks if loaded is nil.
+func (s *Indexed) decodeTermBlocks(headers *wire.Reader, section extent, loaded *sectionBytes) (blocks []text.Block, _ error) {
+	rowCount, offset := 0, 0
 	for headers.Len() > 0 {
 		header := text.Header{
 			RowCount: readBoundedInt(headers, text.MaxBlockRowCount), TermCount: readBoundedInt(headers, math.MaxInt32),
 			PostingBytes: readBoundedInt(headers, math.MaxInt32), LengthWidth: readBoundedInt(headers, 4), TokenCount: readBoundedInt(headers, maxSegmentSize),
 		}
 		sizeBytes := (header.GetSizeBytes() + 7) &^ 7
-		if sizeBytes > len(remaining.unverified) {
+		if sizeBytes > section.length-offset {
 			headers.Fail()
 			break
 		}
-		blocks, rowCount = append(blocks, text.Block{Header: header, Source: new(remaining)}), rowCount+header.RowCount
-		remaining.unverified, remaining.position = remaining.unverified[sizeBytes:], remaining.position+sizeBytes
+		block := text.Block{Header: header}
+		if loaded == nil {
+			block.Remote, block.RemotePosition = remoteSection{&s.file, section}, offset
+		} else {
+			block.Source = &sectionBytes{loaded.unverified[offset:], loaded.mappedFile, loaded.position + offset}
+		}
+		blocks, rowCount, offset = append(blocks, block), rowCount+header.RowCount, offset+sizeBytes
 	}
 	if headers.Err() != nil || rowCount != s.directory.rowCount {
 		return nil, newCorruptionError(&s.file.entry, "malformed term blocks: row_count=%d, expected %d", rowCount, s.directory.rowCount)

@@ -2,6 +2,7 @@ package table_test
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/engine/text"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/storage/blobcache"
@@ -67,5 +69,48 @@ func TestRecordsStayOnTheDiskAndTheirDamageIsRepaired(t *testing.T) {
 				t.Errorf("cluster_version=%d: the result has changed, or repaired_count=%d is 0", clusterVersion, c.objects.readCount.Load())
 			}
 		})
+	}
+}
+
+func TestStoredTextIndexThatExceedsTheDiskCacheIsReadInRanges(t *testing.T) {
+	const rowCount, capacityBytes = 20_000, 8 << 20
+	c := &mappedCollection{storedCollection: newStoredCollection(), directory: t.TempDir()}
+	random := rand.New(rand.NewPCG(1, 1))
+	for row := range rowCount {
+		var document []byte
+		for range 30 { // The index has three blocks, of 12 MiB in all.
+			document = fmt.Appendf(document, "%08x w%d ", random.Uint32(), random.IntN(400))
+		}
+		c.records = append(c.records, record.Record{ID: formatID(row), Vector: []float32{1}, Document: document})
+	}
+	var output bytes.Buffer
+	entry, err := table.Compact(t.Context(), &table.Compaction{
+		Config: c.config, ClusterVersion: version.TextSections, IndexesText: true, Batches: appendBatch(nil, record.OperationAdd, nil, c.records...),
+	}, &output)
+	requireNoError(t, err)
+	c.commitSegment(entry, output.Bytes(), 0, 0)
+	c.mapFirstSegment(t)
+	query := new(text.Query)
+	for term := range text.IterateTerms([]byte("w1 w2 absent")) {
+		query.Terms = append(query.Terms, text.WeightedTerm{Term: term, Weight: 1})
+	}
+	searchTerms := func() (rows table.Rows, addedBytes int64) {
+		tables := table.Group{c.loadTable(t)}
+		initialBytes := tables[0].GetMemoryBytes()
+		statistics, err := tables.CountTerms(t.Context(), &table.Selector{}, query)
+		requireNoError(t, err)
+		rows, err = tables.SearchTerms(t.Context(), &table.SearchRequest{ResultCount: 100}, query.ApplyStatistics(statistics))
+		requireNoError(t, err)
+		return rows, tables[0].GetMemoryBytes() - initialBytes
+	}
+	expected, _ := searchTerms()
+	smallCache, err := blobcache.Open(blobcache.Config{Directory: t.TempDir(), Store: c.objects, CapacityBytes: capacityBytes})
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, smallCache.Close()) })
+	c.config.Fetcher = table.CacheFetcher{Cache: smallCache}
+	rows, addedBytes := searchTerms()
+	if usedBytes, _ := smallCache.GetUsage(); rows.CountRows() != 100 || !bytes.Equal(rows, expected) || addedBytes > 0 || usedBytes > capacityBytes/2 {
+		t.Errorf("row_count=%d is_equal=%t added_memory_bytes=%d disk_bytes=%d, expected the same rows and no copy of the index",
+			rows.CountRows(), bytes.Equal(rows, expected), addedBytes, usedBytes)
 	}
 }

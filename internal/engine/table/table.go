@@ -50,6 +50,8 @@ type Config struct {
 	// Scheduler, if not nil, charges the CPU time of folds to Tenant.
 	Scheduler *overload.Scheduler
 	Tenant    string
+	// IndexBudget, if not nil, bounds the inverted indexes that searches build and retain.
+	IndexBudget IndexBudget
 	// maxWholeReadBytes, if not 0, lets tests read smaller indexed segments on demand.
 	maxWholeReadBytes uint64
 	// indexedBatches holds Compaction.IndexedBatches by start offset.

@@ -5,20 +5,50 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
-	"time"
 
-	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/text"
 	"github.com/nerola/logvec/internal/platform/overload"
 )
 
-const (
-	// A block below maxRebuiltBlockBytes is built again together with new rows, unless it has over twice as many. A
-	// memtable that grows between queries thus has few blocks, and a query tokenizes for a few milliseconds at most.
-	maxRebuiltBlockBytes = 64 << 10
-	// indexByteCost estimates the time to index one byte of a document or a sparse vector.
-	indexByteCost = 10 * time.Nanosecond
-)
+// maxUnitedTermCount bounds the terms of earlier queries that restricted blocks keep. The searches of a repeated request
+// then share one set of blocks, instead of replacing each other's.
+const maxUnitedTermCount = 1024
+
+// termIndex is an inverted index of a prefix of the rows of a part. Once the IndexBudget refuses a complete block, the
+// later rows get restricted blocks, which have only the postings of some terms.
+type termIndex struct {
+	blocks []text.Block
+	// The first completeCount blocks are complete, and the others are restricted to terms.
+	completeCount int
+	terms         map[text.Term]bool
+}
+
+// selectForQuery returns x without its restricted blocks if they lack a term of query.
+func (x termIndex) selectForQuery(query *text.Query) termIndex {
+	if x.hasRestrictedBlocks() && slices.ContainsFunc(query.Terms, func(term text.WeightedTerm) bool { return !x.terms[term.Term] }) {
+		x.blocks = x.blocks[:x.completeCount]
+	}
+	return x
+}
+
+func (x termIndex) hasRestrictedBlocks() bool { return len(x.blocks) > x.completeCount }
+
+func (x termIndex) getMemoryBytes() int {
+	const termBytes = 32
+	return sumBlockBytes(x.blocks) + termBytes*len(x.terms)
+}
+
+// uniteTerms returns the terms of query, and those of earlier if the sum is within maxUnitedTermCount.
+func uniteTerms(earlier map[text.Term]bool, query *text.Query) map[text.Term]bool {
+	terms := map[text.Term]bool{}
+	if len(earlier)+len(query.Terms) <= maxUnitedTermCount {
+		maps.Copy(terms, earlier)
+	}
+	for _, term := range query.Terms {
+		terms[term.Term] = true
+	}
+	return terms
+}
 
 // termIndexCache holds the inverted indexes that queries have opened or built for a part. The zero value is empty. The snapshots
 // of a memtable share one, so an index may cover more or fewer rows than a snapshot has.
@@ -28,8 +58,8 @@ type termIndexCache struct {
 
 // termIndexes is immutable.
 type termIndexes struct {
-	// blocks maps a text.Query.SparseKey to the blocks of a prefix of the rows.
-	blocks    map[string][]text.Block
+	// byKey is indexed by text.Query.SparseKey.
+	byKey     map[string]termIndex
 	sizeBytes int
 	// builderSlot serializes builders, so that concurrent queries index a row once.
 	builderSlot chan struct{}
@@ -50,13 +80,18 @@ func (c *termIndexCache) forkCache() *termIndexCache {
 	return forked
 }
 
-// storeBlocks requires the builder slot.
-func (c *termIndexCache) storeBlocks(sparseKey string, blocks []text.Block) {
+// storeIndex requires the builder slot.
+func (c *termIndexCache) storeIndex(query *text.Query, index termIndex) {
 	next := *c.current.Load()
-	next.sizeBytes += sumBlockBytes(blocks) - sumBlockBytes(next.blocks[sparseKey])
-	next.blocks = maps.Clone(next.blocks)
-	next.blocks[sparseKey] = blocks
+	next.sizeBytes += index.getMemoryBytes() - next.byKey[query.SparseKey].getMemoryBytes()
+	next.byKey = maps.Clone(next.byKey)
+	next.byKey[query.SparseKey] = index
 	c.current.Store(&next)
+}
+
+// getIndex returns the blocks that serve query.
+func (c *termIndexCache) getIndex(query *text.Query) termIndex {
+	return c.current.Load().byKey[query.SparseKey].selectForQuery(query)
 }
 
 func sumBlockBytes(blocks []text.Block) (sizeBytes int) {
@@ -75,91 +110,48 @@ func sumBlockRows(blocks []text.Block) (rowCount int) {
 	return rowCount
 }
 
-// getTermBlocks returns consecutive blocks that cover at least all rows of the part, and builds those that its segment
-// does not store. Each finished block is kept, so a request that times out shortens the next one.
-func (p *part) getTermBlocks(ctx context.Context, reader *rowReader, sparseKey string) ([]text.Block, error) {
-	var cache *termIndexCache
-	if p.memtable != nil {
-		cache = p.memtable.termIndexes
+// getTermBlocks returns consecutive blocks for b.query from the first row of b.part on, and builds those that its segment does
+// not store. They cover at least all rows that it has not passed to b.visitUnretained. Each finished block that fits the
+// budget is kept, so a request that times out shortens the next one.
+func (b *termIndexBuild) getTermBlocks(ctx context.Context) (blocks []text.Block, err error) {
+	if b.part.memtable != nil {
+		b.cache = b.part.memtable.termIndexes
 	} else {
-		cache = &p.segment.termIndexes
+		b.cache = &b.part.segment.termIndexes
 	}
-	if cache.current.Load() == nil {
-		cache.current.CompareAndSwap(nil, &termIndexes{blocks: map[string][]text.Block{}, builderSlot: make(chan struct{}, 1)})
+	if b.cache.current.Load() == nil {
+		b.cache.current.CompareAndSwap(nil, &termIndexes{byKey: map[string]termIndex{}, builderSlot: make(chan struct{}, 1)})
 	}
-	indexes := cache.current.Load()
-	if blocks := indexes.blocks[sparseKey]; sumBlockRows(blocks) >= p.rowCount {
+	if blocks = b.cache.getIndex(b.query).blocks; sumBlockRows(blocks) >= b.part.rowCount {
 		return blocks, nil
 	}
 	select {
-	case indexes.builderSlot <- struct{}{}:
-		defer func() { <-indexes.builderSlot }()
+	case b.cache.current.Load().builderSlot <- struct{}{}:
+		defer func() { <-b.cache.current.Load().builderSlot }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if p.segment != nil {
-		if sparseKey == "" {
-			p.segment.recordTextSearch()
+	err = overload.GetRequest(ctx).RunWithoutMemoryWaits(func() error {
+		if blocks, err = b.fetchStoredBlocks(ctx); err == nil && blocks == nil {
+			blocks, err = b.buildMissingBlocks(ctx)
 		}
-		if blocks, err := p.segment.FetchTermBlocks(ctx, sparseKey); err != nil {
-			return nil, err
-		} else if blocks != nil {
-			cache.storeBlocks(sparseKey, blocks)
-			return blocks, nil
-		}
-	}
-	err := p.buildTermBlocks(ctx, reader, cache, sparseKey)
-	return cache.current.Load().blocks[sparseKey], err
+		return err
+	})
+	return blocks, err
 }
 
-// buildTermBlocks requires the builder slot of cache.
-func (p *part) buildTermBlocks(ctx context.Context, reader *rowReader, cache *termIndexCache, sparseKey string) error {
-	blocks := cache.current.Load().blocks[sparseKey]
-	startRow := sumBlockRows(blocks)
-	indexedRowCount := startRow
-	for _, last := range slices.Backward(blocks) {
-		if last.GetSizeBytes() >= maxRebuiltBlockBytes || last.RowCount > 2*(p.rowCount-startRow) || last.RowCount == text.MaxBlockRowCount {
-			break
-		}
-		blocks, startRow = blocks[:len(blocks)-1], startRow-last.RowCount
+// fetchStoredBlocks returns nil if the part stores no index for the query. It requires the builder slot.
+func (b *termIndexBuild) fetchStoredBlocks(ctx context.Context) ([]text.Block, error) {
+	if b.part.segment == nil {
+		return nil, nil
 	}
-	column, key := segment.ColumnDocument, []byte(sparseKey)
-	if sparseKey != "" {
-		column = segment.ColumnMetadata
+	if b.query.SparseKey == "" {
+		b.part.segment.recordTextSearch()
 	}
-	if err := p.fetchColumnsForScan(ctx, p.rowCount-startRow, column.GetMask()); err != nil {
-		return err
+	blocks, err := b.part.segment.FetchTermBlocks(ctx, b.query.SparseKey)
+	// After remote blocks, the next read tries the disk cache again.
+	if len(blocks) > 0 && blocks[0].Remote == nil {
+		b.cache.storeIndex(b.query, termIndex{blocks: blocks, completeCount: len(blocks)})
 	}
-	rows := func(yield func(uint32) bool) {
-		for row := startRow; row < p.rowCount && yield(uint32(row)); row++ {
-		}
-	}
-	var builder text.Builder
-	meter, reservedBytes := overload.GetMeter(ctx), 0
-	defer func() { overload.GetRequest(ctx).ReleaseMemory(reservedBytes) }()
-	return p.scanRows(ctx, reader, rows, column.GetMask(), func(row uint32, stored *storedRow) error {
-		value := stored.values[column]
-		if sparseKey != "" {
-			value = stored.getMetadata().FindValue(key)
-		}
-		if neededBytes := builder.EstimateMemoryBytes(len(value)); neededBytes > max(reservedBytes, overload.SmallAllocationBytes) {
-			addedBytes := neededBytes + min(neededBytes, 4<<20) - reservedBytes
-			if err := overload.GetRequest(ctx).ReserveMemory(ctx, addedBytes); err != nil {
-				return err
-			}
-			reservedBytes += addedBytes
-		}
-		if sparseKey != "" {
-			builder.AddSparseVector(value)
-		} else if err := builder.AddDocument(meter, value); err != nil {
-			return err
-		}
-		if builder.IsFull() || int(row) == p.rowCount-1 {
-			header, data := builder.FinishBlock()
-			if blocks = append(slices.Clip(blocks), text.Block{Header: header, Source: data}); int(row) >= indexedRowCount {
-				cache.storeBlocks(sparseKey, blocks)
-			}
-		}
-		return meter.Charge(time.Duration(len(value)) * indexByteCost)
-	})
+	return blocks, err
 }

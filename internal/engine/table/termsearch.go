@@ -28,7 +28,7 @@ func (g Group) CountTerms(ctx context.Context, selector *Selector, query *text.Q
 	defer s.releaseScratch()
 	var mutex sync.Mutex // guards sum
 	sum := &text.Statistics{TermRowCounts: make([]int, len(query.Terms))}
-	return sum, v.visitTermBlocks(ctx, s, selector, query, func(_ context.Context, scorer *text.Scorer, block termBlock, mask []uint64) error {
+	return sum, g.visitTermBlocks(ctx, v, s, selector, query, func(_ context.Context, scorer *text.Scorer, block termBlock, mask []uint64) error {
 		statistics := text.Statistics{TermRowCounts: make([]int, len(query.Terms))}
 		err := scorer.AddStatistics(&statistics, block.Block, mask)
 		mutex.Lock()
@@ -55,7 +55,7 @@ func (g Group) SearchTerms(ctx context.Context, request *SearchRequest, query *t
 	defer g.releaseVersion(v)
 	s := acquireScratch()
 	defer s.releaseScratch()
-	rows, err := v.findLowestScores(ctx, s, request, query)
+	rows, err := g.findLowestScores(ctx, v, s, request, query)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +96,7 @@ func (l *lowestScores) offerRow(row scoredRow) {
 	}
 }
 
-func (v *version) findLowestScores(ctx context.Context, s *scratch, request *SearchRequest, query *text.Query) ([]scoredRow, error) {
+func (g Group) findLowestScores(ctx context.Context, v *version, s *scratch, request *SearchRequest, query *text.Query) ([]scoredRow, error) {
 	const rowBytes, sortCost = 128, 200 * time.Nanosecond
 	err := overload.GetMeter(ctx).ReserveMemory(rowBytes * min(request.ResultCount, v.getRowCount()))
 	if err != nil || request.ResultCount == 0 || len(query.Terms) == 0 {
@@ -106,7 +106,7 @@ func (v *version) findLowestScores(ctx context.Context, s *scratch, request *Sea
 		return cmp.Or(cmp.Compare(left.score, right.score), cmp.Compare(left.insertionOffset, right.insertionOffset))
 	}}}
 	lowest.maxScoreBits.Store(math.Float32bits(float32(math.Inf(1))))
-	err = v.visitTermBlocks(ctx, s, &request.Selector, query, func(ctx context.Context, scorer *text.Scorer, block termBlock, mask []uint64) error {
+	err = g.visitTermBlocks(ctx, v, s, &request.Selector, query, func(ctx context.Context, scorer *text.Scorer, block termBlock, mask []uint64) error {
 		meter := overload.GetMeter(ctx)
 		return scorer.ScoreBlock(block.Block, mask, lowest.getMaxScore(), func(blockRow int, score float32) {
 			// ScoreBlock returns the error of the Meter.
@@ -125,43 +125,66 @@ type termBlock struct {
 }
 
 // visitTermBlocks passes each block that has a selected row to visit, with those rows. The calls may be concurrent.
-func (v *version) visitTermBlocks(
-	ctx context.Context, outer *scratch, selector *Selector, query *text.Query,
+func (g Group) visitTermBlocks(
+	ctx context.Context, v *version, outer *scratch, selector *Selector, query *text.Query,
 	visit func(ctx context.Context, scorer *text.Scorer, block termBlock, mask []uint64) error,
 ) error {
 	selections, err := v.selectRows(ctx, outer, selector)
 	if err != nil {
 		return err
 	}
-	blocksByPart := make([][]termBlock, len(selections))
+	for partIndex := range selections {
+		selections[partIndex].convertToBitmap(outer)
+	}
+	// visitBlocks takes consecutive blocks, and the location of the first row.
+	visitBlocks := func(ctx context.Context, s *scratch, blocks []text.Block, location rowLocation) (err error) {
+		scorer := text.AcquireScorer(query, s.meter)
+		defer scorer.ReleaseScorer()
+		for index := 0; index < len(blocks) && err == nil; index++ {
+			mask, hasRows := extractBits(s, selections[location.partIndex].bitmap, int(location.row), blocks[index].RowCount)
+			if hasRows && blocks[index].Source == nil {
+				if blocks, err = text.DownloadTerms(ctx, blocks, query.Terms); err != nil {
+					return err
+				}
+			}
+			if hasRows {
+				err = visit(ctx, scorer, termBlock{&blocks[index], location}, mask)
+			}
+			location.row += uint32(blocks[index].RowCount)
+		}
+		return err
+	}
+	type blockTask struct {
+		blocks   []text.Block
+		location rowLocation
+	}
+	tasksByPart, reservation := make([][]blockTask, len(selections)), &indexReservation{tables: g, version: v}
+	defer reservation.releaseBlocks()
 	err = v.runTasks(ctx, len(selections), func(ctx context.Context, s *scratch, partIndex int) error {
 		if selections[partIndex].countRows() == 0 {
 			return nil
 		}
-		blocks, err := v.parts[partIndex].getTermBlocks(ctx, &s.reader, query.SparseKey)
-		first := rowLocation{partIndex: uint32(partIndex)}
-		for index := range blocks {
-			blocksByPart[partIndex] = append(blocksByPart[partIndex], termBlock{&blocks[index], first})
-			first.row += uint32(blocks[index].RowCount)
+		build := termIndexBuild{part: &v.parts[partIndex], query: query, reader: &s.reader, reservation: reservation}
+		build.visitUnretained = func(block text.Block, firstRow int) error {
+			return visitBlocks(ctx, s, []text.Block{block}, rowLocation{uint32(partIndex), uint32(firstRow)})
+		}
+		blocks, err := build.getTermBlocks(ctx)
+		location, taskBlockCount := rowLocation{partIndex: uint32(partIndex)}, 1
+		if len(blocks) > 0 && blocks[0].Remote != nil {
+			taskBlockCount = text.GetDownloadBlockCount(len(query.Terms))
+		}
+		for chunk := range slices.Chunk(blocks, taskBlockCount) {
+			tasksByPart[partIndex] = append(tasksByPart[partIndex], blockTask{chunk, location})
+			location.row += uint32(sumBlockRows(chunk))
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	for partIndex := range selections {
-		selections[partIndex].convertToBitmap(outer)
-	}
-	blocks := slices.Concat(blocksByPart...)
-	return v.runTasks(ctx, len(blocks), func(ctx context.Context, s *scratch, index int) error {
-		block := blocks[index]
-		mask, hasRows := extractBits(s, selections[block.partIndex].bitmap, int(block.row), block.RowCount)
-		if !hasRows {
-			return nil
-		}
-		scorer := text.AcquireScorer(query, s.meter)
-		defer scorer.ReleaseScorer()
-		return visit(ctx, scorer, block, mask)
+	tasks := slices.Concat(tasksByPart...)
+	return v.runTasks(ctx, len(tasks), func(ctx context.Context, s *scratch, index int) error {
+		return visitBlocks(ctx, s, tasks[index].blocks, tasks[index].location)
 	})
 }
 

@@ -77,7 +77,10 @@ func (b Bytes) ReadBytes(_ *[]byte, position, length int) []byte {
 // Block indexes at most MaxBlockRowCount rows, which it numbers from 0.
 type Block struct {
 	Header
-	Source Source
+	// Source is nil for a block at RemotePosition of Remote. Only the result of DownloadTerms can then be scored.
+	Source         Source
+	Remote         RemoteSource
+	RemotePosition int
 }
 
 // postingList locates the postings of a term in a block.
@@ -85,17 +88,30 @@ type postingList struct {
 	position, rowCount, valueWidth int
 }
 
+// locateBucketBounds returns the range of the two numbers that delimit the entries of the bucket of term.
+func (h *Header) locateBucketBounds(term Term) Range {
+	return Range{Position: h.locateBuckets() + 4*h.findBucket(term), Length: 8}
+}
+
+// findEntries returns the range of the entries of the bucket of term.
+func (b *Block) findEntries(buffer *[]byte, term Term) Range {
+	location := b.locateBucketBounds(term)
+	bounds := b.Source.ReadBytes(buffer, location.Position, location.Length)
+	start, end := int(binary.LittleEndian.Uint32(bounds)), int(binary.LittleEndian.Uint32(bounds[4:]))
+	return Range{Position: b.locateEntries() + entryBytes*start, Length: entryBytes * (end - start)}
+}
+
 // findPostings returns a list without rows for an absent term, and the number of entries that it has read.
 func (b *Block) findPostings(buffer *[]byte, term Term) (_ postingList, entryCount int) {
-	bounds := b.Source.ReadBytes(buffer, b.locateBuckets()+4*b.findBucket(term), 8)
-	start, end := int(binary.LittleEndian.Uint32(bounds)), int(binary.LittleEndian.Uint32(bounds[4:]))
-	for entries := b.Source.ReadBytes(buffer, b.locateEntries()+entryBytes*start, entryBytes*(end-start)); len(entries) > 0; entries = entries[entryBytes:] {
+	bucket := b.findEntries(buffer, term)
+	entryCount = bucket.Length / entryBytes
+	for entries := b.Source.ReadBytes(buffer, bucket.Position, bucket.Length); len(entries) > 0; entries = entries[entryBytes:] {
 		if Term(binary.LittleEndian.Uint64(entries)) == term {
 			position := int(binary.LittleEndian.Uint32(entries[8:]))
-			return postingList{position % wideValuesFlag, int(binary.LittleEndian.Uint16(entries[12:])), 1 + 3*(position/wideValuesFlag)}, end - start
+			return postingList{position % wideValuesFlag, int(binary.LittleEndian.Uint16(entries[12:])), 1 + 3*(position/wideValuesFlag)}, entryCount
 		}
 	}
-	return postingList{}, end - start
+	return postingList{}, entryCount
 }
 
 // readRows returns either the rows or the bitmap of list.

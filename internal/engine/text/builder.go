@@ -15,8 +15,15 @@ import (
 // A block ends at these counts, so that a Builder needs about 60 MiB, plus the terms of one row.
 const maxBlockPostingCount, maxBlockTermCount = 2 << 20, 1 << 18
 
+// smallBlockDivisor lowers those counts, and the memory to about 10 MiB.
+const smallBlockDivisor = 8
+
 // Builder makes one block at a time, of either documents or sparse vectors. The zero value is ready.
 type Builder struct {
+	// MakesSmallBlocks applies smallBlockDivisor.
+	MakesSmallBlocks bool
+	// OnlyTerms, if not nil, omits the postings of all other terms. The blocks then serve only queries for these.
+	OnlyTerms map[Term]bool
 	// slots is a hash table with linear probing.
 	slots []termSlot
 	terms []termState
@@ -46,7 +53,11 @@ type rowState struct{ postingEnd, tokenCount uint32 }
 
 // IsFull reports whether the caller must call FinishBlock before it adds a row.
 func (b *Builder) IsFull() bool {
-	return len(b.rows) == MaxBlockRowCount || len(b.postings) >= maxBlockPostingCount || len(b.terms) >= maxBlockTermCount
+	factor := 1
+	if b.MakesSmallBlocks {
+		factor = smallBlockDivisor
+	}
+	return len(b.rows) == MaxBlockRowCount || factor*len(b.postings) >= maxBlockPostingCount || factor*len(b.terms) >= maxBlockTermCount
 }
 
 // EstimateMemoryBytes returns the memory of the Builder during FinishBlock, after a further row of valueBytes.
@@ -79,6 +90,9 @@ func (b *Builder) growSlots() {
 
 // addValue adds value to that of term in the current row, whose first posting is at rowStart.
 func (b *Builder) addValue(term Term, value, rowStart uint32) {
+	if b.OnlyTerms != nil && !b.OnlyTerms[term] {
+		return
+	}
 	if 3*len(b.terms) >= 2*len(b.slots) {
 		b.growSlots()
 	}

@@ -16,7 +16,7 @@ func buildBlock(documents ...string) *Block {
 		_ = builder.AddDocument(nil, []byte(document)) // Only a Meter causes an error.
 	}
 	header, data := builder.FinishBlock()
-	return &Block{header, data}
+	return &Block{Header: header, Source: data}
 }
 
 func FuzzSplitAtSpacesKeepsTheTerms(f *testing.F) {

@@ -35,6 +35,8 @@ type reservation struct {
 	// hasPriority is set while requests that hold memory may be waiting for this one.
 	hasPriority bool
 	isForwarded bool
+	// nonblockingStepCount counts the running calls of Request.RunWithoutMemoryWaits.
+	nonblockingStepCount int
 	// peerCallBytes is the part of account.peerCallUsage, and is 0 if peerCallCount is.
 	peerCallCount int
 	peerCallBytes int64
@@ -144,7 +146,7 @@ func (p *memoryPool) growReservation(ctx context.Context, tenant string, held *r
 	defer p.mutex.Unlock()
 	// A request has at most one waiter. Its further ones could be queued behind a request that waits for its overdraft,
 	// and would each count its sizeBytes in blockedUsage and disregard the others for maxReservationDivisor.
-	for held.waitDone != nil {
+	for held.waitDone != nil && held.nonblockingStepCount == 0 {
 		waitDone, owner := held.waitDone, held.owner
 		p.mutex.Unlock()
 		err := waitForGrant(ctx, waitDone, getWorkDeadline(ctx))
@@ -163,7 +165,11 @@ func (p *memoryPool) growReservation(ctx context.Context, tenant string, held *r
 	}
 	owner := held.owner
 	mustQueue := len(owner.waiters) > 0 && addedBytes > maxUnqueuedBytes && !held.hasOverdraft()
-	if mustQueue || !p.tryReserveLocked(held, addedBytes) {
+	if held.nonblockingStepCount > 0 {
+		if err := p.reserveWithoutWaitLocked(held, addedBytes); err != nil {
+			return err
+		}
+	} else if mustQueue || !p.tryReserveLocked(held, addedBytes) {
 		request := waiter{held: held, amount: addedBytes, heldAmount: held.sizeBytes, priority: p.takeSequenceLocked()}
 		// Requests that hold much go first, because their end frees it.
 		if held.hasOverdraft() {
@@ -184,6 +190,26 @@ func (p *memoryPool) growReservation(ctx context.Context, tenant string, held *r
 	held.requestedBytes += sizeBytes
 	p.updatePeerCallUsageLocked(held)
 	return nil
+}
+
+// reserveWithoutWaitLocked may exceed the share by a sixteenth of the limit, because its holders may be waiting for this request.
+func (p *memoryPool) reserveWithoutWaitLocked(held *reservation, addedBytes int64) error {
+	if p.tryReserveLocked(held, addedBytes) {
+		return nil
+	}
+	owner, slackBytes, freeBytes := held.owner, p.limitBytes/minFreeDivisor, p.limitBytes-p.totalUsage
+	if !p.isWithinShareLocked(owner.usage, addedBytes-slackBytes) || freeBytes-addedBytes < slackBytes {
+		return newOverloadedError("too many bytes in flight: the request needs %d more, tenant %q holds %d, and %d of the node's %d are free",
+			addedBytes, owner.tenant, owner.usage, freeBytes, p.limitBytes)
+	}
+	p.addUsageLocked(owner, addedBytes)
+	return nil
+}
+
+func (p *memoryPool) addNonblockingSteps(held *reservation, stepCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	held.nonblockingStepCount += stepCount
 }
 
 func (p *memoryPool) convertWaitErrorLocked(err error, owner *account, addedBytes int64) error {

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 // admitWithMemory returns a request that holds sizeBytes.
@@ -95,5 +97,30 @@ func TestStepsWithPriorityThatKeepTheirMemoryDoNotFillTheNode(t *testing.T) {
 		if maxBytes := int64(defaultMemoryBytes * 5 / 8); s.GetReservedBytes() > maxBytes {
 			t.Errorf("reserved_bytes=%d, expected at most %d", s.GetReservedBytes(), maxBytes)
 		}
+	})
+}
+
+func TestStepWithoutMemoryWaitsPassesWaitersOrFailsAtOnce(t *testing.T) {
+	runWithScheduler(t, Config{}, func(t *testing.T, s *Scheduler) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		for range 2 {
+			defer admitWithMemory(ctx, t, s, 250<<20).Close()
+		}
+		request := admitWithMemory(ctx, t, s, 1<<20)
+		defer request.Close()
+		var waiter sync.WaitGroup
+		waiter.Go(func() { _ = request.ReserveMemory(ctx, 100<<20) }) // It fails at the cancellation.
+		time.Sleep(time.Millisecond)
+		startTime := time.Now()
+		reserveMemory := func(sizeBytes int) error {
+			return request.RunWithoutMemoryWaits(func() error { return request.ReserveMemory(ctx, sizeBytes) })
+		}
+		smallError, largeError := reserveMemory(20<<20), reserveMemory(200<<20)
+		if smallError != nil || errcode.GetCode(largeError) != errcode.Overloaded || time.Since(startTime) > 0 {
+			t.Errorf("small_error=%v large_error=%v after %v, expected nil and Overloaded at once", smallError, largeError, time.Since(startTime))
+		}
+		cancel()
+		waiter.Wait()
 	})
 }

@@ -124,6 +124,16 @@ func (r *Request) RunWithMemoryPriority(step func()) {
 	step()
 }
 
+// RunWithoutMemoryWaits runs a step that holds a slot or memory for which other requests may wait. Meanwhile, a reservation
+// that does not fit fails at once with errcode.Overloaded, on every goroutine of the request.
+func (r *Request) RunWithoutMemoryWaits(step func() error) error {
+	if r != nil {
+		r.scheduler.memory.addNonblockingSteps(&r.memory, 1)
+		defer r.scheduler.memory.addNonblockingSteps(&r.memory, -1)
+	}
+	return step()
+}
+
 // RunPeerCall runs a call to another node, which may need memory there that requests hold while they wait for this node.
 func (r *Request) RunPeerCall(call func()) {
 	if r != nil {

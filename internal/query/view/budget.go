@@ -21,7 +21,7 @@ type heapSamples struct {
 func (c *Cache) FitToHeap(heapBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	unchargedBytes, samples := max(0, heapBytes-c.probation.sizeBytes-c.protected.sizeBytes), &c.heapSamples
+	unchargedBytes, samples := max(0, heapBytes-c.probation.sizeBytes-c.protected.sizeBytes-c.indexBytes), &c.heapSamples
 	if time.Since(samples.windowStartTime) >= heapWindow {
 		*samples = heapSamples{windowStartTime: time.Now(), currentBytes: unchargedBytes, previousBytes: samples.currentBytes}
 	}
@@ -34,4 +34,30 @@ func (c *Cache) getBudgetBytes() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.budgetBytes
+}
+
+// TryReserveIndexMemory implements table.IndexBudget. It evicts idle views. The views in use must stay below the budget with some
+// slack, or the next release would evict one of them with its index.
+func (v *View) TryReserveIndexMemory(sizeBytes, tableBytes int64, isRestricted bool) bool {
+	c := v.cache
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	limitBytes := c.budgetBytes / 4 * 3
+	if isRestricted {
+		limitBytes = c.budgetBytes / 16 * 15
+	}
+	if max(c.pinnedBytes, tableBytes)+c.indexBytes+sizeBytes > limitBytes {
+		return false
+	}
+	c.indexBytes += sizeBytes
+	c.evictLocked()
+	return true
+}
+
+// ReleaseIndexMemory implements table.IndexBudget.
+func (v *View) ReleaseIndexMemory(sizeBytes int64) {
+	v.cache.mutex.Lock()
+	v.cache.indexBytes -= sizeBytes
+	v.cache.mutex.Unlock()
+	v.updateCharge(0)
 }

@@ -98,7 +98,9 @@ type Cache struct {
 	rootViews map[collection.ID]*View
 	// budgetBytes is at most config.MemoryBytes.
 	budgetBytes int64
-	heapSamples heapSamples
+	// pinnedBytes is the sum of chargedBytes of the pinned views. indexBytes is what TryReserveIndexMemory has reserved.
+	pinnedBytes, indexBytes int64
+	heapSamples             heapSamples
 }
 
 // residency is the part of a View that the Cache's mutex guards.
@@ -217,7 +219,9 @@ func (c *Cache) pinLocked(key Key, now time.Time) *View {
 		c.views[view.key] = view
 		c.probation.pushView(view)
 	}
-	view.pinCount++
+	if view.pinCount++; view.pinCount == 1 {
+		c.pinnedBytes += view.chargedBytes
+	}
 	view.lastUseTime = now
 	return view
 }
@@ -230,7 +234,12 @@ func (v *View) updateCharge(pinCountChange int) {
 	cache := v.cache
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	v.pinCount += pinCountChange
+	if v.pinCount > 0 {
+		cache.pinnedBytes -= v.chargedBytes
+	}
+	if v.pinCount += pinCountChange; v.pinCount > 0 {
+		defer func() { cache.pinnedBytes += v.chargedBytes }()
+	}
 	if v.queue == nil {
 		if v.pinCount == 0 {
 			v.closeTable()
@@ -250,7 +259,7 @@ func (v *View) updateCharge(pinCountChange int) {
 func (c *Cache) evictLocked() {
 	// These counts stop the loop when a queue holds only pinned views.
 	var pinnedProbationCount, pinnedProtectedCount int
-	for c.probation.sizeBytes+c.protected.sizeBytes > c.budgetBytes {
+	for c.probation.sizeBytes+c.protected.sizeBytes+c.indexBytes > c.budgetBytes {
 		hasProbation, hasProtected := pinnedProbationCount < c.probation.length, pinnedProtectedCount < c.protected.length
 		queue, pinnedCount := &c.protected, &pinnedProtectedCount
 		if hasProbation && (!hasProtected || c.probation.sizeBytes > c.budgetBytes/probationDivisor) {

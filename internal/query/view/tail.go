@@ -279,7 +279,7 @@ func (v *View) createTable(tail *shardproto.Tail) *table.Table {
 	config := table.Config{
 		Space: tail.Space, Dimension: tail.Dimension, Hashes: v.key.Hashes,
 		Fetcher:  table.CacheFetcher{Cache: v.cache.config.Blobs, IsSecondary: v.isSecondary, IsPartial: v.isPartial},
-		Searcher: v.cache.config.Searcher, Scheduler: v.cache.config.Scheduler, Tenant: v.key.Collection.Tenant,
+		Searcher: v.cache.config.Searcher, Scheduler: v.cache.config.Scheduler, Tenant: v.key.Collection.Tenant, IndexBudget: v,
 	}
 	if v.key.Hashes.Bits > 0 {
 		config.HistoryDuration = statemachine.RequestTimeout

@@ -97,6 +97,8 @@ type Cache struct {
 	// capacityBytes is at most config.CapacityBytes.
 	capacityBytes int64
 	hasShrunk     bool
+	// claimedBytes is the sum of the unreleased claims of TryClaimSpace.
+	claimedBytes int64
 	// diskFullTime is when a reader last got ErrFull because of the disk.
 	diskFullTime    time.Time
 	readerErrorTime time.Time

@@ -21,6 +21,29 @@ type OptionalFetchKey struct{}
 // CanFetchAll reports whether the cache has space for FetchAll.
 func (m *mapping) CanFetchAll() bool { return m.file == nil || m.cache.hasBackgroundSpace(m.shared) }
 
+// TryClaimSpace precedes a fetch of sizeBytes that a reader can do without, so that it takes no overflow memory. It fails if the
+// open files do not all fit, and those bytes would leave other readers less than an eighth of the capacity.
+func (m *mapping) TryClaimSpace(sizeBytes int64) (release func(), isClaimed bool) {
+	c := m.cache
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	openBytes, storedBytes := int64(0), c.claimedBytes+sizeBytes
+	for _, file := range c.files {
+		if file.referenceCount > 0 {
+			openBytes, storedBytes = openBytes+file.key.length, storedBytes+file.storedBytes
+		}
+	}
+	if m.file != nil && openBytes > c.capacityBytes && storedBytes > c.capacityBytes/8*7 {
+		return nil, false
+	}
+	c.claimedBytes += sizeBytes
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.claimedBytes -= sizeBytes
+	}, true
+}
+
 // DownloadRange reads a range of the segment from the object store, in parallel requests, and does not cache it.
 func (m *mapping) DownloadRange(ctx context.Context, position int64, destination []byte) error {
 	requests, requestContext := errgroup.WithContext(ctx)
