@@ -14,10 +14,11 @@ func (l *leadership) createReceipt(index statemachine.RaftIndex) logproto.Receip
 	return logproto.Receipt{Term: l.term, Index: uint64(index), RecordID: l.replica.handle.GetRecordID()}
 }
 
-// needsCommitRecord applies Config.SyncsCommitRecords. Membership is exempt, so that placement continues in an outage of
-// the object store.
-func (n *Node) needsCommitRecord(p *proposal) bool {
-	return n.config.SyncsCommitRecords && p.service != statemachine.ServiceMembership &&
+// needsCommitRecord applies Config.SyncsCommitRecords, and covers the time after a start in which no voter uploads.
+// Membership is exempt, so that placement continues in an outage of the object store.
+func (l *leadership) needsCommitRecord(p *proposal) bool {
+	n := l.replica.node
+	return (n.config.SyncsCommitRecords || l.replica.handle.NeedsFirstRecord()) && p.service != statemachine.ServiceMembership &&
 		!slices.ContainsFunc(n.config.Services, func(service statemachine.Service) bool {
 			return service.ID == p.service && slices.Contains(service.RepeatableKinds, p.command.Kind)
 		})
@@ -29,7 +30,7 @@ func (l *leadership) answerProposal(p *proposal, call *rpc.ServerCall, header lo
 	receipt, needsReceipt := p.receipt, p.envelope.NeedsReceipt
 	isOutcome := header.Status == logproto.StatusSucceeded || header.Status == logproto.StatusFailed ||
 		header.Status == logproto.StatusRejected && receipt.Term != 0
-	if !isOutcome || !l.replica.node.needsCommitRecord(p) {
+	if !isOutcome || !l.needsCommitRecord(p) {
 		sendResult(call, header, receipt, needsReceipt, payload)
 		return
 	}
@@ -39,7 +40,11 @@ func (l *leadership) answerProposal(p *proposal, call *rpc.ServerCall, header lo
 func (l *leadership) sendRecordedResult(
 	call *rpc.ServerCall, header logproto.ReplyHeader, receipt logproto.Receipt, needsReceipt bool, payload []byte,
 ) {
-	if receipt.Term != 0 && l.replica.handle.WaitUntilRecorded(rollback.Receipt(receipt).GetEntry()) {
+	waitForRecord := l.replica.handle.WaitForFirstRecord
+	if l.replica.node.config.SyncsCommitRecords {
+		waitForRecord = l.replica.handle.WaitUntilRecorded
+	}
+	if receipt.Term != 0 && waitForRecord(rollback.Receipt(receipt).GetEntry()) {
 		sendResult(call, header, receipt, needsReceipt, payload)
 	} else {
 		l.sendStatus(call, logproto.StatusAmbiguous, nil)

@@ -26,6 +26,8 @@ const (
 	flagCannotStoreVote = 1 << 3
 	// flagIsSlow is leadership.Faults.IsSlow. Release 52382ff ignores it.
 	flagIsSlow = 1 << 4
+	// flagIsNotRecording marks a node that has uploaded no commit record since its start. Releases up to 7af6b8b ignore it.
+	flagIsNotRecording = 1 << 5
 
 	diskUsageScale = 255
 

@@ -27,7 +27,9 @@ type Replica struct {
 	hasProposal atomic.Bool
 	// hasSuccessor is set on a leader while another voter accepts leadership.
 	hasSuccessor atomic.Bool
-	status       atomic.Pointer[Status]
+	// hasRecordingVoter is as of the last tick before this node's first commit record.
+	hasRecordingVoter atomic.Bool
+	status            atomic.Pointer[Status]
 	// termChanges is replicaState.TermChanges as of appliedIndex. The slice is immutable.
 	termChanges atomic.Pointer[rollback.TermChanges]
 	// The published LogStatus. diskUsageBits holds a float64.

@@ -34,6 +34,7 @@ func (r *Replica) observeRestart() restart.Observation {
 
 func (r *Replica) tickRestart() {
 	state := &r.restart
+	r.updateRecordingVoter()
 	state.ObserveLastEntry(r.getLastEntry())
 	if !state.NeedsRounds() {
 		state.checker.ObserveCatchUp()

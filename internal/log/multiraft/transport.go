@@ -47,6 +47,8 @@ type peer struct {
 	frame, largeFrame frameBuilder
 	flags             uint8
 	isQueuedForOutput bool
+	// isRecording is the absence of flagIsNotRecording in its latest frame.
+	isRecording bool
 	// queuedRounds holds the rounds for the next poll, or is nil.
 	queuedRounds   map[statemachine.ShardID]*restart.Round
 	isPollInFlight bool
@@ -151,6 +153,9 @@ func (t *transport) sendFrames() {
 	if faults.IsSlow {
 		flags |= flagIsSlow
 	}
+	if !s.guard.Load().recorder.IsRecording() {
+		flags |= flagIsNotRecording
+	}
 	for _, p := range t.outputPeers {
 		t.headerBuffer = appendFrameHeader(t.headerBuffer[:0], flags|p.flags,
 			uint8(s.retention.diskUsage*diskUsageScale), s.config.Node, s.getIdentity())
@@ -226,7 +231,7 @@ func (t *transport) processFrame(frame []byte) {
 		p.lastVoteRefusalTick = s.tickCount
 	}
 	p.silence.ObserveFrame(s.tickCount)
-	p.latency.isSlow = header.flags&flagIsSlow != 0
+	p.latency.isSlow, p.isRecording = header.flags&flagIsSlow != 0, header.flags&flagIsNotRecording == 0
 	p.lastHeardTick, p.diskUsage = s.tickCount, float64(header.diskUsage)/diskUsageScale
 	if header.flags&flagReplyRequested != 0 {
 		t.queuePeer(p, 0)

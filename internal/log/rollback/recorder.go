@@ -23,6 +23,9 @@ const (
 	// ReadTimeout bounds what an unreachable object store adds to the restart of a minority. It cancels no request:
 	// the store does that when one stalls.
 	ReadTimeout = 3 * time.Second
+	// firstUploadTimeout covers the checks that precede a process's first write to the bucket, which take 3 to 7 s.
+	// A store that accepts no upload by then has an outage.
+	firstUploadTimeout = 8 * time.Second
 	// historyCheckInterval bounds how long a node that no announcement has reached uploads void records.
 	historyCheckInterval = time.Minute
 )
@@ -63,6 +66,10 @@ type Recorder struct {
 	storedID atomic.Uint64
 	// hasUploaded is set by an upload, and cleared by the check for a later history.
 	hasUploaded atomic.Bool
+	// firstUploadDeadline is set from the read of the node's stored record until the first upload.
+	firstUploadDeadline atomic.Pointer[time.Time]
+	// isRecording is set by the first upload.
+	isRecording atomic.Bool
 	// loadedRecord receives the node's stored record once.
 	loadedRecord     chan *ownRecord
 	loadedRecordOnce sync.Once
@@ -188,7 +195,10 @@ func (r *Recorder) reportListing(listing *Listing) {
 	r.config.Host.ObserveListing(listing)
 	isOwnUnread := func(record Record) bool { return record.NodeName == r.config.NodeName && record.IsUnread }
 	if !slices.ContainsFunc(listing.Records, isOwnUnread) {
-		r.loadedRecordOnce.Do(func() { r.loadedRecord <- newOwnRecord(r.config.NodeName, listing) })
+		r.loadedRecordOnce.Do(func() {
+			r.firstUploadDeadline.Store(new(time.Now().Add(firstUploadTimeout)))
+			r.loadedRecord <- newOwnRecord(r.config.NodeName, listing)
+		})
 	}
 }
 
@@ -238,6 +248,8 @@ func (r *Recorder) uploadRecord(ctx context.Context) error {
 		return err
 	}
 	r.hasUploaded.Store(true)
+	r.isRecording.Store(true)
+	r.firstUploadDeadline.Store(nil)
 	previousID := r.storedID.Swap(r.own.id)
 	if previousID != r.own.id {
 		r.config.Host.ObserveRecordID()

@@ -3,6 +3,7 @@ package rollback
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/nerola/logvec/internal/log/raftgroup"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -55,4 +56,15 @@ func (r *Recorder) WaitUntilRecorded(ctx context.Context, shard statemachine.Sha
 	case <-ctx.Done():
 		return false
 	}
+}
+
+// IsRecording reports whether this Recorder has uploaded a record.
+func (r *Recorder) IsRecording() bool { return r.isRecording.Load() }
+
+// GetFirstUploadDeadline returns isPending while the object store has answered, and the first upload is expected.
+func (r *Recorder) GetFirstUploadDeadline() (_ time.Time, isPending bool) {
+	if deadline := r.firstUploadDeadline.Load(); deadline != nil && time.Now().Before(*deadline) {
+		return *deadline, true
+	}
+	return time.Time{}, false
 }
