@@ -237,6 +237,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K7: a failed rebuild made the checkpoints of intact shards invalid](bugs/k7-failed-rebuild.md)
 - Bug: [K22: a rollback to before a replica's move stopped shards without a report](bugs/k22-rollback-before-a-move.md)
 - Bug: [K11: a keyed retry was acknowledged without a commit record](bugs/k11-keyed-retry-without-commit-record.md)
+- Bug: [A24: no commit record covered the first 3 s after a start](bugs/a24-writes-after-a-start.md)
 - Bug: [A leader behind a narrow link handed over late, never, or with a second election](bugs/narrow-link-handover.md)
 
 ## Object store and disk cache

@@ -23,7 +23,7 @@ An operator who restores all log disks on purpose must delete `commits/`.
 **A gap after each start.** An independent test of this fix showed that uploads wait about 3 s for [the registration](a11-disk-copies.md), so a clean stop in that time uploaded nothing
 (`no_commit_record_after_restart.py`). A stop now waits up to 4 s for the permission to write. `node` `TestShutdownBeforeTheConfirmationUploadsACommitRecord` fails without that.
 A crash in those 3 s still leaves their writes unrecorded. An earlier upload would let a copy that is about to be rejected record its own history, which would stop the original at its next start.
-Delaying acknowledgements instead would add 3 s of unavailability to every restart of a majority. Neither was tried.
+Delaying acknowledgements instead would add 3 s of unavailability to every restart of a majority. The second was [built later](a24-writes-after-a-start.md).
 
 **An undecodable record.** An independent test of this fix pointed out that one such object below `commits/` failed the read of all records, so a node neither
 checked nor uploaded any. It is now logged as an error and skipped (`TestRollbackIsDetectedBesideUndecodableObjects`). What only that object recorded is lost.
