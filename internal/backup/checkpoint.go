@@ -28,6 +28,8 @@ type checkpointRequest struct {
 	Base Checkpoint
 	// IsExport selects a slot that no backup occupies. Earlier releases ignore it.
 	IsExport bool
+	// CutID belongs to the methods of a cut.
+	CutID uint64 `cbor:",omitempty"`
 }
 
 // RegisterHandler makes a log node write checkpoints of its replicas to store. It writes one at a time for backups,
@@ -37,29 +39,37 @@ func RegisterHandler(node *lognode.Node, server *rpc.Server, store objectstore.S
 	registerKeyListHandler(server, store)
 	registerPinHandlers(node, server, leaseDuration)
 	backupSlot, exportSlot := make(chan struct{}, 1), make(chan struct{}, 1)
-	server.HandleBlocking(methodWriteCheckpoint, func(ctx context.Context, body []byte) ([]byte, error) {
-		var arguments checkpointRequest
-		if err := wire.Unmarshal(body, &arguments); err != nil {
-			return nil, err
-		}
-		slot := backupSlot
-		if arguments.IsExport {
-			slot = exportSlot
-		}
-		select {
-		case slot <- struct{}{}:
-			defer func() { <-slot }()
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		var checkpoint Checkpoint
-		err := node.ReadCheckpoint(ctx, arguments.Shard, arguments.MinIndex, func(ctx context.Context, reader *multiraft.CheckpointReader) (err error) {
-			checkpoint, err = writeCheckpoint(ctx, store, &arguments, reader)
-			return err
+	handleWrite := func(method rpc.Method, open func(context.Context, *checkpointRequest, readCheckpointFunc) error) {
+		server.HandleBlocking(method, func(ctx context.Context, body []byte) ([]byte, error) {
+			var arguments checkpointRequest
+			if err := wire.Unmarshal(body, &arguments); err != nil {
+				return nil, err
+			}
+			slot := backupSlot
+			if arguments.IsExport {
+				slot = exportSlot
+			}
+			select {
+			case slot <- struct{}{}:
+				defer func() { <-slot }()
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+			var checkpoint Checkpoint
+			err := open(ctx, &arguments, func(ctx context.Context, reader *multiraft.CheckpointReader) (err error) {
+				checkpoint, err = writeCheckpoint(ctx, store, &arguments, reader)
+				return err
+			})
+			return wire.Marshal(checkpoint), err
 		})
-		return wire.Marshal(checkpoint), err
+	}
+	handleWrite(methodWriteCheckpoint, func(ctx context.Context, arguments *checkpointRequest, read readCheckpointFunc) error {
+		return node.ReadCheckpoint(ctx, arguments.Shard, arguments.MinIndex, read)
 	})
+	handleWrite(methodWriteCutCheckpoint, registerCutHandlers(node, server).readCheckpoint)
 }
+
+type readCheckpointFunc = func(context.Context, *multiraft.CheckpointReader) error
 
 // isBackupKey omits what belongs to the source cluster alone: membership, the registry, holds and the
 // deduplication table.

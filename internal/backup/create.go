@@ -3,9 +3,10 @@ package backup
 // The steps of a backup, and what a crash or a pause of any length leaves behind after each:
 //
 //  1. commandBegin issues the ID. The entry expires, or the next scheduled backup drops it.
-//  2. Each data shard opens a hold, a replica uploads a checkpoint, and the shard seals the hold. The sweep
-//     removes the holds and the uploads of a dropped ID.
-//  3. The system shard is written last, so every tenant of a catalog is either in it or was deleted.
+//  2. Each data shard opens a hold, and its replicas pin a checkpoint (cut.go). The system shard's is pinned last, so
+//     every tenant of a catalog is either in it or was deleted.
+//  3. The shards seal their holds, and one replica of each uploads its checkpoint. The sweep removes the holds and the
+//     uploads of a dropped ID.
 //  4. commandCommit makes it a backup, unless it was dropped.
 //  5. The manifest is published. The sweep publishes a missing one, and deletes one that arrives late.
 
@@ -141,7 +142,7 @@ func (c Cluster) DeleteBackup(ctx context.Context, id ID) error {
 }
 
 // writeCheckpoints replaces each of manifest.Checkpoints whose shard has changed.
-func (c Cluster) writeCheckpoints(ctx context.Context, manifest *Manifest) error {
+func (c Cluster) writeCheckpoints(ctx context.Context, manifest *Manifest, pause catalog.ForkPause) error {
 	replicas, err := c.connectToReplicas(ctx)
 	if err != nil {
 		return err
@@ -150,39 +151,75 @@ func (c Cluster) writeCheckpoints(ctx context.Context, manifest *Manifest) error
 	if manifest.TenantVersion, err = tenant.ReadVersion(ctx, c.Log); err != nil {
 		return err
 	}
-	requestCheckpoint := func(ctx context.Context, shardID statemachine.ShardID, minIndex statemachine.RaftIndex) (err error) {
-		arguments := checkpointRequest{BackupID: manifest.ID, Shard: shardID, MinIndex: minIndex, Base: manifest.Checkpoints[shardID]}
-		manifest.Checkpoints[shardID], err = replicas.requestCheckpoint(ctx, arguments)
+	pinned, err := c.pinCut(ctx, replicas, manifest, pause)
+	if errors.Is(err, rpc.ErrNoHandler) {
+		return c.writeUnpinnedCheckpoints(ctx, replicas, manifest, pause)
+	}
+	if err != nil {
 		return err
 	}
-
-	shards := shardclient.NewClient(c.Log)
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(shardConcurrency)
-	for shardID := statemachine.ShardID(1); int(shardID) < len(manifest.Checkpoints); shardID++ {
-		group.Go(func() error {
-			minIndex, err := shards.OpenHold(groupContext, shardID, shardproto.HoldID(manifest.ID))
-			if err == nil {
-				err = requestCheckpoint(groupContext, shardID, minIndex)
-			}
-			if err != nil {
-				return err
-			}
-			return shards.SealHold(groupContext, shardID, shardproto.HoldID(manifest.ID))
-		})
+	defer pinned.releasePins()
+	if err := c.sealHolds(ctx, manifest); err != nil {
+		return err
 	}
-	if err := group.Wait(); err != nil {
+	return manifest.visitShards(ctx, statemachine.SystemShard, func(ctx context.Context, shardID statemachine.ShardID) (err error) {
+		manifest.Checkpoints[shardID], err = pinned.writeCheckpoint(ctx, manifest.createRequest(shardID, 0))
+		return err
+	})
+}
+
+func (m *Manifest) createRequest(shardID statemachine.ShardID, minIndex statemachine.RaftIndex) checkpointRequest {
+	return checkpointRequest{BackupID: m.ID, Shard: shardID, MinIndex: minIndex, Base: m.Checkpoints[shardID]}
+}
+
+// visitShards calls visit concurrently for the shards from firstID on, until it fails.
+func (m *Manifest) visitShards(ctx context.Context, firstID statemachine.ShardID, visit func(context.Context, statemachine.ShardID) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(shardConcurrency)
+	for shardID := firstID; int(shardID) < len(m.Checkpoints); shardID++ {
+		group.Go(func() error { return visit(ctx, shardID) })
+	}
+	return group.Wait()
+}
+
+type takeCheckpointFunc = func(context.Context, checkpointRequest) error
+
+// openHolds passes take, unless it is nil, a request for each data shard's state from after this call began.
+func (c Cluster) openHolds(ctx context.Context, manifest *Manifest, take takeCheckpointFunc) error {
+	shards := shardclient.NewClient(c.Log)
+	return manifest.visitShards(ctx, statemachine.SystemShard+1, func(ctx context.Context, shardID statemachine.ShardID) error {
+		minIndex, err := shards.OpenHold(ctx, shardID, shardproto.HoldID(manifest.ID))
+		if err != nil || take == nil {
+			return err
+		}
+		return take(ctx, manifest.createRequest(shardID, minIndex))
+	})
+}
+
+// takeCheckpoints is openHolds that finally passes take a request for the system shard.
+func (c Cluster) takeCheckpoints(ctx context.Context, manifest *Manifest, take takeCheckpointFunc) error {
+	if err := c.openHolds(ctx, manifest, take); err != nil {
 		return err
 	}
 	mark, err := callRegistry(ctx, c.Log.Propose, commandMark, request{})
 	if err != nil {
 		return err
 	}
-	return requestCheckpoint(ctx, statemachine.SystemShard, mark.Index)
+	return take(ctx, manifest.createRequest(statemachine.SystemShard, mark.Index))
 }
 
-func (c replicaClient) requestCheckpoint(ctx context.Context, arguments checkpointRequest) (checkpoint Checkpoint, _ error) {
-	result, err := c.callAnyReplica(ctx, arguments.Shard, methodWriteCheckpoint, wire.Marshal(arguments))
+func (c Cluster) sealHolds(ctx context.Context, manifest *Manifest) error {
+	shards := shardclient.NewClient(c.Log)
+	return manifest.visitShards(ctx, statemachine.SystemShard+1, func(ctx context.Context, shardID statemachine.ShardID) error {
+		return shards.SealHold(ctx, shardID, shardproto.HoldID(manifest.ID))
+	})
+}
+
+func (c replicaClient) requestCheckpoint(ctx context.Context, arguments checkpointRequest) (Checkpoint, error) {
+	return decodeCheckpoint(c.callAnyReplica(ctx, arguments.Shard, methodWriteCheckpoint, wire.Marshal(arguments)))
+}
+
+func decodeCheckpoint(result []byte, err error) (checkpoint Checkpoint, _ error) {
 	if err != nil {
 		return checkpoint, fmt.Errorf("write a checkpoint: %w", err)
 	}

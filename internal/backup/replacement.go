@@ -44,19 +44,25 @@ func (c Cluster) commitBackupBetweenReplacements(
 	return manifest, err
 }
 
-// writeCheckpointsBetweenReplacements is writeCheckpoints that returns errConcurrentReplacement if the checkpoints may
-// lack both a fork and its source.
-func (c Cluster) writeCheckpointsBetweenReplacements(ctx context.Context, manifest *Manifest, pause catalog.ForkPause) error {
+// writeUnpinnedCheckpoints is for a cluster with a log node of an earlier release, which can pin no cut. It returns
+// errConcurrentReplacement if the checkpoints may lack both a fork and its source.
+func (c Cluster) writeUnpinnedCheckpoints(ctx context.Context, replicas replicaClient, manifest *Manifest, pause catalog.ForkPause) error {
 	initialMarks, err := catalog.ReadReplacementMarks(ctx, c.Log, pause)
 	if err != nil {
 		return err
 	}
-	if err := c.writeCheckpoints(ctx, manifest); err != nil {
+	if err := c.takeCheckpoints(ctx, manifest, func(ctx context.Context, arguments checkpointRequest) (err error) {
+		manifest.Checkpoints[arguments.Shard], err = replicas.requestCheckpoint(ctx, arguments)
+		return err
+	}); err != nil {
 		return err
 	}
 	finalMarks, err := catalog.ReadReplacementMarks(ctx, c.Log, pause)
-	if err == nil && finalMarks.HasReplacementSince(initialMarks) {
+	if err != nil {
+		return err
+	}
+	if finalMarks.HasReplacementSince(initialMarks) {
 		return errConcurrentReplacement
 	}
-	return err
+	return c.sealHolds(ctx, manifest)
 }

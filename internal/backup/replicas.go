@@ -41,10 +41,17 @@ func (c Cluster) connectToReplicas(ctx context.Context) (replicaClient, error) {
 
 // callAnyReplica returns the first successful reply. If all replicas fail, it asks those to which the shard has moved.
 func (c replicaClient) callAnyReplica(ctx context.Context, shardID statemachine.ShardID, method rpc.Method, body []byte) ([]byte, error) {
+	return c.followMoves(ctx, shardID, func(addresses []string) ([]byte, error) {
+		return c.callListedReplicas(ctx, shardID, addresses, method, body)
+	})
+}
+
+// followMoves passes call the replicas of a shard. After a failure it repeats that if the shard has a further replica.
+func (c replicaClient) followMoves(ctx context.Context, shardID statemachine.ShardID, call func(addresses []string) ([]byte, error)) ([]byte, error) {
 	var askedAddresses []string
 	isUnasked := func(address string) bool { return !slices.Contains(askedAddresses, address) }
 	for {
-		reply, err := c.callListedReplicas(ctx, shardID, method, body)
+		reply, err := call(c.listAddresses(shardID))
 		if err == nil {
 			return reply, nil
 		}
@@ -56,8 +63,10 @@ func (c replicaClient) callAnyReplica(ctx context.Context, shardID statemachine.
 	}
 }
 
-// callListedReplicas returns the first successful reply of the replicas in c.status, and cancels the other calls.
-func (c replicaClient) callListedReplicas(ctx context.Context, shardID statemachine.ShardID, method rpc.Method, body []byte) ([]byte, error) {
+// callListedReplicas returns the first successful reply of addresses, and cancels the other calls.
+func (c replicaClient) callListedReplicas(
+	ctx context.Context, shardID statemachine.ShardID, addresses []string, method rpc.Method, body []byte,
+) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type callResult struct {
@@ -65,7 +74,6 @@ func (c replicaClient) callListedReplicas(ctx context.Context, shardID statemach
 		reply   []byte
 		err     error
 	}
-	addresses := c.listAddresses(shardID)
 	results, err := make(chan callResult, len(addresses)), fmt.Errorf("every replica of shard=%d failed", shardID)
 	for remainingCount := len(addresses); remainingCount > 0; {
 		var address string
@@ -91,20 +99,27 @@ func (c replicaClient) callListedReplicas(ctx context.Context, shardID statemach
 
 // listAddresses starts with the leader, because leaders are spread evenly over the working nodes. Slow nodes come last.
 func (c replicaClient) listAddresses(shardID statemachine.ShardID) []string {
-	var addresses, slowAddresses []string
+	var addresses []string
 	status := c.status.Shards[shardID]
 	names := slices.Concat([]string{status.Leader}, status.Target, status.Replicas)
 	for index, name := range names {
 		for _, node := range c.status.Nodes {
-			if node.Role != membership.RoleLog || node.Name != name || slices.Index(names, name) < index {
-				continue
-			}
-			if _, isSlow := c.slowAddresses.Load(node.Address); isSlow {
-				slowAddresses = append(slowAddresses, node.Address)
-			} else {
+			if node.Role == membership.RoleLog && node.Name == name && slices.Index(names, name) == index {
 				addresses = append(addresses, node.Address)
 			}
 		}
 	}
-	return append(addresses, slowAddresses...)
+	return c.moveSlowAddressesLast(addresses)
+}
+
+func (c replicaClient) moveSlowAddressesLast(addresses []string) []string {
+	var fastAddresses, slowAddresses []string
+	for _, address := range addresses {
+		if _, isSlow := c.slowAddresses.Load(address); isSlow {
+			slowAddresses = append(slowAddresses, address)
+		} else {
+			fastAddresses = append(fastAddresses, address)
+		}
+	}
+	return append(fastAddresses, slowAddresses...)
 }

@@ -55,7 +55,7 @@ func (c Cluster) writeCheckpointsBetweenMoves(ctx context.Context, manifest *Man
 	if base != nil {
 		copy(manifest.Checkpoints, base.Checkpoints)
 	}
-	if err := c.writeCheckpointsBetweenReplacements(ctx, manifest, pause); err != nil {
+	if err := c.writeCheckpoints(ctx, manifest, pause); err != nil {
 		return err
 	}
 	finalTable, err := shards.ReadCurrentTable(ctx)

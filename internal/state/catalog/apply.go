@@ -27,6 +27,9 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	if m.mayReissueSequence(command, log) {
 		return statemachine.Admission{Retry: true, Delay: skipPollInterval}, nil
 	}
+	if admission := m.delayNameChange(command); admission.Retry {
+		return admission, nil
+	}
 	maxDiskUsage := statemachine.MaxWriteDiskUsage
 	switch command.Kind {
 	case commandCreateDatabase, commandCreateCollection, commandUpdateCollection, commandForkCollection,
@@ -74,6 +77,7 @@ type commandFunc func(arguments *request, result *reply, command *statemachine.C
 func (m *machine) registerCommands() {
 	for _, kind := range []statemachine.Kind{deletelock.CommandLock, deletelock.CommandUnlock} {
 		m.AddCommand(kind, version.Base, func(command *statemachine.Command) ([]byte, error) {
+			m.countNameChange(kind, &request{})
 			return nil, m.locks.ApplyCommand(command)
 		})
 	}
@@ -119,6 +123,7 @@ func (m *machine) applyCommand(command *statemachine.Command, execute commandFun
 	}
 	arguments.IsQuotaCached = arguments.IsQuotaCached && command.Version >= version.QuotaCopies
 	arguments.dropInactiveFence(command)
+	m.countNameChange(command.Kind, &arguments)
 	result := reply{Count: m.finishIntents(arguments.FinishedIntents)}
 	result.Intents = m.selectPrerequisites(&arguments, command.Kind, command.Version)
 	if result.IsDeferred = len(result.Intents) > 0; result.IsDeferred {

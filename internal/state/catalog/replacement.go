@@ -21,24 +21,45 @@ import (
 type ForkPause struct {
 	ID       uint64        `cbor:"1,keyasint,omitempty"`
 	Duration time.Duration `cbor:"2,keyasint,omitempty"`
+	// NameDuration is the time for which they delay name changes. Earlier releases ignore it.
+	NameDuration time.Duration `cbor:"3,keyasint,omitempty"`
+}
+
+// pauseTable has the end time of each pause by its ID.
+type pauseTable map[uint64]statemachine.Time
+
+func (t *pauseTable) setDuration(pauseID uint64, duration time.Duration, now statemachine.Time) {
+	maps.DeleteFunc(*t, func(id uint64, endTime statemachine.Time) bool { return id == pauseID || endTime <= now })
+	if duration > 0 {
+		if *t == nil {
+			*t = pauseTable{}
+		}
+		(*t)[pauseID] = now + statemachine.Time(duration)
+	}
+}
+
+func (t *pauseTable) isActive(now statemachine.Time) bool {
+	for _, endTime := range *t {
+		if now < endTime {
+			return true
+		}
+	}
+	return false
 }
 
 // forkPauses is not stored, and only reads and admission use it.
 type forkPauses struct {
-	mutex    sync.Mutex
-	endTimes map[uint64]statemachine.Time
+	mutex        sync.Mutex
+	forks, names pauseTable
+	// nameStartTime and nameEndTime delimit the latest series of name pauses.
+	nameStartTime, nameEndTime statemachine.Time
 }
 
 func (p *forkPauses) setPause(pause ForkPause, now statemachine.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	maps.DeleteFunc(p.endTimes, func(id uint64, endTime statemachine.Time) bool { return id == pause.ID || endTime <= now })
-	if pause.Duration > 0 {
-		if p.endTimes == nil {
-			p.endTimes = map[uint64]statemachine.Time{}
-		}
-		p.endTimes[pause.ID] = now + statemachine.Time(pause.Duration)
-	}
+	p.forks.setDuration(pause.ID, pause.Duration, now)
+	p.setNamePause(pause, now)
 }
 
 func (p *forkPauses) checkCommand(command *statemachine.Command) error {
@@ -49,10 +70,8 @@ func (p *forkPauses) checkCommand(command *statemachine.Command) error {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, endTime := range p.endTimes {
-		if command.Time < endTime {
-			return errcode.Errorf(errcode.Overloaded, "forks and restores are paused until a running backup ends")
-		}
+	if p.forks.isActive(command.Time) {
+		return errcode.Errorf(errcode.Overloaded, "forks and restores are paused until a running backup ends")
 	}
 	return nil
 }
@@ -63,10 +82,12 @@ type replacementMark struct {
 	ExecutedBefore intentSequence `cbor:"1,keyasint,omitempty"`
 	// LatestReplacement is machine.latestReplacement.
 	LatestReplacement intentSequence `cbor:"2,keyasint,omitempty"`
+	// NameVersion is machine.nameVersion. Earlier releases omit it.
+	NameVersion uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 func (m *machine) getReplacementMark() replacementMark {
-	mark := replacementMark{ExecutedBefore: m.nextIntent, LatestReplacement: m.latestReplacement}
+	mark := replacementMark{ExecutedBefore: m.nextIntent, LatestReplacement: m.latestReplacement, NameVersion: m.nameVersion}
 	m.intents.Scan(func(sequence intentSequence, unfinished *intent) bool {
 		if unfinished.Kind == intentForkCollection {
 			mark.ExecutedBefore = sequence
@@ -103,12 +124,13 @@ func ReadReplacementMarks(ctx context.Context, log statemachine.Client, pause Fo
 	for index := range marks {
 		group.Go(func() error {
 			shardID := statemachine.ShardID(index + 1)
-			shardVersion, err := statemachine.ReadVersion(ctx, log, shardID)
-			if err != nil || shardVersion < version.RecycleBin {
-				return err
-			}
 			result, err := sendRequest(ctx, log.Read, shardID, readReplacementMark, &request{Pause: pause})
-			marks[index] = result.ReplacementMark
+			if marks[index] = result.ReplacementMark; errcode.GetCode(err) == errcode.Internal {
+				// A leader whose binary is below version.RecycleBin does not know the read.
+				if shardVersion, err := statemachine.ReadVersion(ctx, log, shardID); err != nil || shardVersion < version.RecycleBin {
+					return err
+				}
+			}
 			return err
 		})
 	}

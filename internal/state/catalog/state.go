@@ -42,6 +42,8 @@ type machine struct {
 	latestReplacement intentSequence
 	forkPauses        forkPauses
 	admittedDeletions admittedDeletions
+	// nameVersion counts the name changes. It starts at a random value on each replica, and only reads see it.
+	nameVersion uint64
 	// recycleAge is this node's policy, so only reads use it.
 	recycleAge time.Duration
 	// history is the latest one whose reconciliation has begun. It is 0 below version.StateValidation.
@@ -117,6 +119,7 @@ func newMachine() *machine {
 		largeMetadata:    map[collection.ID]*attribute{},
 		dirtyKeys:        map[checkpointKey]struct{}{},
 		bin:              newBinIndex(),
+		nameVersion:      rand.Uint64(),
 		lineages:         map[collection.ID]lineage{},
 		forkTrees:        map[collection.ID]forkTree{},
 	}
