@@ -14,7 +14,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/credentials"
 )
 
-const alternativesAnnotation = "alternatives"
+const alternativesAnnotation, prerequisiteAnnotation = "alternatives", "prerequisite"
 
 // markAlternatives records that the flags alternatives select a cluster in place of the flag name. If the command
 // line has name, their environment variables are ignored.
@@ -22,6 +22,28 @@ func markAlternatives(flags *pflag.FlagSet, name string, alternatives ...string)
 	if err := flags.SetAnnotation(name, alternativesAnnotation, alternatives); err != nil {
 		panic(err) // The flag is not defined.
 	}
+}
+
+// markPrerequisite records that the flags dependents have an effect only with the list prerequisite. Their environment
+// variables are ignored whenever its variable is.
+func markPrerequisite(flags *pflag.FlagSet, prerequisite string, dependents ...string) {
+	for _, name := range dependents {
+		if err := flags.SetAnnotation(name, prerequisiteAnnotation, []string{prerequisite}); err != nil {
+			panic(err) // The flag is not defined.
+		}
+	}
+}
+
+// checkPrerequisites follows applyEnvironment.
+func checkPrerequisites(flags *pflag.FlagSet) (err error) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		for _, name := range flag.Annotations[prerequisiteAnnotation] {
+			if values, _ := flags.GetStringSlice(name); flag.Changed && len(values) == 0 {
+				err = errors.Join(err, fmt.Errorf("--%s or %s needs --%s", flag.Name, credentials.FormatVariableName(flag.Name), name))
+			}
+		}
+	})
+	return err
 }
 
 // applyEnvironment sets each flag that the command line omits from its environment variable.
@@ -35,7 +57,10 @@ func applyEnvironment(flags *pflag.FlagSet) (err error) {
 	})
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := credentials.FormatVariableName(flag.Name)
-		if value := os.Getenv(variable); value != "" && !flag.Changed && !slices.Contains(ignoredNames, flag.Name) {
+		lacksPrerequisite := slices.ContainsFunc(flag.Annotations[prerequisiteAnnotation], func(name string) bool {
+			return slices.Contains(ignoredNames, name) && !flags.Changed(name)
+		})
+		if value := os.Getenv(variable); value != "" && !flag.Changed && !slices.Contains(ignoredNames, flag.Name) && !lacksPrerequisite {
 			if setErr := flags.Set(flag.Name, value); setErr != nil {
 				err = errors.Join(err, fmt.Errorf("%s: %w", variable, setErr))
 			}

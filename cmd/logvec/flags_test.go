@@ -95,3 +95,51 @@ func TestDirectoryOnCommandLineOverridesClusterInEnvironment(t *testing.T) {
 		}
 	}
 }
+
+func executeCommandLine(t *testing.T, commandLine string) error {
+	t.Chdir(t.TempDir())
+	root := newRootCommand()
+	root.SetArgs(strings.Fields(commandLine))
+	return root.ExecuteContext(t.Context())
+}
+
+func TestStoreFlagsNeedTheirEndpoints(t *testing.T) {
+	const restore = "restore --backup=1 --tenant=acme "
+	for _, flag := range []string{"s3-prefix=other", "s3-bucket=other", "s3-region=other", "s3-aws-credentials"} {
+		for _, prefix := range []string{
+			restore + "--from-", restore + "--", "restore --backup=1 --from-data-dir=source --data-dir=restored --", "verify --", "export notes.jsonl --",
+			"backup list --", "backup create --", "backup delete 1 --", "cluster accept-loss --offline --", "compactor --",
+		} {
+			expected := "needs " + prefix[strings.LastIndex(prefix, "--"):] + "s3-endpoints"
+			if err := executeCommandLine(t, prefix+flag); err == nil || !strings.Contains(err.Error(), expected) {
+				t.Errorf("%s%s: error=%v, expected %q", prefix, flag, err, expected)
+			}
+		}
+	}
+	for _, flag := range []string{"--from-s3-endpoints", "--from-data-dir"} {
+		if err := executeCommandLine(t, restore+flag+"="); err == nil || err.Error() != flag+" is empty" {
+			t.Errorf("an empty %s has error=%v", flag, err)
+		}
+	}
+	t.Setenv("LOGVEC_FROM_S3_PREFIX", "other")
+	if err := executeCommandLine(t, restore); err == nil || !strings.Contains(err.Error(), "LOGVEC_FROM_S3_PREFIX needs") {
+		t.Errorf("a prefix in the environment has error=%v", err)
+	}
+}
+
+func TestDirectoryOnCommandLineOverridesBucketInEnvironment(t *testing.T) {
+	t.Setenv("LOGVEC_S3_ENDPOINTS", "http://127.0.0.1:1")
+	t.Setenv("LOGVEC_S3_BUCKET", "production")
+	for commandLine, expected := range map[string]string{
+		"backup list --data-dir=restored": defaultBucket, "backup list": "production",
+		"restore --data-dir=restored --s3-endpoints=http://127.0.0.1:2": "production",
+	} {
+		command, arguments, err := newRootCommand().Find(strings.Fields(commandLine))
+		if err = errors.Join(err, command.ParseFlags(arguments), applyEnvironment(command.Flags()), checkPrerequisites(command.Flags())); err != nil {
+			t.Fatal(err)
+		}
+		if bucket := command.Flag("s3-bucket").Value.String(); bucket != expected {
+			t.Errorf("%s: bucket=%s, expected %s", commandLine, bucket, expected)
+		}
+	}
+}

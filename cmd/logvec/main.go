@@ -32,10 +32,15 @@ func newRootCommand() *cobra.Command {
 		Short: "A multi-tenant vector database on a replicated log, with Chroma's HTTP API",
 		Long: "A multi-tenant vector database on a replicated log, with Chroma's HTTP API.\n\n" +
 			"Every flag is also an environment variable: --data-dir is LOGVEC_DATA_DIR.",
-		Version:           formatVersion(),
-		SilenceUsage:      true,
-		SilenceErrors:     true,
-		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applyEnvironment(command.Flags()) },
+		Version:       formatVersion(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			if err := applyEnvironment(command.Flags()); err != nil {
+				return err
+			}
+			return checkPrerequisites(command.Flags())
+		},
 	}
 	root.AddCommand(
 		newUpCommand(),

@@ -18,10 +18,11 @@ import (
 func checkRestoreSelection(flags *pflag.FlagSet) error {
 	for _, names := range [][2]string{
 		{"tenant", "tenant"}, {"collection", "tenant"}, {"to-tenant", "tenant"}, {"database", "collection"}, {"to-collection", "collection"},
+		{"from-data-dir", "from-data-dir"}, {"from-s3-endpoints", "from-s3-endpoints"},
 	} {
 		switch flag, requiredName := flags.Lookup(names[0]), names[1]; {
 		case !flag.Changed:
-		case flag.Value.String() == "":
+		case flag.Value.String() == "", flag.Value.Type() == "stringSlice" && flag.Value.String() == "[]":
 			return fmt.Errorf("--%s is empty", flag.Name)
 		case !flags.Changed(requiredName):
 			return fmt.Errorf("--%s needs --%s", flag.Name, requiredName)

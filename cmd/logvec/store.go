@@ -30,6 +30,8 @@ func (s *storeFlags) addFlags(flags *pflag.FlagSet, endpointsUsage string) {
 	flags.StringVar(&s.Region, s.flagPrefix+"s3-region", objectstore.DefaultRegion, "region of the bucket")
 	flags.BoolVar(&s.UsesAWSCredentials, s.flagPrefix+"s3-aws-credentials", false, "use the AWS SDK's credential chain (IAM role, AWS_* variables, profile) instead of a static key pair")
 	flags.StringVar(&s.Prefix, s.flagPrefix+"s3-prefix", "", "prefix of every key, so that clusters can share a bucket")
+	prefix := s.flagPrefix + "s3-"
+	markPrerequisite(flags, prefix+"endpoints", prefix+"bucket", prefix+"region", prefix+"aws-credentials", prefix+"prefix")
 }
 
 // openStore uses the data directory of `logvec up` unless endpoints are set. The caller closes the result.
