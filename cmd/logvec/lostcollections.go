@@ -20,7 +20,7 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// slotRepairTimeout covers the creation of the shards that a rollback has lost.
+// slotRepairTimeout covers the creation of the shards that a rollback has lost, and the reconciliation.
 const slotRepairTimeout = 2 * time.Minute
 
 // catalogScanConcurrency bounds the tenants whose catalogs are read at once.
@@ -28,10 +28,27 @@ const catalogScanConcurrency = 8
 
 var errLostRecords = errors.New("its records were lost in a rollback; restore it from a backup, or delete it")
 
-// waitForSlotOwners returns when every slot has exactly one owner.
-func waitForSlotOwners(ctx context.Context, shards *shardclient.Client) error {
+// checkRepairs returns errcode.Unavailable until every slot has exactly one owner, and those are reconciled.
+func checkRepairs(ctx context.Context, shards *shardclient.Client) error {
+	table, err := shards.ReadCurrentTable(ctx)
+	if err != nil {
+		return err
+	}
+	for _, shardID := range table.ListOwners() {
+		status, err := shards.ReadSlots(ctx, shardID)
+		if err != nil {
+			return err
+		}
+		if status.NeedsReconciliation {
+			return errcode.Errorf(errcode.Unavailable, "shard=%d is not reconciled yet; run 'logvec verify' later", shardID)
+		}
+	}
+	return nil
+}
+
+func waitForRepairs(ctx context.Context, shards *shardclient.Client) error {
 	for deadline := time.Now().Add(slotRepairTimeout); ; {
-		_, err := shards.ReadCurrentTable(ctx)
+		err := checkRepairs(ctx, shards)
 		if errcode.GetCode(err) != errcode.Unavailable || time.Now().After(deadline) || !clock.SleepFor(ctx, statusPollInterval) {
 			return err
 		}

@@ -238,7 +238,7 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 func (a lossAcceptance) finishRecovery(ctx context.Context, cluster backup.Cluster) error {
 	_, err := statemachine.ReadVersion(ctx, cluster.Log, statemachine.SystemShard)
 	if err == nil && !a.skipsVerification {
-		err = waitForSlotOwners(ctx, shardclient.NewClient(cluster.Log))
+		err = waitForRepairs(ctx, shardclient.NewClient(cluster.Log))
 	}
 	if err != nil {
 		return fmt.Errorf("the cluster still waits; see 'logvec cluster status': %w", err)

@@ -1,9 +1,10 @@
 package catalog
 
-// A data shard lacks a collection of the catalog for one of three reasons:
+// A data shard lacks a collection of the catalog for one of four reasons:
 //
 //   - Its intent is unfinished. A reader then executes that.
 //   - It was deleted after the catalog was read. A second read of the catalog then lacks it.
+//   - An accepted loss has removed its undelete, which the reconciliation has yet to repeat.
 //   - An accepted loss has removed it. It is lost: it keeps its name until it is deleted, and requests for its records fail.
 
 import (
@@ -57,7 +58,8 @@ func (c *Client) ConfirmAbsence(ctx context.Context, owner *tenant.Tenant, datab
 	listed := ListedCollection{Reference: collection.Reference{Tenant: owner.Name, ID: id}}
 	if isMissing, err := c.isMissingAfterCreation(creationContext, listed); err != nil || !isMissing {
 		return errcode.Errorf(errcode.Unavailable,
-			"the creation of collection [%s] has not reached shard=%d yet; retry the request", id, c.data.SelectShard(id))
+			"the creation of collection [%s] has not reached shard=%d yet, or its reconciliation after a loss is unfinished; retry the request",
+			id, c.data.SelectShard(id))
 	}
 	if exists, err := isInCatalog(); !exists {
 		return err
@@ -92,12 +94,23 @@ type ListedCollection struct {
 	IsInRecycleBin bool
 }
 
+// isMissingAfterCreation returns errcode.Unavailable if the reconciliation may still create the collection.
 func (c *Client) isMissingAfterCreation(ctx context.Context, listed ListedCollection) (bool, error) {
-	if err := c.finishCreations(ctx, listed.Reference.Tenant, []collection.ID{listed.Reference.ID}); err != nil {
+	tenantName, id := listed.Reference.Tenant, listed.Reference.ID
+	checkDataShard := func() (isMissing bool, _ error) {
+		if err := c.finishCreations(ctx, tenantName, []collection.ID{id}); err != nil {
+			return false, err
+		}
+		found, err := c.data.FindCollection(ctx, id)
+		return found == nil || found.IsHidden && !listed.IsInRecycleBin, err
+	}
+	if isMissing, err := checkDataShard(); !isMissing || err != nil {
 		return false, err
 	}
-	found, err := c.data.FindCollection(ctx, listed.Reference.ID)
-	return found == nil || found.IsHidden && !listed.IsInRecycleBin, err
+	if history, err := c.requireReconciliation(ctx, tenantName, id); history == 0 || err != nil {
+		return err == nil, err
+	}
+	return checkDataShard()
 }
 
 // ListLostCollections returns the lost collections of a tenant, which may be in the recycle bin itself. isKnown
