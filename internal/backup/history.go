@@ -6,6 +6,7 @@ package backup
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -55,10 +56,28 @@ func (c Cluster) startHistory(ctx context.Context, history statemachine.HistoryN
 	if err != nil && errcode.GetCode(err) != errcode.Corruption { // A backup with a damaged manifest is unusable.
 		return 0, err
 	}
+	if err := c.dropUnpublishedBackups(ctx, history); err != nil {
+		return 0, err
+	}
 	retention = computeHistoryRetention(manifests)
 	entry := registryEntry{ID: getFirstID(history), ExpireTime: encodeDeadline(retention)}
 	_, err = callRegistry(ctx, c.Log.Propose, commandStartHistory, request{Entry: entry})
 	return retention, err
+}
+
+// dropUnpublishedBackups repeats the deletions and expiries that the histories before history have lost.
+func (c Cluster) dropUnpublishedBackups(ctx context.Context, history statemachine.HistoryNumber) error {
+	state, err := callRegistry(ctx, c.Log.Read, readRegistry, request{})
+	if err != nil {
+		return err
+	}
+	keys, err := listKeys(ctx, c.Store, manifestPrefix)
+	for _, entry := range state.Registry.Entries {
+		if err == nil && entry.Manifest != nil && entry.ID < getFirstID(history) && !slices.Contains(keys, formatManifestKey(entry.ID)) {
+			err = c.dropEntry(ctx, entry)
+		}
+	}
+	return err
 }
 
 // computeHistoryRetention counts from the end of the newest backup, so it needs no clock. The newest one then gets a

@@ -174,3 +174,43 @@ func TestAcceptedLossChangesNoObjectUntilItsVersionIsActivatedAutomatically(t *t
 		}
 	})
 }
+
+func TestAcceptedLossListsNoDeletedBackup(t *testing.T) {
+	// Without a change, the deleted backup shares all checkpoints with the kept one.
+	for _, isChanged := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startRollbackCluster(t, nil, version.Binary)
+			c.writeRecords("notes", 0, 5, "first")
+			time.Sleep(2 * time.Minute) // The usage is reported.
+			kept := c.createBackup(time.Hour)
+			if isChanged {
+				c.writeRecords("notes", 0, 5, "second")
+			}
+			deleted := c.createBackup(time.Hour)
+			earlierDisks := c.disks.cloneDisks()
+			requireNoError(t, c.backups.DeleteBackup(t.Context(), deleted.ID))
+			time.Sleep(5 * time.Second)
+			c.acceptRollback(earlierDisks)
+			time.Sleep(15 * time.Second)
+			if latest, err := backup.ReadLatestManifest(t.Context(), c.Store); err != nil || latest.ID != kept.ID {
+				t.Errorf("is_changed=%t: latest_id=%d and error=%v, expected %d", isChanged, latest.ID, err, kept.ID)
+			}
+			c.requireIntactBackups(kept)
+		})
+	}
+}
+
+// The registry has such an entry from a rollback until its loss is accepted.
+func TestSweepPublishesNoBackupWithoutItsCheckpoints(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, nil, backup.Policy{})
+		c.createBackup(time.Hour)
+		for _, key := range c.listKeys("backups/") {
+			requireNoError(t, c.Store.DeleteObject(t.Context(), key))
+		}
+		time.Sleep(11 * time.Minute)
+		if keys := c.listKeys("backups/"); len(keys) > 0 {
+			t.Errorf("keys=%v, expected none", keys)
+		}
+	})
+}

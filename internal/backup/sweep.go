@@ -83,7 +83,7 @@ func sweepStore(ctx context.Context, store objectstore.Store, state *registry) (
 			continue
 		}
 		if key := formatManifestKey(entry.ID); !slices.Contains(published, key) {
-			err = errors.Join(err, putDocument(ctx, store, key, entry.Manifest))
+			err = errors.Join(err, publishManifest(ctx, store, entry.Manifest))
 		}
 		markUsedBlobs(entry.Manifest)
 	}
@@ -93,6 +93,16 @@ func sweepStore(ctx context.Context, store objectstore.Store, state *registry) (
 			!slices.ContainsFunc(inferredPrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 	})
 	return isReleased, errors.Join(noticeErr, err, deletionErr)
+}
+
+// publishManifest skips a backup that lacks a checkpoint. A rollback can return the entry of one that was deleted.
+func publishManifest(ctx context.Context, store objectstore.Store, manifest *Manifest) error {
+	for _, checkpoint := range manifest.Checkpoints {
+		if parts, err := store.ListObjects(ctx, checkpoint.Keys.Key+".", "", 1); len(parts) == 0 && checkpoint.Keys.Size > 0 || err != nil {
+			return err
+		}
+	}
+	return putDocument(ctx, store, formatManifestKey(manifest.ID), manifest)
 }
 
 // readDroppedManifests returns the stored manifests of the backups that state has dropped. An unreadable one has only its ID.
