@@ -51,6 +51,10 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K19: a restored cluster kept a deleted tenant for as long as its source had run](bugs/k19-restored-cluster-keeps-deleted-tenant.md)
 - Bug: [K20: `verify --backup` passed backups that could not be restored](bugs/k20-verify-omits-steps-of-the-restore.md)
 - Bug: [K23: `accept-loss` omitted the cells without a seed](bugs/k23-accept-loss-omits-cells.md)
+- Bug: [K24: a backup beside a swap restored a state that never existed](bugs/k24-backup-beside-swap.md)
+- Bug: [K27: a deleted backup was listed again after an accepted loss](bugs/k27-accepted-loss-lists-deleted-backup.md)
+- Bug: [K28: flags of the object store were ignored without its endpoints](bugs/k28-store-flags-without-endpoints.md)
+- Bug: [K30: `accept-loss` reported intact collections as lost](bugs/k30-unreconciled-collections-reported-as-lost.md)
 - Bug: [K29: after a lost finalization, a restore lowered the versions of the data shards](bugs/k29-restore-lowers-shard-versions.md)
 - Bug: [M6: after a redirect, a command reported success for nothing](bugs/m6-redirected-command-reports-success.md)
 - Bug: [M8: an import dropped rows, and exited with 0](bugs/m8-import-drops-rows.md)

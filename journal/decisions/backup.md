@@ -46,7 +46,7 @@ The state must then refer to no Raft entry, so the restore flushes the tails as 
 `acquireJob` and `commitJob`.
 
 A cut across shards would need a pause of catalog changes. Instead, deletions win, and the catalog decides the rest. The system
-shard is written last, so a tenant that a catalog has and it lacks was deleted.
+shard is written last, so a tenant that a catalog has and it lacks was deleted. That alone lost records beside a swap, so backups now [take a cut](../bugs/k24-backup-beside-swap.md).
 
 Collection tombstones expire by the catalog's intent sequence. A data shard's later checkpoint can have seen sequences
 that an earlier catalog checkpoint has yet to issue, and would refuse every new collection as deleted. A restored catalog
