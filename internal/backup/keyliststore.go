@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"strings"
@@ -69,6 +70,12 @@ func (s KeyListStore) GetObjectWithETag(ctx context.Context, key string) ([]byte
 // PutObjectIfMatch is that of objectstore.Store.
 func (s KeyListStore) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected objectstore.ETag) (objectstore.ETag, error) {
 	reply, err := s.sendRequest(ctx, &keyListRequest{Key: key, Data: data, Expected: expected})
+	if errcode.GetCode(err) == errcode.Fenced {
+		// The first answer may be that of an attempt that lost against another replica's.
+		if stored, tag, readErr := s.GetObjectWithETag(ctx, key); readErr == nil && bytes.Equal(stored, data) {
+			return tag, nil
+		}
+	}
 	return reply.Tag, err
 }
 
