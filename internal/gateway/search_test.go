@@ -31,3 +31,19 @@ func TestOrdersSearchesAndSchemasWaitForTheClusterVersion(t *testing.T) {
 	}
 	s.requireResponse(owner.key, "POST", collectionsPath, `{"name":"after",`+schema+`}`, 200, `"int_inverted_index":{"enabled":false`)
 }
+
+func TestTextSearchFoldsCaseFromItsClusterVersion(t *testing.T) {
+	s := startServerAtVersion(t, version.StateValidation-1, Config{}, listenOnLoopback(t), &http.Transport{})
+	owner := s.createTenant("owner")
+	s.requireResponse(owner.key, "POST", owner.collectionPath+"/add", `{"ids":["greek"],"embeddings":[[1]],"documents":["ΚΑΦΕΣ Köln"]}`, 201)
+	requireResult := func(query, expectedIDs string) {
+		t.Helper()
+		s.requireResponse(owner.key, "POST", owner.collectionPath+"/search", `{"searches":[{"rank":{"$bm25":{"query":"`+query+`"}}}]}`, 200, `"ids":[[`+expectedIDs+`]]`)
+	}
+	requireResult(`k\u00f6ln`, `"greek"`)
+	requireResult("καφες", "")
+	s.log.RaiseVersion(version.StateValidation)
+	for _, query := range []string{"köln", `ko\u0308ln`, "καφες"} {
+		requireResult(query, `"greek"`)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/engine/text"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/query/plan"
@@ -72,9 +73,10 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 		AdmitResult: metered.admitResult, WorkerSlots: e.searchWorkerSlots,
 	}
 	answered.Output, err = op.ReadTables(ctx, &metered.input)
-	readsText := op.Terms != nil || op.CountedTerms != nil || selector.Filter != nil && selector.Filter.NeedsDocument()
+	terms := cmp.Or(op.Terms, op.CountedTerms)
+	readsText := terms != nil || selector.Filter != nil && selector.Filter.NeedsDocument()
 	if readsText && slices.ContainsFunc(tables, (*table.Table).NeedsTextIndex) {
-		views[0].RequestTextIndex()
+		views[0].RequestTextIndex(terms != nil && terms.Analyzer == text.AnalyzerCaseFold)
 	}
 	if bypass.NeedsCacheSpace() {
 		views[0].FreeCacheSpace()

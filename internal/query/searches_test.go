@@ -34,12 +34,12 @@ func (m *recordModel) computeIDF(hasTerm func(*modelRecord) bool) float64 {
 }
 
 func (m *recordModel) createTextRetriever() (plan.Retriever, modelScorer) {
-	query, weights, tokenCount := new(text.Query), map[string]float64{}, 0
+	query, weights, tokenCount := &text.Query{Analyzer: text.AnalyzerCaseFold}, map[string]float64{}, 0
 	for _, word := range m.createWords(1 + m.random.IntN(5)) {
 		weights[word] = m.computeIDF(func(r *modelRecord) bool { return slices.Contains(r.words, word) })
 	}
 	words := slices.Sorted(maps.Keys(weights))
-	for term := range text.IterateTerms([]byte(strings.Join(words, " "))) {
+	for term := range text.AnalyzerCaseFold.IterateTerms([]byte(strings.Join(words, " "))) {
 		query.Terms = append(query.Terms, text.WeightedTerm{Term: term, Weight: 1})
 	}
 	for _, r := range m.records {

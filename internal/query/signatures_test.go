@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/text"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/query/view"
 )
@@ -103,6 +104,39 @@ func TestStoredTextSectionsMatchModel(t *testing.T) {
 			}
 			if index%4 == 0 {
 				model.checkRankedSearch(cluster.nodes[0])
+			}
+		}
+	})
+}
+
+func TestTextIndexOfTheEarlierAnalyzerIsRewrittenOnce(t *testing.T) {
+	options := clusterOptions{diskCacheBytes: 1 << 30, startVersion: version.StateValidation - 1}
+	options.shard.LargeBytes = 4 << 10
+	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
+		model := createLargeTextModel(cluster)
+		readManifestAfter := func(analyzer text.Analyzer) *collection.Manifest {
+			query := &text.Query{Terms: []text.WeightedTerm{{Term: 1, Weight: 1}}, Analyzer: analyzer}
+			_, err := cluster.nodes[0].serveRead(t.Context(), &operation{Plan: plan.Plan{Rank: plan.Rank{Terms: query}, Limit: 1}, key: view.Key{Collection: model.reference}})
+			requireNoError(t, err)
+			time.Sleep(5 * time.Second)
+			return cluster.getManifest(model.modelCollection)
+		}
+		if segments := readManifestAfter(text.AnalyzerLowerCase).Segments; !segments[0].IsTextIndexed || segments[0].IsTextCaseFolded {
+			t.Fatalf("segments=%+v, expected an index in lower case", segments)
+		}
+		cluster.restartNodes()
+		cluster.log.RaiseVersion(version.StateValidation)
+		model.checkRankedSearch(cluster.nodes[0])
+		rewritten := readManifestAfter(text.AnalyzerCaseFold)
+		if len(rewritten.Segments) != 1 || !rewritten.Segments[0].IsTextCaseFolded {
+			t.Fatalf("segments=%+v, expected one with a case-folded index", rewritten.Segments)
+		}
+		cluster.restartNodes()
+		cluster.log.Restart()
+		model.checkRankedSearch(cluster.nodes[0])
+		for _, analyzer := range []text.Analyzer{text.AnalyzerLowerCase, text.AnalyzerCaseFold} {
+			if repeated := readManifestAfter(analyzer); repeated.Version != rewritten.Version {
+				t.Fatalf("analyzer=%d: segments=%+v were rewritten again", analyzer, repeated.Segments)
 			}
 		}
 	})

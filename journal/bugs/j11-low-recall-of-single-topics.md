@@ -39,9 +39,9 @@ Only a copy lookup for every result would exclude that, at `n_results` further s
 
 | Vectors | CPU ms: before | After | 4-bit codes read: before; after | Vectors read: before; after |
 |---|---|---|---|---|
-| Clustered | 4.3, 2.5 | 4.0 | 296; 668 | 18; 25 |
-| Weakly clustered | 5.3, 3.4 | 17.6 | 163; 2,629 | 33; 65 |
-| Uniform | 5.8, 3.5 | 29.7 | 694; 17,442 | 65; 186 |
+| Clustered | 4.3, 2.5, 3.9 | 4.0, 3.9, 4.2 | 296; 668 | 18; 25 |
+| Weakly clustered | 5.3, 3.4, 4.2 | 17.6, 20.4, 14.7 | 163; 2,629 | 33; 65 |
+| Uniform | 5.8, 3.5, 9.1 | 29.7, 42.0, 42.5 | 694; 17,442 | 65; 186 |
 
 The 4-bit codes and the vectors are on the disk, so a query on an empty page cache slows down in proportion to those reads.
 

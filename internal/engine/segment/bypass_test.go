@@ -92,8 +92,8 @@ func TestTextSectionsAreReadInRangesIfTheDiskCacheIsFull(t *testing.T) {
 	ctx, initialBytes := &BypassContext{Context: t.Context()}, remote.GetMemoryBytes()
 	_, _ = fetchUnlessFull(ctx, func() error { return blobcache.ErrFull }) // It returns no error for a full cache.
 	makeQuery := func(words string) *text.Query {
-		query := &text.Query{MeanLength: 70}
-		for term := range text.IterateTerms([]byte(words)) {
+		query := &text.Query{MeanLength: 70, Analyzer: text.AnalyzerCaseFold}
+		for term := range text.AnalyzerCaseFold.IterateTerms([]byte(words)) {
 			query.Terms = append(query.Terms, text.WeightedTerm{Term: term, Weight: 1})
 		}
 		return query
@@ -107,7 +107,7 @@ func TestTextSectionsAreReadInRangesIfTheDiskCacheIsFull(t *testing.T) {
 		bitmap := slices.Repeat([]uint64{1<<64 - 1}, (s.GetRowCount()+63)/64)
 		bitmap[len(bitmap)-1] = 1<<(s.GetRowCount()%64) - 1
 		requireNoError(t, s.ExcludeRowsWithout(ctx, bitmap, []byte("word3")))
-		blocks, err := s.FetchTermBlocks(ctx, query.SparseKey)
+		blocks, err := s.FetchTermBlocks(ctx, query.GetIndexKey())
 		requireNoError(t, err)
 		if blocks[0].Remote != nil {
 			blocks, err = text.DownloadTerms(ctx, blocks, query.Terms)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/text"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/version"
@@ -116,6 +117,7 @@ func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (co
 	return w.output.finishSegment(collection.Segment{
 		Kind: collection.SegmentIndexed, Offsets: d.offsets, RowCount: uint32(d.rowCount), TombstoneCount: uint32(d.tombstoneCount),
 		HasOversizedMetadata: w.maxMetadataBytes > record.MaxMetadataBytes, FirstExpiry: w.firstExpiry, IsTextIndexed: contents.IndexesText,
+		IsTextCaseFolded:   contents.IndexesText && text.SelectAnalyzer(contents.ClusterVersion) == text.AnalyzerCaseFold,
 		FeedTombstoneBytes: w.measureFeedTombstones(),
 		OverwriteCount:     uint32(sort.Search(d.rowCount, func(row int) bool { return contents.Rows.GetInsertionOffset(uint32(row)) >= d.offsets.Start })),
 	})

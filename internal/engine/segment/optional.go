@@ -53,8 +53,11 @@ func (d *directory) needsStoredIndex(column Column) bool {
 
 // LacksTextIndex reports whether the documents are large enough for a text index, and the segment has none.
 func (s *Indexed) LacksTextIndex() bool {
-	return !s.HasSignatures() && s.directory.needsStoredIndex(ColumnDocument)
+	return !s.HasSignatures() && s.MayStoreTextIndex()
 }
+
+// MayStoreTextIndex reports whether the documents are large enough for a text index.
+func (s *Indexed) MayStoreTextIndex() bool { return s.directory.needsStoredIndex(ColumnDocument) }
 
 // writeTextSections follows writePostings.
 func (w *indexedWriter) writeTextSections(ctx context.Context) error {

@@ -47,10 +47,10 @@ func TestTextSectionFixture(t *testing.T) {
 			}
 		}
 		header, data := builder.FinishBlock()
-		blocks, err := s.FetchTermBlocks(t.Context(), sparseKey)
+		blocks, err := s.FetchTermBlocks(t.Context(), text.IndexKey{SparseKey: sparseKey})
 		requireNoError(t, err)
-		if isUsable := sparseKey != "" || text.AnalyzerName == "1/15.0.0"; isUsable != (len(blocks) == 1) {
-			t.Fatalf("sparse_key=%q, analyzer=%s: block_count=%d", sparseKey, text.AnalyzerName, len(blocks))
+		if isUsable := sparseKey != "" || text.AnalyzerLowerCase.GetName() == "1/15.0.0"; isUsable != (len(blocks) == 1) {
+			t.Fatalf("sparse_key=%q, analyzer=%s: block_count=%d", sparseKey, text.AnalyzerLowerCase.GetName(), len(blocks))
 		}
 		for _, block := range blocks {
 			if block.Header != header || !bytes.Equal(block.Source.ReadBytes(new([]byte), 0, len(data)), data) {
@@ -73,7 +73,7 @@ func TestTextSectionFixture(t *testing.T) {
 func TestPreloadLoadsOnlyTheOptionalSectionsThatReadsHaveUsed(t *testing.T) {
 	earlier, _ := openCompressedFixture(t, "testdata/v2-text.segment.gz", nil)
 	later, _ := openCompressedFixture(t, "testdata/v2-text.segment.gz", nil)
-	_, err := earlier.FetchTermBlocks(t.Context(), "terms")
+	_, err := earlier.FetchTermBlocks(t.Context(), text.IndexKey{SparseKey: "terms"})
 	requireNoError(t, err)
 	requireNoError(t, later.Prefetch(t.Context()))
 	requireNoError(t, later.PreloadFields(t.Context(), earlier))
@@ -99,9 +99,9 @@ func TestStoredTermBlocksCoverAllRows(t *testing.T) {
 	entry, data := writeTestSegment(t, records)
 	s, err := OpenSource(t.Context(), &entry, newMappedSource(t, data))
 	requireNoError(t, err)
-	blocks, err := s.FetchTermBlocks(t.Context(), "")
+	blocks, err := s.FetchTermBlocks(t.Context(), text.IndexKey{Analyzer: text.AnalyzerCaseFold})
 	requireNoError(t, err)
-	query := text.Query{Terms: []text.WeightedTerm{{Term: slices.Collect(text.IterateTerms([]byte("word2")))[0]}}}
+	query := text.Query{Terms: []text.WeightedTerm{{Term: slices.Collect(text.AnalyzerCaseFold.IterateTerms([]byte("word2")))[0]}}}
 	scorer, statistics := text.AcquireScorer(&query, nil), text.Statistics{TermRowCounts: []int{0}}
 	defer scorer.ReleaseScorer()
 	requireNoError(t, scorer.AddStatistics(&statistics, &blocks[1], []uint64{0b011}))

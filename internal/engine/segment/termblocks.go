@@ -9,23 +9,23 @@ import (
 )
 
 // sectionTextPostings and sectionSparsePostings hold the text.Blocks of all rows, each padded to 8 bytes. The parameters are
-// a length-prefixed name, which is text.AnalyzerName or the metadata key, and then the fields of each text.Header as uvarints.
+// a length-prefixed name, which is that of the text.Analyzer or the metadata key, and then the fields of each text.Header as uvarints.
 
 // maxSparseSectionCount bounds the passes over the metadata. Query nodes index further keys themselves.
 const maxSparseSectionCount = 8
 
-func nameTermSection(sparseKey string) (sectionType, string) {
-	if sparseKey == "" {
-		return sectionTextPostings, text.AnalyzerName
+func nameTermSection(key text.IndexKey) (sectionType, string) {
+	if key.SparseKey == "" {
+		return sectionTextPostings, key.Analyzer.GetName()
 	}
-	return sectionSparsePostings, sparseKey
+	return sectionSparsePostings, key.SparseKey
 }
 
 // writeTermBlocks indexes the sparse vectors of sparseKey, or the documents if that is empty.
 func (w *indexedWriter) writeTermBlocks(ctx context.Context, sparseKey string) (parameters []byte) {
-	_, name := nameTermSection(sparseKey)
+	builder := text.Builder{Analyzer: text.SelectAnalyzer(w.contents.ClusterVersion)}
+	_, name := nameTermSection(text.IndexKey{SparseKey: sparseKey, Analyzer: builder.Analyzer})
 	parameters = wire.AppendString(nil, name)
-	var builder text.Builder
 	key, rowCount := []byte(sparseKey), w.directory.rowCount
 	for row := range rowCount {
 		if sparseKey == "" {
@@ -49,10 +49,10 @@ func (w *indexedWriter) writeTermBlocks(ctx context.Context, sparseKey string) (
 	return parameters
 }
 
-// FetchTermBlocks returns the inverted index for a text.Query.SparseKey, or nil if the segment has none. The blocks are
+// FetchTermBlocks returns the inverted index for key, or nil if the segment has none. The blocks are
 // remote if the disk cache is full.
-func (s *Indexed) FetchTermBlocks(ctx context.Context, sparseKey string) ([]text.Block, error) {
-	kind, name := nameTermSection(sparseKey)
+func (s *Indexed) FetchTermBlocks(ctx context.Context, key text.IndexKey) ([]text.Block, error) {
+	kind, name := nameTermSection(key)
 	for _, section := range s.directory.optionalSections {
 		if parameters := wire.NewReader(section.parameters); section.kind == kind && parameters.ReadString() == name {
 			loaded, err := s.loadOptionalSection(ctx, section)

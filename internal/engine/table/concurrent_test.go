@@ -32,7 +32,7 @@ func TestConcurrentTasksFindEveryMatchOfALargeTable(t *testing.T) {
 			t.Errorf("err=%v, row_count=%d, expected ids=%v", err, rows.CountRows(), expectedIDs)
 		}
 	}
-	query := &text.Query{Terms: []text.WeightedTerm{{Term: slices.Collect(text.IterateTerms([]byte("b")))[0], Weight: 1}}}
+	query := &text.Query{Terms: []text.WeightedTerm{{Term: slices.Collect(text.AnalyzerLowerCase.IterateTerms([]byte("b")))[0], Weight: 1}}}
 	var readers sync.WaitGroup
 	for range 2 {
 		readers.Go(func() {

@@ -91,7 +91,7 @@ func TestStoredTextIndexThatExceedsTheDiskCacheIsReadInRanges(t *testing.T) {
 	c.commitSegment(entry, output.Bytes(), 0, 0)
 	c.mapFirstSegment(t)
 	query := new(text.Query)
-	for term := range text.IterateTerms([]byte("w1 w2 absent")) {
+	for term := range text.AnalyzerLowerCase.IterateTerms([]byte("w1 w2 absent")) {
 		query.Terms = append(query.Terms, text.WeightedTerm{Term: term, Weight: 1})
 	}
 	searchTerms := func() (rows table.Rows, addedBytes int64) {

@@ -139,7 +139,7 @@ func (b *termIndexBuild) buildBlocks(ctx context.Context, startRow int, onlyTerm
 		for row := startRow; row < p.rowCount && yield(uint32(row)); row++ {
 		}
 	}
-	builder := text.Builder{MakesSmallBlocks: true, OnlyTerms: onlyTerms}
+	builder := text.Builder{Analyzer: b.query.Analyzer, MakesSmallBlocks: true, OnlyTerms: onlyTerms}
 	meter, reservedBytes := overload.GetMeter(ctx), 0
 	defer func() { overload.GetRequest(ctx).ReleaseMemory(reservedBytes) }()
 	return p.scanRows(ctx, b.reader, rows, column.GetMask(), func(row uint32, stored *storedRow) error {

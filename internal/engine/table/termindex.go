@@ -58,8 +58,7 @@ type termIndexCache struct {
 
 // termIndexes is immutable.
 type termIndexes struct {
-	// byKey is indexed by text.Query.SparseKey.
-	byKey     map[string]termIndex
+	byKey     map[text.IndexKey]termIndex
 	sizeBytes int
 	// builderSlot serializes builders, so that concurrent queries index a row once.
 	builderSlot chan struct{}
@@ -83,15 +82,15 @@ func (c *termIndexCache) forkCache() *termIndexCache {
 // storeIndex requires the builder slot.
 func (c *termIndexCache) storeIndex(query *text.Query, index termIndex) {
 	next := *c.current.Load()
-	next.sizeBytes += index.getMemoryBytes() - next.byKey[query.SparseKey].getMemoryBytes()
+	next.sizeBytes += index.getMemoryBytes() - next.byKey[query.GetIndexKey()].getMemoryBytes()
 	next.byKey = maps.Clone(next.byKey)
-	next.byKey[query.SparseKey] = index
+	next.byKey[query.GetIndexKey()] = index
 	c.current.Store(&next)
 }
 
 // getIndex returns the blocks that serve query.
 func (c *termIndexCache) getIndex(query *text.Query) termIndex {
-	return c.current.Load().byKey[query.SparseKey].selectForQuery(query)
+	return c.current.Load().byKey[query.GetIndexKey()].selectForQuery(query)
 }
 
 func sumBlockBytes(blocks []text.Block) (sizeBytes int) {
@@ -120,7 +119,7 @@ func (b *termIndexBuild) getTermBlocks(ctx context.Context) (blocks []text.Block
 		b.cache = &b.part.segment.termIndexes
 	}
 	if b.cache.current.Load() == nil {
-		b.cache.current.CompareAndSwap(nil, &termIndexes{byKey: map[string]termIndex{}, builderSlot: make(chan struct{}, 1)})
+		b.cache.current.CompareAndSwap(nil, &termIndexes{byKey: map[text.IndexKey]termIndex{}, builderSlot: make(chan struct{}, 1)})
 	}
 	if blocks = b.cache.getIndex(b.query).blocks; sumBlockRows(blocks) >= b.part.rowCount {
 		return blocks, nil
@@ -145,10 +144,10 @@ func (b *termIndexBuild) fetchStoredBlocks(ctx context.Context) ([]text.Block, e
 	if b.part.segment == nil {
 		return nil, nil
 	}
-	if b.query.SparseKey == "" {
-		b.part.segment.recordTextSearch()
+	blocks, err := b.part.segment.FetchTermBlocks(ctx, b.query.GetIndexKey())
+	if err == nil && blocks == nil && b.query.SparseKey == "" && b.part.segment.MayStoreTextIndex() {
+		b.part.segment.needsTextIndex.Store(true)
 	}
-	blocks, err := b.part.segment.FetchTermBlocks(ctx, b.query.SparseKey)
 	// After remote blocks, the next read tries the disk cache again.
 	if len(blocks) > 0 && blocks[0].Remote == nil {
 		b.cache.storeIndex(b.query, termIndex{blocks: blocks, completeCount: len(blocks)})

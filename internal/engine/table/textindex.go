@@ -2,7 +2,7 @@ package table
 
 import "slices"
 
-// recordTextSearch precedes a read that would use the segment's text index.
+// recordTextSearch precedes a filter that would use the segment's signatures.
 func (s *openSegment) recordTextSearch() {
 	if s.LacksTextIndex() {
 		s.needsTextIndex.Store(true)

@@ -6,28 +6,50 @@
 package text
 
 import (
+	"bytes"
 	"iter"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/clipperhouse/uax29/v2/words"
+
+	"github.com/nerola/logvec/internal/platform/version"
 )
 
 // Term is an index of a sparse vector, or the XXH64 of a token. Tokens with equal hashes count as one.
 type Term uint64
 
-// AnalyzerName identifies the result of IterateTerms. A stored index with another name is disregarded, so change the
-// number with the rules or with the Unicode version of uax29, which is 17.
-const AnalyzerName = "1/" + unicode.Version
+// Analyzer is a definition of tokens. The values are transmitted.
+type Analyzer uint8
+
+const (
+	// AnalyzerLowerCase lowers each code point of a word.
+	AnalyzerLowerCase Analyzer = iota
+	// AnalyzerCaseFold applies appendCaseFolded. It needs version.StateValidation.
+	AnalyzerCaseFold
+)
+
+// SelectAnalyzer returns the Analyzer of the stored indexes and the queries of a cluster version.
+func SelectAnalyzer(active version.Version) Analyzer {
+	if active >= version.StateValidation {
+		return AnalyzerCaseFold
+	}
+	return AnalyzerLowerCase
+}
+
+// GetName identifies the result of IterateTerms. A stored index with another name is disregarded, and is rewritten only for
+// a new Analyzer. So add one with new rules, and with another Unicode version of Go or of uax29, which has 17.
+func (a Analyzer) GetName() string { return strconv.Itoa(int(a)+1) + "/" + unicode.Version }
 
 // IterateTerms yields the term of each token of document. A token is a word of Unicode's UAX 29 that has a letter or a
-// digit, in lower case.
+// digit, in the form that a gives it.
 //
 // A word never continues across a space, so the document is split at spaces first. Most pieces are ASCII letters and digits
 // with at most a punctuation mark after them, and need no segmentation.
-func IterateTerms(document []byte) iter.Seq[Term] {
+func (a Analyzer) IterateTerms(document []byte) iter.Seq[Term] {
 	return func(yield func(Term) bool) {
 		var token [64]byte
 		for position := 0; position < len(document); {
@@ -43,7 +65,7 @@ func IterateTerms(document []byte) iter.Seq[Term] {
 				position++
 			}
 			if isPlain := position == wordEnd || position == wordEnd+1 && strings.IndexByte(",.;:!?)", document[wordEnd]) >= 0; !isPlain {
-				if !segmentWords(document[start:position], token[:0], yield) {
+				if !a.segmentWords(document[start:position], token[:0], yield) {
 					return
 				}
 			} else if length > 0 && !yield(Term(xxhash.Sum64(token[:length]))) {
@@ -64,11 +86,17 @@ var lowerAlphanumerics = func() (table [256]byte) {
 }()
 
 // segmentWords is the definition of IterateTerms. It returns false once yield does.
-func segmentWords(text, token []byte, yield func(Term) bool) bool {
+func (a Analyzer) segmentWords(text, token []byte, yield func(Term) bool) bool {
 	var hasAlphanumeric bool
 	for len(text) > 0 {
 		length, word, _ := words.SplitFunc(text, true) // It has no error.
-		if token, hasAlphanumeric = appendLowerCase(token[:0], word); hasAlphanumeric && !yield(Term(xxhash.Sum64(token))) {
+		if a == AnalyzerLowerCase || isASCII(word) {
+			token, hasAlphanumeric = appendLowerCase(token[:0], word)
+		} else {
+			token = appendCaseFolded(token[:0], word)
+			hasAlphanumeric = bytes.ContainsFunc(token, isAlphanumeric)
+		}
+		if hasAlphanumeric && !yield(Term(xxhash.Sum64(token))) {
 			return false
 		}
 		text = text[length:]

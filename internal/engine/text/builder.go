@@ -20,6 +20,7 @@ const smallBlockDivisor = 8
 
 // Builder makes one block at a time, of either documents or sparse vectors. The zero value is ready.
 type Builder struct {
+	Analyzer Analyzer
 	// MakesSmallBlocks applies smallBlockDivisor.
 	MakesSmallBlocks bool
 	// OnlyTerms, if not nil, omits the postings of all other terms. The blocks then serve only queries for these.
@@ -122,7 +123,7 @@ func (b *Builder) AddDocument(meter *overload.Meter, document []byte) error {
 			b.addValue(term, 1, rowStart)
 		}
 	}
-	for term := range IterateTerms(document) {
+	for term := range b.Analyzer.IterateTerms(document) {
 		batch[tokenCount%uint32(len(batch))] = term
 		if tokenCount++; tokenCount%uint32(len(batch)) != 0 {
 			continue

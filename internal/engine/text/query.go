@@ -9,6 +9,15 @@ import (
 // The parameters of BM25.
 const bm25K1, bm25B = 1.2, 0.75
 
+// IndexKey selects one inverted index of a set of rows.
+type IndexKey struct {
+	SparseKey string
+	Analyzer  Analyzer
+}
+
+// GetIndexKey returns the index that q reads.
+func (q *Query) GetIndexKey() IndexKey { return IndexKey{q.SparseKey, q.Analyzer} }
+
 // WeightedTerm is one element of a Query.
 type WeightedTerm struct {
 	_      struct{} `cbor:",toarray"`
@@ -25,6 +34,8 @@ type Query struct {
 	Terms []WeightedTerm `cbor:"2,keyasint,omitempty"`
 	// MeanLength is the mean token count of all documents. ApplyStatistics sets it.
 	MeanLength float64 `cbor:"3,keyasint,omitempty"`
+	// Analyzer has produced Terms, and selects the index of the documents. It is 0 for sparse vectors.
+	Analyzer Analyzer `cbor:"4,keyasint,omitempty"`
 }
 
 // Statistics describes a set of rows. Those of disjoint sets add up.
@@ -46,7 +57,7 @@ func (s *Statistics) AddStatistics(other *Statistics) {
 // ApplyStatistics returns the query with each weight multiplied by the inverse document frequency of its term, and
 // without the terms that no row has.
 func (q *Query) ApplyStatistics(statistics *Statistics) *Query {
-	weighted := &Query{SparseKey: q.SparseKey, MeanLength: float64(statistics.TokenCount) / float64(max(1, statistics.RowCount))}
+	weighted := &Query{SparseKey: q.SparseKey, Analyzer: q.Analyzer, MeanLength: float64(statistics.TokenCount) / float64(max(1, statistics.RowCount))}
 	for index, rowCount := range statistics.TermRowCounts {
 		if term := q.Terms[index]; rowCount > 0 {
 			term.Weight *= math.Log1p((float64(statistics.RowCount-rowCount) + 0.5) / (float64(rowCount) + 0.5))

@@ -22,9 +22,11 @@ func buildBlock(documents ...string) *Block {
 func FuzzSplitAtSpacesKeepsTheTerms(f *testing.F) {
 	f.Add("A b, c. d:e f_ 3,5 (g) h)\n  \u0301i j\u0301 \uff9e \u200dℹ k.. " + strings.Repeat("L", 65) + " " + strings.Repeat("m", 64) + ".")
 	f.Fuzz(func(t *testing.T, document string) {
-		expected := slices.Collect(func(yield func(Term) bool) { segmentWords([]byte(document), nil, yield) })
-		if actual := slices.Collect(IterateTerms([]byte(document))); utf8.ValidString(document) && !slices.Equal(actual, expected) {
-			t.Errorf("terms=%x, expected %x", actual, expected)
+		for _, analyzer := range []Analyzer{AnalyzerLowerCase, AnalyzerCaseFold} {
+			expected := slices.Collect(func(yield func(Term) bool) { analyzer.segmentWords([]byte(document), nil, yield) })
+			if actual := slices.Collect(analyzer.IterateTerms([]byte(document))); utf8.ValidString(document) && !slices.Equal(actual, expected) {
+				t.Errorf("analyzer=%d: terms=%x, expected %x", analyzer, actual, expected)
+			}
 		}
 	})
 }
@@ -35,7 +37,7 @@ func FuzzBlockKeepsFrequenciesAndLengths(f *testing.F) {
 	f.Add(strings.Repeat("a ", 256) + "b")
 	f.Add(strings.Repeat("a ", 1<<16))
 	f.Fuzz(func(t *testing.T, document string) {
-		terms, block := slices.Collect(IterateTerms([]byte(document))), buildBlock(document, "", document)
+		terms, block := slices.Collect(AnalyzerLowerCase.IterateTerms([]byte(document))), buildBlock(document, "", document)
 		if len(terms) == 0 {
 			return
 		}

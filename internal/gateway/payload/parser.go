@@ -52,7 +52,9 @@ type Parser struct {
 	valueArena []byte
 
 	// isSearch allows the filters {} and #id.
-	isSearch      bool
+	isSearch bool
+	// textQueries is nil outside ParseSearch.
+	textQueries   []textQuery
 	indexUses     []indexUse
 	filterSize    filterSize
 	encodedFilter []byte

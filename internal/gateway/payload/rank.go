@@ -154,17 +154,28 @@ func (p *Parser) readVectorQuery() (dense []byte, sparse *text.Query) {
 	}
 }
 
+// textQuery is the operand of one $bm25.
+type textQuery struct {
+	text  []byte
+	query *text.Query
+}
+
 func (p *Parser) readTextQuery() *text.Query {
-	query, isListed := new(text.Query), map[text.Term]bool{}
-	queryText := p.readText(maxQueryTextBytes)
-	if p.decoder.HasFailed() {
-		return query
+	read := textQuery{p.readText(maxQueryTextBytes), new(text.Query)}
+	if !p.decoder.HasFailed() {
+		p.textQueries = append(p.textQueries, read)
+		p.analyzeText(read, text.AnalyzerCaseFold)
 	}
-	for term := range text.IterateTerms(queryText) {
+	return read.query
+}
+
+func (p *Parser) analyzeText(read textQuery, analyzer text.Analyzer) {
+	query, isListed := read.query, map[text.Term]bool{}
+	query.Terms, query.Analyzer = query.Terms[:0], analyzer
+	for term := range analyzer.IterateTerms(read.text) {
 		if p.chargeWork(stringCost); !isListed[term] {
 			query.Terms, isListed[term] = append(query.Terms, text.WeightedTerm{Term: term, Weight: 1}), true
 		}
 	}
 	p.addArenaBytes(termBytes * len(query.Terms))
-	return query
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/engine/filter"
+	"github.com/nerola/logvec/internal/engine/text"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/query/plan"
@@ -33,13 +34,15 @@ type SearchRequest struct {
 	Searches []plan.Search
 	// selectedKeys is parallel to Searches. Each list is in the order of the response.
 	selectedKeys [][]string
+	textQueries  []textQuery
 }
 
-// ParseSearch decodes the body of a search. If HasSparseQuery is true, the caller must call ApplySchema.
+// ParseSearch decodes the body of a search. If HasSparseQuery is true, the caller must call ApplySchema. If
+// HasTextQuery is true below version.StateValidation, it must call UseLowerCaseAnalyzer.
 func (p *Parser) ParseSearch(body []byte) (request SearchRequest, err error) {
 	hasSearches, readLevel := false, readLevels[0]
 	p.isSearch = true
-	defer func() { p.isSearch = false }()
+	defer func() { p.isSearch, request.textQueries, p.textQueries = false, p.textQueries, nil }()
 	err = p.parseBody(body, []string{"searches", "read_level"}, func(name []byte) bool {
 		switch string(name) {
 		case "searches":
@@ -62,6 +65,17 @@ func (p *Parser) ParseSearch(body []byte) (request SearchRequest, err error) {
 		err = newInvalidError("searches: the field is required")
 	}
 	return request, cmp.Or(err, ValidateReadLevel(readLevel), request.checkTotals())
+}
+
+// HasTextQuery reports whether a search has a $bm25.
+func (r *SearchRequest) HasTextQuery() bool { return len(r.textQueries) > 0 }
+
+// UseLowerCaseAnalyzer replaces the terms of each $bm25 of request, the last result of p, with those that every release computes.
+func (p *Parser) UseLowerCaseAnalyzer(request *SearchRequest) error {
+	for _, read := range request.textQueries {
+		p.analyzeText(read, text.AnalyzerLowerCase)
+	}
+	return cmp.Or(p.Meter.GetError(), request.checkTotals())
 }
 
 func (r *SearchRequest) checkTotals() error {

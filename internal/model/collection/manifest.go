@@ -78,6 +78,8 @@ type Segment struct {
 	// IsTextIndexed is set if the segment was written after its collection had requested a text index. It then has one,
 	// unless its documents are below MinTextIndexBytes. It needs version.TextSections.
 	IsTextIndexed bool
+	// IsTextCaseFolded is set with IsTextIndexed from version.StateValidation, whose index has case-folded tokens.
+	IsTextCaseFolded bool
 }
 
 // MinTextIndexBytes is the size of a column below which a segment stores no index of it. A query node scans that
@@ -89,7 +91,7 @@ const MinTextIndexBytes = 2 << 20
 func (s *Segment) HasFeedTombstones() bool { return s.Offsets.Start == 0 && s.TombstoneCount > 0 }
 
 // These are stored in the byte of the SegmentKind. With expiryFlag, the uint32 FirstExpiry follows the checksum.
-const oversizedMetadataFlag, expiryFlag, textIndexedFlag = 0x80, 0x40, 0x20
+const oversizedMetadataFlag, expiryFlag, textIndexedFlag, caseFoldedFlag = 0x80, 0x40, 0x20, 0x10
 
 // Manifest lists the segments of one version of a collection.
 //
@@ -127,6 +129,9 @@ func AppendSegment(destination []byte, segment *Segment) []byte {
 	if segment.IsTextIndexed {
 		kindAndFlag |= textIndexedFlag
 	}
+	if segment.IsTextCaseFolded {
+		kindAndFlag |= caseFoldedFlag
+	}
 	destination = append(destination, kindAndFlag, segment.Hashes.Bits)
 	for _, value := range [...]uint64{
 		uint64(segment.Hashes.Prefix),
@@ -150,9 +155,10 @@ func AppendSegment(destination []byte, segment *Segment) []byte {
 func ReadSegment(reader *wire.Reader) Segment {
 	kindAndFlag := reader.ReadUint8()
 	segment := Segment{
-		Kind:                 SegmentKind(kindAndFlag &^ (oversizedMetadataFlag | expiryFlag | textIndexedFlag)),
+		Kind:                 SegmentKind(kindAndFlag &^ (oversizedMetadataFlag | expiryFlag | textIndexedFlag | caseFoldedFlag)),
 		HasOversizedMetadata: kindAndFlag&oversizedMetadataFlag != 0,
 		IsTextIndexed:        kindAndFlag&textIndexedFlag != 0,
+		IsTextCaseFolded:     kindAndFlag&caseFoldedFlag != 0,
 		Hashes:               HashRange{Bits: reader.ReadUint8(), Prefix: uint32(reader.ReadUvarint())},
 		Object: ObjectID{
 			Epoch: FencingEpoch(reader.ReadUvarint()), Shard: uint32(reader.ReadUvarint()), Sequence: uint32(reader.ReadUvarint()),

@@ -45,7 +45,7 @@ func TestTextSearchesStayWithinTheBudgetAndKeepTheirResults(t *testing.T) {
 			var results []any
 			for queryIndex, words := range [][]byte{[]byte("w1 absent"), []byte("w1"), []byte("w2 w3"), []byte("w1 w3"), allWords, allWords} {
 				tables, query := table.Group{f.synchronizeRoot().Table}, new(text.Query)
-				for term := range text.IterateTerms(words) {
+				for term := range text.AnalyzerLowerCase.IterateTerms(words) {
 					query.Terms = append(query.Terms, text.WeightedTerm{Term: term, Weight: 1})
 				}
 				statistics, err := tables.CountTerms(t.Context(), &table.Selector{}, query)

@@ -87,8 +87,8 @@ type View struct {
 	isSplitting, isRetired atomic.Bool
 	// isRoundPending is the statemachine.Address.IsRoundPending of the running barrier.
 	isRoundPending atomic.Bool
-	// isTextIndexRequested is set while RequestTextIndex runs, and after its success.
-	isTextIndexRequested atomic.Bool
+	// One of these is set while RequestTextIndex runs, and after its success.
+	isTextIndexRequested, isCaseFoldedTextRequested atomic.Bool
 	// predatesWriteOffsets is set unless the shard had reached version.ConditionalWrites before the table began to load.
 	predatesWriteOffsets atomic.Bool
 	// postponementTime, if not nil, is when startPostponement may start its next task.

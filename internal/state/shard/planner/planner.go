@@ -1,5 +1,5 @@
 // Package planner decides which compaction jobs of a shard are due. Of the registry it changes only
-// registry.ScheduleState, the retry times and StoredState.IndexesText.
+// registry.ScheduleState, the retry times and the flags of the text index in StoredState.
 package planner
 
 import (
@@ -562,6 +562,7 @@ func (p *Planner) Register(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandRequestIndexing, version.Base, p.queues.requestIndexing)
 	dispatch.AddCommand(table, shardproto.CommandRequestPurge, version.Base, p.queues.requestPurge)
 	dispatch.AddCommand(table, shardproto.CommandRequestTextIndex, version.TextSections, p.queues.requestTextIndex)
+	dispatch.AddCommand(table, shardproto.CommandRequestCaseFoldedText, version.StateValidation, p.queues.requestCaseFoldedText)
 	dispatch.AddRead(table, shardproto.ReadPurgeCandidates, p.queues.listPurgeCandidates)
 	dispatch.AddRead(table, shardproto.ReadPlan, p.planJob)
 	dispatch.AddRead(table, shardproto.ReadDueClassesInScope, p.getDueClasses)

@@ -11,17 +11,21 @@ import (
 )
 
 func (q *Queues) requestTextIndex(reference collection.Reference, _ statemachine.Time) (shardproto.Empty, error) {
+	return shardproto.Empty{}, q.setTextIndexFlags(reference, false)
+}
+
+func (q *Queues) requestCaseFoldedText(reference collection.Reference, _ statemachine.Time) (shardproto.Empty, error) {
+	return shardproto.Empty{}, q.setTextIndexFlags(reference, true)
+}
+
+func (q *Queues) setTextIndexFlags(reference collection.Reference, needsCaseFolding bool) error {
 	c, err := q.registry.RequireCollection(reference)
-	if err == nil && !c.Stored.IndexesText {
-		c.Stored.IndexesText = true
+	if err == nil && (!c.Stored.IndexesText || needsCaseFolding && !c.Stored.NeedsCaseFoldedText) {
+		c.Stored.IndexesText, c.Stored.NeedsCaseFoldedText = true, needsCaseFolding
 		q.registry.MarkCollection(c)
 		q.UpdateMergeQueues(c, c.GetEntries())
 	}
-	return shardproto.Empty{}, err
-}
-
-func mayLackTextIndex(entry manifest.Entry) bool {
-	return !entry.IsTextIndexed && entry.Length >= collection.MinTextIndexBytes
+	return err
 }
 
 // appendTextIndexMerge rewrites the segments of one partition that precede the request for a text index. The merges of a
@@ -29,6 +33,9 @@ func mayLackTextIndex(entry manifest.Entry) bool {
 func (p mergePolicy) appendTextIndexMerge(merges []plannedMerge, c *registry.Collection, indexed []manifest.Entry) []plannedMerge {
 	if !c.Stored.IndexesText || slices.ContainsFunc(indexed, isShared) {
 		return merges
+	}
+	mayLackTextIndex := func(entry manifest.Entry) bool {
+		return (!entry.IsTextIndexed || c.Stored.NeedsCaseFoldedText && !entry.IsTextCaseFolded) && entry.Length >= collection.MinTextIndexBytes
 	}
 	if run := p.selectRun(indexed, mayLackTextIndex); len(run) > 0 && !c.HasClaimedEntry(run) {
 		merges = append(merges, newMerge(c, shardproto.TaskMerge, run, queueLargeMerge, c.Stored.LastFlushTime))

@@ -32,6 +32,9 @@ func (d *Database) createRecord() databaseRecord {
 // last from version.TextSections. With hasExpiryFlag, the uint32 NextExpiry follows the partition bits.
 const sharesRangesFlag, hasTTLFlag, hasExpiryFlag, indexesTextFlag = 0x80, 0x40, 0x20, 0x10
 
+// caseFoldedTextFlag is stored in the same byte from version.StateValidation.
+const caseFoldedTextFlag = 0x08
+
 // changeSet lists what changed since the last checkpoint. Duplicates are harmless.
 type changeSet struct {
 	tenants            []*Tenant
@@ -126,6 +129,9 @@ func (c *Collection) appendStored(destination []byte) []byte {
 	if c.Stored.IndexesText {
 		spaceAndFlag |= indexesTextFlag
 	}
+	if c.Stored.NeedsCaseFoldedText {
+		spaceAndFlag |= caseFoldedTextFlag
+	}
 	if c.Stored.NextExpiry == 0 {
 		destination = append(destination, spaceAndFlag, c.Stored.PartitionBits)
 	} else {
@@ -206,7 +212,8 @@ func (r *Registry) LoadCollection(id collection.ID, value []byte) (*Collection, 
 	c := r.collections.insertCollection(id, database)
 	spaceAndFlag := reader.ReadUint8()
 	c.Stored.SharesRanges, c.Stored.IndexesText = spaceAndFlag&sharesRangesFlag != 0, spaceAndFlag&indexesTextFlag != 0
-	c.Stored.Space = collection.Space(spaceAndFlag &^ (sharesRangesFlag | hasTTLFlag | hasExpiryFlag | indexesTextFlag))
+	c.Stored.Space = collection.Space(spaceAndFlag &^ (sharesRangesFlag | hasTTLFlag | hasExpiryFlag | indexesTextFlag | caseFoldedTextFlag))
+	c.Stored.NeedsCaseFoldedText = spaceAndFlag&caseFoldedTextFlag != 0
 	c.Stored.HasTTL, c.Stored.PartitionBits = spaceAndFlag&hasTTLFlag != 0, reader.ReadUint8()
 	if spaceAndFlag&hasExpiryFlag != 0 {
 		c.Stored.NextExpiry = collection.ExpirySecond(reader.ReadUint32())

@@ -76,6 +76,8 @@ type StoredState struct {
 	HasTTL bool
 	// IndexesText is set permanently by shardproto.CommandRequestTextIndex.
 	IndexesText bool
+	// NeedsCaseFoldedText is set permanently, with IndexesText, by shardproto.CommandRequestCaseFoldedText.
+	NeedsCaseFoldedText bool
 }
 
 // DerivedState caches functions of the manifest entries and of the log.

@@ -39,7 +39,7 @@ func (c *Collection) ExportState(flushedCount int) (shardproto.MovedCollection, 
 		Space: stored.Space, Dimension: stored.Dimension, PartitionBits: stored.PartitionBits,
 		SharesRanges: stored.SharesRanges, Version: stored.Version, CompactedOffset: stored.CompactedOffset,
 		LastFlushTime: stored.LastFlushTime, Fingerprint: c.GetFingerprint(len(tail)),
-		NextExpiry: stored.NextExpiry, HasTTL: stored.HasTTL, IndexesText: stored.IndexesText,
+		NextExpiry: stored.NextExpiry, HasTTL: stored.HasTTL, IndexesText: stored.IndexesText, NeedsCaseFoldedText: stored.NeedsCaseFoldedText,
 		Entries: bytes.Clone(c.GetEncodedEntries()), Tail: make([]shardproto.MovedBatch, len(tail)),
 		FlushedBatchCount: uint32(flushedCount),
 	}
@@ -73,6 +73,7 @@ func (r *Registry) ImportCollection(
 	stored.Space, stored.Dimension, stored.PartitionBits = moved.Space, moved.Dimension, moved.PartitionBits
 	stored.SharesRanges, stored.Version = moved.SharesRanges, moved.Version
 	stored.NextExpiry, stored.HasTTL, stored.IndexesText = moved.NextExpiry, moved.HasTTL, moved.IndexesText
+	stored.NeedsCaseFoldedText = moved.NeedsCaseFoldedText
 	startOffset, _ := moved.FindStartOffset() // It was validated.
 	stored.CompactedOffset, stored.HeadOffset = startOffset, startOffset
 	stored.LastFlushTime, c.Derived.trimmedFingerprint = shift.ConvertTime(moved.LastFlushTime), moved.Fingerprint

@@ -75,6 +75,14 @@ func (c *Client) RequestTextIndex(ctx context.Context, reference collection.Refe
 	return c.proposeToOwner(ctx, reference.ID, shardproto.CommandRequestTextIndex, reference)
 }
 
+// RequestCaseFoldedText is RequestTextIndex that also rewrites the segments whose index precedes version.StateValidation.
+func (c *Client) RequestCaseFoldedText(ctx context.Context, reference collection.Reference) error {
+	if err := c.RequireVersion(ctx, reference, version.StateValidation, "a case-folded text index"); err != nil {
+		return err
+	}
+	return c.proposeToOwner(ctx, reference.ID, shardproto.CommandRequestCaseFoldedText, reference)
+}
+
 // RequestIndexing makes a collection's delta segments due now, instead of when it has been idle. A restart may forget it.
 func (c *Client) RequestIndexing(ctx context.Context, id collection.ID) error {
 	return c.proposeToOwner(ctx, id, shardproto.CommandRequestIndexing, id)

@@ -95,6 +95,9 @@ const CommandAppendIf statemachine.Kind = 43
 // CommandRequestTextIndex takes a collection.Reference, and makes compactors store its text index from then on.
 const CommandRequestTextIndex statemachine.Kind = 60
 
+// CommandRequestCaseFoldedText is CommandRequestTextIndex that also replaces the text indexes from before version.StateValidation.
+const CommandRequestCaseFoldedText statemachine.Kind = 61
+
 // ReadKeyStatus looks up an idempotency key.
 const ReadKeyStatus statemachine.Kind = 40
 

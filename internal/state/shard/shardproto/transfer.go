@@ -71,6 +71,8 @@ type MovedCollection struct {
 	HasTTL     bool                    `cbor:"15,keyasint,omitempty"`
 	// IndexesText needs version.TextSections.
 	IndexesText bool `cbor:"16,keyasint,omitempty"`
+	// NeedsCaseFoldedText needs version.StateValidation.
+	NeedsCaseFoldedText bool `cbor:"17,keyasint,omitempty"`
 	// ChangeFeed needs version.ChangeFeed.
 	ChangeFeed *FeedState `cbor:"20,keyasint,omitempty"`
 	Origin     Origin     `cbor:"30,keyasint,omitzero"`

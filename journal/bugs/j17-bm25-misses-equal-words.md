@@ -1,0 +1,27 @@
+# J17: `$bm25` missed equal words
+
+**Found by** an independent test with public data and tools, and by a check of the assumptions about libraries, both by models.
+
+**Symptom.** `καφες` did not find `ΚΑΦΕΣ`, NFC did not find NFD, and a soft hyphen or a direction mark hid its word. `〇`, `Ⅻ` and letters after Unicode 15 were no tokens.
+
+**Cause.** The analyzer lowered each code point alone, kept format characters, and took letters from Go's tables, which are two versions behind those of the segmenter.
+
+**Fix.** A second analyzer gives one token to the words of Unicode's compatibility caseless match, without their invisible characters. It also equates `’` with `'`, and `İ` with `i`, which the earlier one did and Unicode's folding does not.
+Letter numbers count as letters, and so do the code points that Go does not assign yet, outside the blocks of symbols.
+
+The switch needs `StateValidation`, because a query's terms are hashed at the gateway, and must match the index on every node:
+
+- A query names its analyzer, and each part has one index per analyzer. So a gateway that has not yet seen the new version still gets a consistent answer.
+- Compactors write the index of the active version, and mark it in the manifest.
+- A search that finds an earlier index builds the new one in memory, within the budget ([Q5](q5-text-index-exceeds-memory-budget.md)), and logs a flag that has the collection rewritten once.
+  Without that flag, an idle collection would never have got a usable index again.
+
+**A wrong guess.** `cases.Fold` of x/text exchanges the two cases of Cherokee, so the word is lowered first. NFKD as the final form sent every accented word through five passes; NFKC skips them for most words.
+
+**Limits.** Below `StateValidation` the bug remains. Until Go's tables have them, the letters of Unicode 16 and 17 match only in the same case and form. A word above 4 KiB is only lowered.
+
+**Tests.** `TestTextSearchFoldsCaseFromItsClusterVersion`, `TestTextIndexOfTheEarlierAnalyzerIsRewrittenOnce`, `TestEqualWordsHaveOneTerm` and `TestEveryCaseAndNormalFormOfALetterHasItsTerms`.
+
+**Cost.** After the finalization, a collection's first searches read every document until it is rewritten, and those of a large one can get 429. Before it, each request with a `$bm25` reads the shard's version.
+Tokenizing ASCII costs the same. Russian, Chinese and Korean take three to four times as long, and German with many umlauts and `ß` eight times: 40 to 80 ns per byte, in one run on a busy machine.
+One new command, and one flag each in a collection and in a manifest entry.
