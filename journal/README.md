@@ -423,6 +423,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [A26: rounded distances decided the ranking](bugs/a26-rounded-distances.md)
 - Bug: [A39: all queries about one topic had a low recall](bugs/a39-low-recall-of-one-topic.md)
 - Bug: [J11: single topics had a low recall, and a later copy preceded an earlier one](bugs/j11-low-recall-of-single-topics.md)
+- Bug: [J17: `$bm25` missed equal words](bugs/j17-bm25-misses-equal-words.md)
 - Bug: [Q5: `$bm25` took three to four times the memory budget](bugs/q5-text-index-exceeds-memory-budget.md)
 - Bug: [A41: one very large component lowered recall](bugs/a41-large-component.md)
 - Bug: [Unflushed metadata updates made every search about 18 times slower](bugs/aliased-vectors-slow-searches.md)
