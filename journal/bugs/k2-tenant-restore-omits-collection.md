@@ -16,3 +16,15 @@ Refusing the tenant's own creations changes `Apply`, so it would not work before
 **Tests.** `TestRestoreFailsIfAClientHasTakenAName` takes the name before each command. `TestResumedRestoreSkipsAFinishedCollectionThatWasDeleted`.
 
 **Cost.** One more creation and a few reads per collection. Until the restore ends, those empty collections count against the `max_collections` of the tenant's clients.
+
+## What the first fix missed
+
+An independent test of the fix, by a model, found three more cases. The first and the third were regressions.
+
+| Case | Cause | Fix and test |
+|---|---|---|
+| A client forks the staging collection, and the collection is omitted | Any fork counted as the restore's own | A run stores the fork count before its fork, and the target must share a higher one. `TestClientsForkOfAStagingCollectionIsNotTheResult` |
+| The retry of a fork recreates a result that was deleted meanwhile | The restore of one collection read only the name | A higher count without such a target fails the collection, because a deletion cannot be told from a client's fork. `TestRetryOfAForkRecreatesNoDeletedCollection` |
+| After an accepted loss, finished but lost collections are skipped | The marker's entry named no history | It has the history and the end offset, and a run checks all entries again at its end. `TestResumedRestoreCopiesAFinishedCollectionAgainAfterALoss` |
+
+After an accepted loss or a finalization, a resumed run therefore restores a finished collection again if its name is free, also if a client has deleted it.

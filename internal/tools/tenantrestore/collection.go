@@ -37,6 +37,7 @@ type collectionCopy struct {
 	progress                stagingMetadata
 	// reportedBytes is this collection's part of the restorer's position.
 	reportedBytes int64
+	isOmitted     bool
 }
 
 func (r *restorer) newCollectionCopy(source *backup.CollectionImage) *collectionCopy {
@@ -55,13 +56,7 @@ func (c *collectionCopy) restoreCollection(ctx context.Context) error {
 			err = c.copyAndFork(ctx)
 		}
 	}
-	if errcode.GetCode(err) == errcode.AlreadyExists {
-		err = c.callCluster(ctx, errcode.OK, c.requirePublished)
-	}
-	if err == nil && c.progress.EndOffset > 0 {
-		err = c.callCluster(ctx, errcode.NotFound, c.checkForkedOffset)
-	}
-	if err == nil {
+	if errors.Is(err, errPublished) {
 		err = c.callCluster(ctx, errcode.OK, c.recordPublication)
 	}
 	damage, isDamaged := errors.AsType[damageError](err)
@@ -72,7 +67,7 @@ func (c *collectionCopy) restoreCollection(ctx context.Context) error {
 		return fmt.Errorf("a segment is damaged, and --skip-damaged restores all other collections: %w", err)
 	case code == errcode.NotFound:
 		err = fmt.Errorf("another run has finished this restore, or a client has deleted its target: %w", err)
-	case errors.Is(err, errStagingRolledBack) || errors.Is(err, errForkRolledBack):
+	case errors.Is(err, errStagingRolledBack) || errors.Is(err, errTargetRolledBack):
 	case err != nil && !isDamaged && (code != errcode.AlreadyExists || c.isWholeTenant()):
 		return err // The next run continues with the staging collection.
 	}
@@ -81,11 +76,13 @@ func (c *collectionCopy) restoreCollection(ctx context.Context) error {
 	}
 	c.reportShare(0, 1)
 	c.addOutcome(c.source, damage.error)
+	c.isOmitted = isDamaged
 	return nil
 }
 
+// copyAndFork returns errPublished after its success.
 func (c *collectionCopy) copyAndFork(ctx context.Context) error {
-	err := c.callCluster(ctx, errcode.OK, c.checkUnpublished)
+	err := c.callCluster(ctx, errcode.OK, c.checkCopyNeeded)
 	if err == nil {
 		err = transfer.RunWithFetcher(c.Source, temporaryPrefix, func(fetcher table.Fetcher) error { return c.fillStaging(ctx, fetcher) })
 	}
@@ -130,7 +127,7 @@ func (c *collectionCopy) openStaging(ctx context.Context) error {
 			return err
 		}
 		// A run that creates the target after this check deletes this staging collection, which fences a delayed fork.
-		if err := c.checkUnpublished(ctx); err != nil {
+		if err := c.checkCopyNeeded(ctx); err != nil {
 			return err
 		}
 		if err := c.shards.RequireVersion(ctx, c.staging, c.getRequiredVersion(), featureName); err != nil {
@@ -170,7 +167,7 @@ func (c *collectionCopy) fillStaging(ctx context.Context, fetcher table.Fetcher)
 			position += int64(len(rows))
 			c.reportShare(len(rows)-int(skippedCount), float64(position)/float64(snapshot.RowCount))
 			if c.progress.CopiedCount = max(c.progress.CopiedCount, position); time.Since(saveTime) >= progressInterval {
-				saveTime, writeErr = time.Now(), c.saveProgress(ctx)
+				saveTime, writeErr = time.Now(), c.callCluster(ctx, errcode.OK, c.saveProgress)
 			}
 			return writeErr
 		})

@@ -11,14 +11,11 @@ import (
 	"errors"
 
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/catalog"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
-var (
-	errStagingRolledBack = errors.New("the cluster may have lost records of the staging collection, which was therefore deleted; repeat the command")
-	errForkRolledBack    = errors.New("the cluster has lost records of the staging collection during its fork; delete the restored collection, and repeat the command")
-)
+var errStagingRolledBack = errors.New("the cluster may have lost records of the staging collection, which was therefore deleted; repeat the command")
 
 // stagingMetadata is the metadata of a staging collection.
 type stagingMetadata struct {
@@ -26,13 +23,15 @@ type stagingMetadata struct {
 	CopiedCount int64 `json:"copied_records"`
 	// EndOffset follows the last acknowledged append.
 	EndOffset collection.Offset `json:"end_offset,omitempty"`
-	// History identifies the shardproto.HistoryKey of those appends, which clients must not learn.
+	// History is the formatHistory of those appends.
 	History string `json:"history,omitempty"`
+	// PreviousForkCount is nil until a run is about to fork the complete copy.
+	PreviousForkCount *int `json:"previous_fork_count,omitempty"`
 }
 
 // decodeStagingMetadata returns no progress if a client has replaced the metadata, or if it names no log.
 func decodeStagingMetadata(text []byte) (progress stagingMetadata) {
-	if json.Unmarshal(text, &progress) != nil || progress.CopiedCount < 0 || progress.EndOffset == 0 {
+	if json.Unmarshal(text, &progress) != nil || progress.CopiedCount < 0 || (progress.CopiedCount > 0 && progress.EndOffset == 0) {
 		return stagingMetadata{}
 	}
 	return progress
@@ -58,8 +57,7 @@ func (c *collectionCopy) checkProgress(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	digest := sha256.Sum256(description.HistoryKey[:])
-	history := hex.EncodeToString(digest[:8])
+	history := formatHistory(&description)
 	if c.progress.EndOffset > 0 && (history != c.progress.History || description.HeadOffset < c.progress.EndOffset) {
 		return errStagingRolledBack
 	}
@@ -67,17 +65,12 @@ func (c *collectionCopy) checkProgress(ctx context.Context) error {
 	return nil
 }
 
-// checkForkedOffset detects a rollback between the last checkProgress and the fork.
-func (c *collectionCopy) checkForkedOffset(ctx context.Context) error {
-	description, err := c.shards.DescribeCollection(ctx, c.staging)
-	if err == nil && description.HeadOffset < c.progress.EndOffset {
-		return errForkRolledBack
-	}
-	return err
+// formatHistory identifies the shardproto.HistoryKey, which clients must not learn.
+func formatHistory(description *shardproto.Description) string {
+	digest := sha256.Sum256(description.HistoryKey[:])
+	return hex.EncodeToString(digest[:8])
 }
 
 func (c *collectionCopy) saveProgress(ctx context.Context) error {
-	return c.callCluster(ctx, errcode.OK, func(ctx context.Context) error {
-		return c.names.UpdateCollection(ctx, c.owner, c.staging.Database, c.staging.ID, catalog.UpdateRequest{Metadata: c.progress.encodeJSON()})
-	})
+	return c.names.UpdateCollection(ctx, c.owner, c.staging.Database, c.staging.ID, catalog.UpdateRequest{Metadata: c.progress.encodeJSON()})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/node/nodetest"
 )
 
 // The catalog's count is ahead of the data shard, as after a rollback of only that shard.
@@ -75,5 +76,38 @@ func TestRestoreCopiesAgainAfterALossDuringItsRun(t *testing.T) {
 			t.Fatalf("is_rolled_back=%t error=%v", isRolledBack, err)
 		}
 		c.requireTenant(result.TargetTenant, expected)
+	})
+}
+
+func TestResumedRestoreCopiesAFinishedCollectionAgainAfterALoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.writeRecords(c.openCollection("acme", "finished", nil), 0, 3, "text")
+		c.writeRecords(c.openCollection("acme", "notes", nil), 0, 3, "text")
+		c.createBackup()
+		request := Request{Selection: wholeTenant, TargetTenant: "target"}
+		log := &interceptedLog{Client: c.backups.Log, intercept: func(_ int64, propose func() ([]byte, error)) ([]byte, error) {
+			c.createClientCollection(request.TargetTenant)
+			return propose()
+		}}
+		_, err := c.runRestore(t.Context(), log, request)
+		requireError(t, err, "a client has taken its name")
+		for _, name := range c.Names[:3] {
+			c.CrashNode(name)
+		}
+		_, err = rollback.StartHistory(t.Context(), c.Store, slog.Default(), rollback.AcceptAllLosses)
+		requireNoError(t, err)
+		c.StartNodes(c.Names[:3]...)
+		c.WaitUntilReady()
+		// The operator deletes a lost collection, as verify advises.
+		for _, name := range []string{"finished", "notes"} {
+			nodetest.WaitUntil(t, "the deletion succeeds", func() bool {
+				status, _ := c.api.SendRequest(t.Context(), http.MethodDelete, "/tenants/target/databases/main/collections/"+name, nil, nil)
+				return status == http.StatusOK || status == http.StatusNotFound
+			})
+		}
+		_, err = c.runRestore(t.Context(), nil, request)
+		requireNoError(t, err)
+		c.requireTenant("target", c.readTenant("acme"))
 	})
 }

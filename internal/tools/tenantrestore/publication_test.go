@@ -1,6 +1,7 @@
 package tenantrestore
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -104,5 +105,52 @@ func TestRestoreNeedsOnlyTheVersionOfItsBackup(t *testing.T) {
 		c.manifest = newer.manifest
 		_, err = c.runRestore(t.Context(), nil, Request{Source: newer.Store, Selection: wholeTenant, TargetTenant: "newer"})
 		requireError(t, err, "but version 22 is active")
+	})
+}
+
+func TestClientsForkOfAStagingCollectionIsNotTheResult(t *testing.T) {
+	runAtEveryCommand(t, func(c *testCluster, forkNumber int64, request Request, requireTarget func() string) bool {
+		path, forkStatus := "/tenants/"+request.TargetTenant+"/databases/main/collections", make(chan int, 1)
+		log := &interceptedLog{Client: c.backups.Log, intercept: func(commandNumber int64, propose func() ([]byte, error)) ([]byte, error) {
+			if commandNumber == forkNumber {
+				var listed []struct{ ID string }
+				status := 0
+				if _, _ = c.api.SendRequest(c.t.Context(), http.MethodGet, path, nil, &listed); len(listed) == 1 {
+					status, _ = c.api.SendRequest(c.t.Context(), http.MethodPost, path+"/"+listed[0].ID+"/fork", object{"new_name": "snapshot"}, nil)
+				}
+				forkStatus <- status
+			}
+			return propose()
+		}}
+		_, err := c.runRestore(c.t.Context(), log, request)
+		isReached := len(forkStatus) > 0
+		if isReached && <-forkStatus == http.StatusOK {
+			c.api.DeletePermanently(c.t, path+"/snapshot")
+		}
+		// A fork that fences the restore's own cannot be told from it, so the restore may fail.
+		if !errors.Is(err, errForkMissing) {
+			requireNoError(c.t, err)
+			requireTarget()
+		}
+		return isReached
+	})
+}
+
+func TestRetryOfAForkRecreatesNoDeletedCollection(t *testing.T) {
+	runAtEveryCommand(t, func(c *testCluster, lostNumber int64, request Request, _ func() string) bool {
+		path, isDeleted := "/tenants/"+request.TargetTenant+"/databases/main/collections/notes", false
+		log := &interceptedLog{Client: c.backups.Log, intercept: func(commandNumber int64, propose func() ([]byte, error)) ([]byte, error) {
+			if reply, err := propose(); commandNumber != lostNumber {
+				return reply, err
+			}
+			status, _ := c.api.SendRequest(c.t.Context(), http.MethodDelete, path, nil, nil)
+			isDeleted = status == http.StatusOK
+			return nil, errcode.Errorf(errcode.UnknownOutcome, "the request has timed out")
+		}}
+		_, _ = c.runRestore(c.t.Context(), log, request)
+		if _, exists := c.readTenant(request.TargetTenant)["main"]["notes"]; exists == isDeleted {
+			c.t.Fatalf("after a lost reply to command %d: exists=%t is_deleted=%t", lostNumber, exists, isDeleted)
+		}
+		return log.commandCount.Load() >= lostNumber
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -117,23 +118,33 @@ func Restore(ctx context.Context, log statemachine.Client, request Request) (Res
 func (r *restorer) isWholeTenant() bool { return r.Selection.Collection == "" }
 
 func (r *restorer) restoreCollections(ctx context.Context) error {
+	var copies []*collectionCopy
 	for _, source := range r.image.Collections {
-		r.totalBytes += source.GetStoredBytes()
+		copies, r.totalBytes = append(copies, r.newCollectionCopy(source)), r.totalBytes+source.GetStoredBytes()
 	}
-	copies, copyContext := errgroup.WithContext(ctx)
-	copies.SetLimit(collectionConcurrency)
-	failedCopies := make([]*collectionCopy, len(r.image.Collections))
-	// A name in use stops no other copy, so that the repetition of the command has only forks left.
-	nameErrors := make([]error, len(r.image.Collections))
-	for index, source := range r.image.Collections {
-		copies.Go(func() error {
-			if copyContext.Err() != nil {
-				return context.Cause(copyContext)
+	err := r.runCopyStep(ctx, copies, (*collectionCopy).restoreCollection)
+	if err != nil || !r.isWholeTenant() {
+		return err
+	}
+	copies = slices.DeleteFunc(copies, func(finished *collectionCopy) bool { return finished.isOmitted })
+	return r.runCopyStep(ctx, copies, func(finished *collectionCopy, ctx context.Context) error {
+		return r.callCluster(ctx, errcode.OK, finished.confirmPublication)
+	})
+}
+
+// runCopyStep continues after errcode.AlreadyExists, so that the repetition of the command has only those collections left.
+func (r *restorer) runCopyStep(ctx context.Context, copies []*collectionCopy, runStep func(*collectionCopy, context.Context) error) error {
+	steps, stepContext := errgroup.WithContext(ctx)
+	steps.SetLimit(collectionConcurrency)
+	failedCopies, nameErrors := make([]*collectionCopy, len(copies)), make([]error, len(copies))
+	for index, started := range copies {
+		steps.Go(func() error {
+			if stepContext.Err() != nil {
+				return context.Cause(stepContext)
 			}
-			started := r.newCollectionCopy(source)
-			err := started.restoreCollection(copyContext)
+			err := runStep(started, stepContext)
 			if err != nil {
-				failedCopies[index], err = started, fmt.Errorf("collection %q of database %q: %w", source.Name, source.DatabaseName, err)
+				failedCopies[index], err = started, fmt.Errorf("collection %q of database %q: %w", started.source.Name, started.source.DatabaseName, err)
 			}
 			if errcode.GetCode(err) == errcode.AlreadyExists {
 				nameErrors[index], err = err, nil
@@ -141,7 +152,7 @@ func (r *restorer) restoreCollections(ctx context.Context) error {
 			return err
 		})
 	}
-	err := copies.Wait()
+	err := steps.Wait()
 	// After another run has finished the tenant, no run resumes the copies that the first error has canceled.
 	if errcode.GetCode(err) == errcode.NotFound && errors.Is(r.callCluster(ctx, errcode.OK, r.checkMarker), errMarkerDeleted) {
 		for _, failed := range failedCopies {
