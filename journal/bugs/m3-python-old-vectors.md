@@ -11,7 +11,10 @@ A delete or patch checks `where_document` with chromadb, so an empty `$contains`
 
 **Failed attempt.** chromadb's `add` refuses documents beside URIs, and its `upsert` embeds whichever of the two a set yields first. The package therefore keeps URIs out of the preparation when there are documents.
 
-**What remains.** As in chromadb, removing a source key keeps its sparse vector, and a vector that the caller sends is not computed again.
+**What remains.** As in chromadb, removing a source key keeps its sparse vector, and a vector that the caller has computed is not computed again.
+
+**What the first fix missed.** An independent test of it, by a model, wrote new text with `Record.metadata`, whose stored vector then stayed. A returned vector now remembers its record's texts, and a write that replaces its source omits it
+(`test_metadata_that_was_read_keeps_no_vector_of_a_replaced_text`). The fix had also refused base64 embeddings and arrays of integers and floats, which the package accepts again (`test_base64_embedding_and_mixed_numbers_are_accepted`).
 
 **Tests.** `test_new_document_gets_a_new_embedding`, `test_new_source_text_gets_a_new_sparse_vector`, `test_documented_argument_types_are_accepted`.
 

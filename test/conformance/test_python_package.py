@@ -194,6 +194,32 @@ def test_new_source_text_gets_a_new_sparse_vector(client: Any) -> None:
     assert read_sparse_indexes(titled) == [[1]]
 
 
+def test_metadata_that_was_read_keeps_no_vector_of_a_replaced_text(client: Any) -> None:
+    for source_key in ("#document", "title"):
+        schema = create_sparse_schema(source_key)
+        notes = create_collection(client, source_key.strip("#"), schema=schema)
+        notes.add_records(
+            ids=["a"],
+            embeddings=[[1.0]],
+            documents=["tea"],
+            metadatas=[{"title": "tea"}],
+        )
+        [record] = notes.get_records()
+        notes.update_records(
+            ids=["a"],
+            embeddings=[[1.0]],
+            documents=["coffee"],
+            metadatas=[record.metadata | {"title": "coffee"}],
+        )
+        assert read_sparse_indexes(notes) == [[1]]
+
+
+def test_base64_embedding_and_mixed_numbers_are_accepted(client: Any) -> None:
+    notes = create_collection(client, "notes")
+    notes.add_records(ids=["a"], embeddings=["AACAPw=="], metadatas=[{"n": [1, 0.5]}])
+    assert read_fields(notes) == {"a": ([1], None, None, {"n": [1.0, 0.5]})}
+
+
 def test_documented_argument_types_are_accepted(client: Any) -> None:
     notes = create_collection(client, "notes")
     metadata = {"count": numpy.int64(2), "terms": SparseVector([3], [1.0])}

@@ -13,6 +13,7 @@ from logvec.preparation import (
     Operation,
     copy_json,
     describe_sparse_functions,
+    mark_sparse_vectors,
     prepare_patch_metadata,
     prepare_write,
     validate_write_selector,
@@ -80,7 +81,14 @@ def parse_records(result: Json) -> list[Record]:
         result.get(name) or absent for name in [*RECORD_COLUMNS, "uris", "embeddings"]
     )
     return [
-        Record(record_id, version, document, metadata or {}, uri, embedding)
+        Record(
+            record_id,
+            version,
+            document,
+            mark_sparse_vectors(document, metadata or {}),
+            uri,
+            embedding,
+        )
         for record_id, version, document, metadata, uri, embedding in zip(
             result["ids"], *columns, strict=True
         )

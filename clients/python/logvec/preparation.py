@@ -1,5 +1,6 @@
 """The bodies of writes, from chromadb's own validation and embedding functions."""
 
+import base64
 import json
 from collections.abc import Mapping, Sequence
 from typing import Any, Literal
@@ -22,7 +23,53 @@ def copy_json(value: Any) -> Any:
 def copy_embeddings(embeddings: Sequence[Any] | None) -> list[Any] | None:
     if embeddings is None:
         return None
-    return [numpy.array(embedding, dtype=numpy.float32) for embedding in embeddings]
+    return [
+        numpy.frombuffer(base64.b64decode(embedding, validate=True), dtype="<f4")
+        if isinstance(embedding, str)
+        else numpy.array(embedding, dtype=numpy.float32)
+        for embedding in embeddings
+    ]
+
+
+class StoredSparseVector(dict[str, Any]):
+    """A sparse vector that a read has returned, with the texts that its record had."""
+
+    source_texts: Json
+
+
+def list_source_texts(document: str | None, metadata: Mapping[str, Any]) -> Json:
+    texts = {**metadata, "#document": document}
+    return {key: text for key, text in texts.items() if isinstance(text, str)}
+
+
+def mark_sparse_vectors(document: str | None, metadata: Json) -> Json:
+    for key, value in metadata.items():
+        if isinstance(value, dict):
+            metadata[key] = StoredSparseVector(value)
+            metadata[key].source_texts = list_source_texts(document, metadata)
+    return metadata
+
+
+def copy_metadata(
+    collection: chromadb.Collection, document: str | None, metadata: Any
+) -> Any:
+    """Return metadata in the form that chromadb validates, without stored vectors of a text that the write replaces."""
+    copied = copy_json(metadata)
+    if not isinstance(copied, dict):
+        return copied
+    for key, value in metadata.items():
+        if isinstance(value, StoredSparseVector):
+            source_key = describe_sparse_functions(collection).get(key, [None])[0]
+            text = list_source_texts(document, copied).get(source_key)
+            # chromadb computes no vector for a key that is present.
+            if text not in (None, value.source_texts.get(source_key)):
+                del copied[key]
+    for key, value in copied.items():
+        # The server stores such an array as floats, and chromadb refuses it.
+        if isinstance(value, list) and set(map(type, value)) == {int, float}:
+            copied[key] = list(map(float, value))
+    # Record.metadata is empty for a record without metadata, which chromadb calls None.
+    return copied or None
 
 
 def prepare_write(
@@ -38,9 +85,10 @@ def prepare_write(
     )
     arguments["embeddings"] = copy_embeddings(columns.get("embeddings"))
     if isinstance(arguments["metadatas"], list):
-        # Record.metadata is empty for a record without metadata, which chromadb calls None.
+        documents = dict(enumerate(arguments["documents"] or ()))
         arguments["metadatas"] = [
-            None if metadata == {} else metadata for metadata in arguments["metadatas"]
+            copy_metadata(collection, documents.get(index), metadata)
+            for index, metadata in enumerate(columns["metadatas"])
         ]
     # Beside documents, chromadb would refuse URIs, or embed either column.
     uris = {} if arguments["documents"] is None else {"uris": arguments["uris"]}
@@ -55,7 +103,7 @@ def prepare_patch_metadata(
     """Return metadata with the sparse vectors of the source keys that it sets."""
     if not metadata:
         return metadata
-    metadatas: Any = [normalize_metadata(copy_json(metadata))]
+    metadatas: Any = [normalize_metadata(copy_metadata(collection, None, metadata))]
     metadatas = collection._apply_sparse_embeddings_to_metadatas(metadatas)
     return metadatas[0]
 
