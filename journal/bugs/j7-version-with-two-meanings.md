@@ -27,3 +27,5 @@ A rollback that nobody accepts starts no history, and a bucket that returns to o
 **Cost.** One more quorum read for a request with versions, a token or an ordered cursor, and for each further round of a conditional write. A version has 16 digits.
 With three servers on three shared cores and one client, the medians rose by 0.13 to 0.22 ms in two of three alternating runs, and by 0.8 to 1.0 ms in the third. With `7af6b8b` they were 0.7 to 2.2 ms.
 Every version changes once at the finalization, so the conditional writes and transactions that span it are refused and must be repeated.
+
+**A regression.** An independent test of the fix, by a model, found that a cursor over `#id` got 400 after a restore too. Only an order that depends on offsets is now bound to its history (`TestOnlyACursorOverOffsetsIsBoundToItsHistory`).

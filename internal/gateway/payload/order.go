@@ -63,8 +63,24 @@ func (s *Selection) computeCursorDigest(id collection.ID, scope, sortKey []byte)
 			digest.Write(field)
 		}
 	}
-	digest.Write(scope)
+	if s.isOrderedByOffset() {
+		digest.Write(scope)
+	}
 	return digest.Sum(nil)[:cursorDigestBytes]
+}
+
+// isOrderedByOffset reports whether a position in the order depends on log offsets, which also break ties.
+func (s *Selection) isOrderedByOffset() bool {
+	for _, key := range s.OrderKeys {
+		switch key.Source {
+		case table.OrderByID:
+			return false
+		case table.OrderByInsertion, table.OrderByLastWrite:
+			return true
+		default:
+		}
+	}
+	return true
 }
 
 // validateCursor checks the fields beside a cursor, and sets the default order.
