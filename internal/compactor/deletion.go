@@ -2,15 +2,19 @@ package compactor
 
 import (
 	"context"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/log/rollback"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 const deletionConcurrency = 16
+
+var errLeaseUnconfirmed = errors.New("the shard has confirmed no renewal of the deletion job within its lease")
 
 // deleteObjects skips an object that cannot be deleted while others can, so that it does not block the queue. After the
 // commit the shard no longer knows that blob, and each sweep queues it again as an orphan.
@@ -18,6 +22,13 @@ func (r *jobRun) deleteObjects(ctx context.Context) error {
 	if err := rollback.CheckStoredNotice(ctx, r.config.Store); err != nil {
 		return err
 	}
+	// After an undetected rollback the keys may belong to live blobs, so the job deletes only while its shard confirms it.
+	// Its acquisition may be arbitrarily old.
+	if err := r.sendRenewal(ctx); err != nil {
+		return err
+	}
+	jobContext := ctx
+	r.goroutines.Go(func() { r.watchLease(jobContext) })
 	// A deletion job uploads nothing, so this blob does not exist.
 	probe := shardproto.Deletion{Key: r.getObjectID(0).FormatKey(), Size: 1}
 	group, ctx := errgroup.WithContext(ctx)
@@ -36,7 +47,20 @@ func (r *jobRun) deleteObjects(ctx context.Context) error {
 	return group.Wait()
 }
 
+// watchLease ends the retries of running deletions.
+func (r *jobRun) watchLease(ctx context.Context) {
+	for clock.SleepFor(ctx, r.getRemainingLease()) {
+		if r.getRemainingLease() <= 0 {
+			r.abort(errLeaseUnconfirmed)
+			return
+		}
+	}
+}
+
 func (r *jobRun) executeDeletion(ctx context.Context, deletion shardproto.Deletion) error {
+	if r.getRemainingLease() <= 0 {
+		return errLeaseUnconfirmed
+	}
 	if deletion.IsPrefix {
 		return objectstore.DeletePrefix(ctx, r.config.Store, deletion.Key)
 	}

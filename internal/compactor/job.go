@@ -50,6 +50,8 @@ type jobRun struct {
 	// exceedsCache is set for a large merge whose inputs do not fit the disk cache.
 	exceedsCache bool
 	isStreaming  bool
+	// renewalDelay is the time.Duration from startTime until the latest confirmed renewal was sent.
+	renewalDelay atomic.Int64
 
 	cachedMutex    sync.Mutex // guards cachedSegments
 	cachedSegments []collection.Segment
@@ -121,11 +123,25 @@ func (r *jobRun) renewLease(ctx context.Context, abort context.CancelCauseFunc) 
 		if r.isPaused.Load() {
 			continue
 		}
-		if err := r.shards.RenewJob(ctx, r.job); errcode.GetCode(err) == errcode.Fenced {
+		if err := r.sendRenewal(ctx); errcode.GetCode(err) == errcode.Fenced {
 			abort(err)
 			r.handleRevocation()
 		}
 	}
+}
+
+func (r *jobRun) sendRenewal(ctx context.Context) error {
+	delay := time.Since(r.startTime)
+	err := r.shards.RenewJob(ctx, r.job)
+	if err == nil {
+		r.renewalDelay.Store(int64(delay))
+	}
+	return err
+}
+
+// getRemainingLease is negative once the shard has confirmed no renewal for a whole lease.
+func (r *jobRun) getRemainingLease() time.Duration {
+	return time.Duration(r.renewalDelay.Load()) + r.job.LeaseDuration - time.Since(r.startTime)
 }
 
 func (r *jobRun) executeSteps(ctx context.Context) (_ shardproto.CommitResult, err error) {

@@ -95,12 +95,16 @@ func (o uploadObserver) PutObject(ctx context.Context, key string, data []byte) 
 	}
 	startTime, initialBytes := time.Now(), tracker.completedBytes.Load()
 	finishTransfer := o.run.transfers.startTransfer(o.run, shardproto.TransferUpload, len(data))
-	err := o.Store.PutObject(uploadContext, key, data)
+	// An undetected rollback issues the job's epoch, and so its keys, a second time.
+	err := o.Store.PutObject(objectstore.WithoutOverwrite(uploadContext), key, data)
 	finishTransfer()
 	if err == nil {
 		tracker.completedBytes.Add(int64(len(data)))
 		o.run.recordProgress()
 		o.run.storeSuspension.resetBackoff()
+	} else if errors.Is(err, objectstore.ErrOtherContent) {
+		o.run.config.Logger.Error("another job had the same epoch, so the shard was rolled back and has lost writes; verify the backups",
+			"shard", o.run.job.Shard, "epoch", o.run.job.Epoch, "key", key)
 	} else if ctx.Err() == nil {
 		o.run.hasUploadFailed.Store(true)
 		if time.Since(startTime) >= minStallDuration && tracker.completedBytes.Load()-initialBytes < int64(len(data)) {

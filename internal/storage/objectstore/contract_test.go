@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -216,5 +217,20 @@ func TestServerFaultsLeaveWholeObjectsThatSurviveReopening(t *testing.T) {
 	requireSuccess(t, err)
 	if !slices.Equal(objects, []objectstore.Object{{Key: "lost_reply_rate", Size: 1000}}) {
 		t.Fatalf("objects after reopening are %v", objects)
+	}
+}
+
+func TestUploadWithoutOverwriteAcceptsOnlyTheSameContent(t *testing.T) {
+	for _, store := range []objectstore.Store{objectstore.NewMemory(), createStore(t, "secret", startServer(t, t.TempDir()))} {
+		ctx := objectstore.WithoutOverwrite(t.Context())
+		for range 2 {
+			requireSuccess(t, store.PutObject(ctx, "key", []byte("first")))
+		}
+		if err := store.PutObject(ctx, "key", []byte("other")); !errors.Is(err, objectstore.ErrOtherContent) {
+			t.Errorf("error=%v, expected ErrOtherContent", err)
+		}
+		if stored, err := store.GetObject(ctx, "key"); string(stored) != "first" {
+			t.Errorf("content=%q and error=%v, expected the first content", stored, err)
+		}
 	}
 }

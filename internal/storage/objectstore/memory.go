@@ -65,6 +65,9 @@ func (m *Memory) runRequest(ctx context.Context, method Method, key string, exec
 
 // PutObject implements Store.
 func (m *Memory) PutObject(ctx context.Context, key string, data []byte) error {
+	if forbidsOverwrite(ctx) {
+		return putWithoutOverwrite(ctx, m, key, data)
+	}
 	data = bytes.Clone(data)
 	return m.runRequest(ctx, MethodPut, key, func() error {
 		m.objects[key] = data

@@ -152,6 +152,9 @@ func (s *s3Store) sendUpload(ctx context.Context, key string, data []byte, input
 }
 
 func (s *s3Store) PutObject(ctx context.Context, key string, data []byte) error {
+	if forbidsOverwrite(ctx) {
+		return putWithoutOverwrite(ctx, s, key, data)
+	}
 	_, err := s.sendUpload(ctx, key, data, &s3.PutObjectInput{})
 	return s.classifyError(actionPut, key, err)
 }
