@@ -86,6 +86,7 @@ func (c Cluster) commitBackup(
 	if err != nil {
 		return Manifest{}, err
 	}
+	defer c.startRenewals(ctx, pending)()
 	manifest.ID = pending.ID
 	var baseID ID
 	if base != nil {
@@ -106,8 +107,12 @@ func (c Cluster) commitBackup(
 	return manifest, nil
 }
 
+// beginEntry gives the entry a lease unless it isScheduled, in which case the next leader's backup drops it.
 func (c Cluster) beginEntry(ctx context.Context, timeout time.Duration, isScheduled bool) (registryEntry, error) {
 	entry := registryEntry{ExpireTime: encodeDeadline(timeout), IsScheduled: isScheduled}
+	if !isScheduled {
+		entry.ExpireTime = entry.ExpireTime.Add(leaseMarker - timeoutMarker)
+	}
 	result, err := callRegistry(ctx, c.Log.Propose, commandBegin, request{Entry: entry})
 	entry.ID = result.ID
 	return entry, err

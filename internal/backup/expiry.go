@@ -68,6 +68,16 @@ func (t expiryTracker) observeRenewals(renewedIDs *sync.Map, leaseDuration time.
 	}
 }
 
+// listSilentIDs returns the entries whose commands have stopped renewing their leases. It follows observeRenewals.
+func (t expiryTracker) listSilentIDs(state *registry) (ids []ID) {
+	for _, entry := range state.Entries {
+		if entry.hasLease() && time.Since(t[entry.ID].renewalTime) > maxSilenceDuration {
+			ids = append(ids, entry.ID)
+		}
+	}
+	return ids
+}
+
 // observeHold takes the age of a hold in shard time, which survives elections and never exceeds the real age.
 func (t expiryTracker) observeHold(id ID, age time.Duration) {
 	if times, isKnown := t[id]; isKnown && age > time.Since(times.beginTime) {
@@ -83,7 +93,7 @@ func (t expiryTracker) isExpired(entry registryEntry) bool {
 		duration := min(max(manifest.EndTime.Sub(manifest.StartTime), 0), creationTimeout)
 		return now.Sub(times.beginTime)-duration > manifest.ExpireTime.Sub(manifest.EndTime)
 	}
-	if times.isLeaseExpired && getMarker(entry.ExpireTime) == leaseMarker && !entry.IsScheduled {
+	if times.isLeaseExpired && entry.hasLease() {
 		return true
 	}
 	// An entry of an earlier release has no timeout, or timeoutMarker by chance, so the wall clock must agree with the monotonic one.

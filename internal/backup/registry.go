@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -84,18 +83,19 @@ type reply struct {
 	HasRollback bool `cbor:",omitempty"`
 	// History is statemachine.LogStatus.History of a read.
 	History statemachine.HistoryNumber `cbor:",omitempty"`
+	// SilentIDs is leaseState.silentIDs at a read.
+	SilentIDs []ID `cbor:",omitempty"`
 }
 
 type registryMachine struct {
 	statemachine.Registry
 	registry
 	isDirty bool
-	// renewedIDs is not replicated. It has the ID of each readRenewLease since the leader's last poll.
-	renewedIDs *sync.Map
+	leases  *leaseState
 }
 
-func newRegistryMachine(renewedIDs *sync.Map) *registryMachine {
-	m := &registryMachine{renewedIDs: renewedIDs}
+func newRegistryMachine(leases *leaseState) *registryMachine {
+	m := &registryMachine{leases: leases}
 	m.addEntryCommand(commandBegin, version.Base, m.beginEntry)
 	m.addEntryCommand(commandMark, version.Base, func(*request) error { return nil })
 	m.addEntryCommand(commandCommit, version.Base, m.commitEntry)
@@ -158,10 +158,13 @@ func (m *registryMachine) Read(query *statemachine.Query) (statemachine.Reply, e
 	if query.Kind == readRenewLease {
 		var arguments request
 		err := wire.Unmarshal(query.Body, &arguments)
-		m.renewedIDs.Store(arguments.Entry.ID, nil)
+		m.leases.renewedIDs.Store(arguments.Entry.ID, nil)
 		return statemachine.Reply{Body: wire.Marshal(reply{})}, err
 	}
 	result := reply{Registry: m.registry, Time: query.Time, HasRollback: query.Log.HasRollback, History: query.Log.History}
+	if silentIDs := m.leases.silentIDs.Load(); silentIDs != nil {
+		result.SilentIDs = *silentIDs
+	}
 	return statemachine.Reply{Body: wire.Marshal(result)}, nil
 }
 

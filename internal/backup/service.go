@@ -71,7 +71,7 @@ type service struct {
 	ServiceConfig
 	newestTime, heldBytes prometheus.Gauge
 	failures              prometheus.Counter
-	renewedIDs            sync.Map
+	leases                leaseState
 }
 
 // NewService returns the system shard's backup service.
@@ -88,7 +88,7 @@ func NewService(config ServiceConfig) statemachine.Service {
 	}
 	return statemachine.Service{
 		ID: statemachine.ServiceBackups, IsSystem: true,
-		NewMachine: func(statemachine.ShardID) statemachine.Machine { return newRegistryMachine(&s.renewedIDs) },
+		NewMachine: func(statemachine.ShardID) statemachine.Machine { return newRegistryMachine(&s.leases) },
 		RunLeader: func(ctx context.Context, _ statemachine.ShardID, log statemachine.Client) {
 			ctx = config.Flow.AttachTo(ctx)
 			cluster := Cluster{Log: log, Network: config.Network, Store: config.Store}
@@ -156,6 +156,7 @@ func (s *service) runSchedule(ctx context.Context, cluster Cluster) {
 func (s *service) runSweeps(ctx context.Context, cluster Cluster) {
 	defer s.newestTime.Set(0)
 	defer s.heldBytes.Set(0)
+	defer s.leases.silentIDs.Store(nil)
 	var sweptVersion string
 	var sweepTime time.Time
 	expiry, historyWarning := expiryTracker{}, rate.Sometimes{Interval: retryDelay}
@@ -175,7 +176,8 @@ func (s *service) runSweeps(ctx context.Context, cluster Cluster) {
 		}
 		lastScheduled, version := state.getNewest(true), fmt.Sprint(state.LastID, result.HasRollback)
 		expiry.observeRegistry(state)
-		expiry.observeRenewals(&s.renewedIDs, s.LeaseDuration)
+		expiry.observeRenewals(&s.leases.renewedIDs, s.LeaseDuration)
+		s.leases.silentIDs.Store(new(expiry.listSilentIDs(state)))
 		for _, entry := range state.Entries {
 			version += fmt.Sprint(",", entry.ID, entry.Manifest != nil)
 			if isLast := s.Interval > 0 && lastScheduled != nil && entry.ID == lastScheduled.ID; !isLast && expiry.isExpired(entry) {

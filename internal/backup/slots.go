@@ -27,7 +27,7 @@ var errConcurrentMove = errcode.Errorf(errcode.Unavailable, "a slot moved betwee
 func IsReadingShards(ctx context.Context, log statemachine.Client) bool {
 	state, err := callRegistry(ctx, log.ReadHint, readRegistry, request{})
 	return err != nil || slices.ContainsFunc(state.Registry.Entries, func(entry registryEntry) bool {
-		return entry.Manifest == nil && entry.ID%shardproto.HoldIDsPerHistory != 0
+		return entry.Manifest == nil && entry.ID%shardproto.HoldIDsPerHistory != 0 && !slices.Contains(state.SilentIDs, entry.ID)
 	})
 }
 

@@ -1,0 +1,15 @@
+# Q14: a killed backup or export stopped all slot moves
+
+**Found by** an independent test of the operator's tools and an independent review, both by a model.
+
+**Symptom.** After SIGKILL of `backup create`, `cluster reshard` waited for 30 minutes, and the open holds delayed every purge. After that of `export` it waited for 3 hours.
+
+**Cause.** Moves waited for every unfinished entry of the registry. A backup's had only its timeout, and an export's lease is long, so that a paused export keeps its blobs.
+
+**Fix.** `backup create` renews a lease as an export does. The leader reports the entries without a renewal for 20 s, and moves ignore those. Their blobs stay for the whole lease.
+A backup that resumes after a move starts again, as it did before.
+
+**Test.** `TestKilledCommandStopsSlotMovesBrieflyAndHoldsBlobsForItsLease` fails without the fix.
+
+**Cost and limits.** A manual backup reads the system shard once a second. With the default `--purge-age`, a killed one still holds blobs for 30 minutes, for which the purge has room.
+An election of the system shard restarts the 20 s.
