@@ -55,6 +55,8 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K27: a deleted backup was listed again after an accepted loss](bugs/k27-accepted-loss-lists-deleted-backup.md)
 - Bug: [K28: flags of the object store were ignored without its endpoints](bugs/k28-store-flags-without-endpoints.md)
 - Bug: [K30: `accept-loss` reported intact collections as lost](bugs/k30-unreconciled-collections-reported-as-lost.md)
+- Bug: [K12: after an undetected rollback, a stale compactor overwrote a committed segment](bugs/k12-stale-compactor-after-rollback.md)
+- Bug: [Q14: a killed backup or export stopped all slot moves](bugs/q14-killed-command-stops-slot-moves.md)
 - Bug: [K29: after a lost finalization, a restore lowered the versions of the data shards](bugs/k29-restore-lowers-shard-versions.md)
 - Bug: [M6: after a redirect, a command reported success for nothing](bugs/m6-redirected-command-reports-success.md)
 - Bug: [M8: an import dropped rows, and exited with 0](bugs/m8-import-drops-rows.md)
