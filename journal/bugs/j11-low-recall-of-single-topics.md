@@ -43,6 +43,7 @@ Only a copy lookup for every result would exclude that, at `n_results` further s
 | Weakly clustered | 5.3, 3.4, 4.2 | 17.6, 20.4, 14.7 | 163; 2,629 | 33; 65 |
 | Uniform | 5.8, 3.5, 9.1 | 29.7, 42.0, 42.5 | 694; 17,442 | 65; 186 |
 
+`BenchmarkOpenLoop` with 5 million uniform rows at 40 queries/s went from 27 to 59 ms of CPU, and from a recall of 0.991 to 1.000, in one run each.
 The 4-bit codes and the vectors are on the disk, so a query on an empty page cache slows down in proportion to those reads.
 
 ```sh

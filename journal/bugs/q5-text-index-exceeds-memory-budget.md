@@ -17,7 +17,7 @@
 Treating that refusal as a full cache made the read download other documents in small batches, and reach its deadline. One block per round of downloads took 3.5 s per search, instead of 0.8.
 
 **Tests.** `TestTextSearchesStayWithinTheBudgetAndKeepTheirResults`, `TestStoredTextIndexThatExceedsTheDiskCacheIsReadInRanges`, `TestTextSectionsAreReadInRangesIfTheDiskCacheIsFull` and
-`TestStepWithoutMemoryWaitsPassesWaitersOrFailsAtOnce`. The peaks of the two scripts are about 260 MiB.
+`TestStepWithoutMemoryWaitsPassesWaitersOrFailsAtOnce`. In three runs each, the two scripts peak at 260 to 263 MiB and at 286 to 319.
 
 **Cost.** Where an index does not fit the budget and none is stored, each search for a new word reads the documents again. Without space in the disk cache, a search takes at least six round trips to the object store.
 A first search on a node whose request memory is full gets 429 instead of waiting.
