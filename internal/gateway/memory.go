@@ -44,7 +44,9 @@ func (g *Gateway) checkRequirements(ctx context.Context, e *exchange) (err error
 func parseMetered[T any](ctx context.Context, g *Gateway, e *exchange, parse func(body []byte) (T, error)) (decoded T, err error) {
 	bodyBytes := len(e.requestBody)
 	if bodyBytes > maxUnqueuedBodyBytes {
-		if err := e.admitted.ResizeMemory(ctx, bodyBytes+payload.GetMaxDecodedBytes(bodyBytes)); err != nil {
+		// The limits on a batch and on its elements end the decoding of a large body before its worst case.
+		maxBytes := min(bodyBytes+payload.GetMaxDecodedBytes(bodyBytes), requestExpansionFactor*payload.MaxBodyBytes)
+		if err := e.admitted.ResizeMemory(ctx, maxBytes); err != nil {
 			return decoded, err
 		}
 	}

@@ -4,12 +4,17 @@ import (
 	"context"
 	"errors"
 	"slices"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
 )
 
 const (
-	// maxReservationDivisor caps what is counted for one request, so that the largest valid request can run on a node
-	// that is half full.
+	// maxReservationDivisor caps what one request takes of its tenant's share, so that the largest valid request can run on
+	// a node that is half full. The remainder counts in memoryPool.excessBytes.
 	maxReservationDivisor = 4
+	// maxRequestFactor times the limit bounds the reservations of one request. It covers the largest result on a node that
+	// both coordinates and reads its partitions.
+	maxRequestFactor = 2
 	// minFreeDivisor is the part of the limit that no overdraft takes.
 	minFreeDivisor = 16
 	// maxUnqueuedBytes is the largest reservation that may pass the waiting ones of its tenant.
@@ -21,6 +26,8 @@ const (
 type memoryPool struct {
 	fairQueue
 	limitBytes int64
+	// excessBytes is the sum of requestedBytes - sizeBytes. It has room for the largest request, and no request waits for it.
+	excessBytes int64
 }
 
 // reservation is one request's part of a memoryPool, whose mutex guards it.
@@ -155,21 +162,43 @@ func (p *memoryPool) growReservation(ctx context.Context, tenant string, held *r
 			return p.convertWaitErrorLocked(err, owner, sizeBytes)
 		}
 	}
-	addedBytes := min(sizeBytes, p.limitBytes/maxReservationDivisor-held.sizeBytes)
-	if addedBytes <= 0 {
-		held.requestedBytes += sizeBytes
-		return nil
+	maxRequestBytes, maxSharedBytes := maxRequestFactor*p.limitBytes, p.limitBytes/maxReservationDivisor
+	if sizeBytes > maxRequestBytes-held.requestedBytes {
+		return errcode.Errorf(errcode.TooLarge, "the request holds %d bytes of memory and needs %d more, which exceeds max_request_bytes=%d; "+
+			"request fewer records or fields", held.requestedBytes, sizeBytes, maxRequestBytes)
 	}
+	addedBytes := max(0, min(sizeBytes, maxSharedBytes-held.sizeBytes))
+	if addedBytes > 0 {
+		if err := p.reserveFromShareLocked(ctx, tenant, held, addedBytes); err != nil {
+			return err
+		}
+	}
+	p.setSizesLocked(held, held.sizeBytes+addedBytes, held.requestedBytes+sizeBytes)
+	if maxExcessBytes := maxRequestBytes - maxSharedBytes; p.excessBytes > maxExcessBytes {
+		p.releaseBytesLocked(held, sizeBytes)
+		return newOverloadedError("too many bytes in flight: the request needs %d more, and the node's requests above %d bytes hold %d of max_excess_bytes=%d",
+			sizeBytes, maxSharedBytes, p.excessBytes, maxExcessBytes)
+	}
+	return nil
+}
+
+func (p *memoryPool) setSizesLocked(held *reservation, sizeBytes, requestedBytes int64) {
+	p.excessBytes += requestedBytes - sizeBytes - (held.requestedBytes - held.sizeBytes)
+	held.sizeBytes, held.requestedBytes = sizeBytes, requestedBytes
+	p.updatePeerCallUsageLocked(held)
+}
+
+// reserveFromShareLocked charges addedBytes to the account of tenant. It unlocks the mutex while it waits.
+func (p *memoryPool) reserveFromShareLocked(ctx context.Context, tenant string, held *reservation, addedBytes int64) error {
 	if held.owner == nil {
 		held.owner = p.openAccountLocked(tenant)
 	}
 	owner := held.owner
 	mustQueue := len(owner.waiters) > 0 && addedBytes > maxUnqueuedBytes && !held.hasOverdraft()
 	if held.nonblockingStepCount > 0 {
-		if err := p.reserveWithoutWaitLocked(held, addedBytes); err != nil {
-			return err
-		}
-	} else if mustQueue || !p.tryReserveLocked(held, addedBytes) {
+		return p.reserveWithoutWaitLocked(held, addedBytes)
+	}
+	if mustQueue || !p.tryReserveLocked(held, addedBytes) {
 		request := waiter{held: held, amount: addedBytes, heldAmount: held.sizeBytes, priority: p.takeSequenceLocked()}
 		// Requests that hold much go first, because their end frees it.
 		if held.hasOverdraft() {
@@ -186,9 +215,6 @@ func (p *memoryPool) growReservation(ctx context.Context, tenant string, held *r
 			return p.convertWaitErrorLocked(err, owner, addedBytes)
 		}
 	}
-	held.sizeBytes += addedBytes
-	held.requestedBytes += sizeBytes
-	p.updatePeerCallUsageLocked(held)
 	return nil
 }
 
@@ -224,17 +250,20 @@ func (p *memoryPool) convertWaitErrorLocked(err error, owner *account, addedByte
 func (p *memoryPool) releaseBytes(held *reservation, sizeBytes int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.releaseBytesLocked(held, sizeBytes)
+}
+
+func (p *memoryPool) releaseBytesLocked(held *reservation, sizeBytes int64) {
 	owner := held.owner
 	if owner == nil {
 		return
 	}
-	held.requestedBytes = max(0, held.requestedBytes-sizeBytes)
-	releasedBytes := max(0, held.sizeBytes-held.requestedBytes)
-	held.sizeBytes -= releasedBytes
+	requestedBytes := max(0, held.requestedBytes-sizeBytes)
+	releasedBytes := max(0, held.sizeBytes-requestedBytes)
 	if p.addUsageLocked(owner, -releasedBytes); owner.overdraft == held && p.isWithinShareLocked(owner.usage, 0) {
 		owner.overdraft = nil
 	}
-	p.updatePeerCallUsageLocked(held)
+	p.setSizesLocked(held, held.sizeBytes-releasedBytes, requestedBytes)
 	p.dispatchLocked()
 }
 
@@ -250,19 +279,19 @@ func (p *memoryPool) setPriority(held *reservation, hasPriority bool) {
 func (p *memoryPool) getReservedBytes(held *reservation) int64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return held.sizeBytes
+	return held.requestedBytes
 }
 
 // shrinkReservation releases the part of held above sizeBytes. No growReservation of held may be in progress.
 func (p *memoryPool) shrinkReservation(held *reservation, sizeBytes int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if held.owner == nil || held.sizeBytes < sizeBytes {
+	if held.owner == nil || held.requestedBytes < sizeBytes {
 		return
 	}
-	p.addUsageLocked(held.owner, sizeBytes-held.sizeBytes)
-	held.sizeBytes, held.requestedBytes = sizeBytes, sizeBytes
-	if p.updatePeerCallUsageLocked(held); sizeBytes == 0 {
+	sharedBytes := min(sizeBytes, held.sizeBytes)
+	p.addUsageLocked(held.owner, sharedBytes-held.sizeBytes)
+	if p.setSizesLocked(held, sharedBytes, sizeBytes); sizeBytes == 0 {
 		if held.owner.overdraft == held {
 			held.owner.overdraft = nil
 		}

@@ -124,3 +124,44 @@ func TestStepWithoutMemoryWaitsPassesWaitersOrFailsAtOnce(t *testing.T) {
 		waiter.Wait()
 	})
 }
+
+func TestReservationsAboveTheCapAreCounted(t *testing.T) {
+	runWithScheduler(t, Config{}, func(t *testing.T, s *Scheduler) {
+		startTime := time.Now()
+		first, second := admitWithMemory(t.Context(), t, s, 3*defaultMemoryBytes/2), admitWithMemory(t.Context(), t, s, 0)
+		defer second.Close()
+		if err := first.ReserveMemory(t.Context(), defaultMemoryBytes); errcode.GetCode(err) != errcode.TooLarge {
+			t.Errorf("error=%v, expected TooLarge", err)
+		}
+		if err := second.ReserveMemory(t.Context(), defaultMemoryBytes); errcode.GetCode(err) != errcode.Overloaded || time.Since(startTime) > 0 {
+			t.Errorf("error=%v after %v, expected Overloaded at once", err, time.Since(startTime))
+		}
+		first.Close()
+		if err := second.ReserveMemory(t.Context(), maxRequestFactor*defaultMemoryBytes); err != nil {
+			t.Errorf("reserve the maximum on an idle node: %v", err)
+		}
+	})
+}
+
+func TestMemoryScopeReleasesOnlyItsOwnReservations(t *testing.T) {
+	runWithScheduler(t, Config{}, func(t *testing.T, s *Scheduler) {
+		request := admitWithMemory(t.Context(), t, s, 1)
+		defer request.Close()
+		outer, releaseOuter := OpenMemoryScope(request.AttachTo(t.Context()))
+		inner, releaseInner := OpenMemoryScope(outer)
+		for sizeBytes, holder := range map[int]*Request{10: request, 100: GetRequest(outer), 3000: GetRequest(inner)} {
+			if err := holder.ReserveMemory(inner, sizeBytes); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := RunStep(inner, quantum, func() {}); err != nil || request.GetCPUTime() == 0 {
+			t.Errorf("error=%v cpu_time=%v, expected the step's time", err, request.GetCPUTime())
+		}
+		GetRequest(inner).ReleaseMemory(2000)
+		releaseInner()
+		afterInnerBytes := s.GetReservedBytes()
+		if releaseOuter(); afterInnerBytes != 111 || s.GetReservedBytes() != 11 {
+			t.Errorf("reserved_bytes=%d and then %d, expected 111 and 11", afterInnerBytes, s.GetReservedBytes())
+		}
+	})
+}

@@ -127,6 +127,14 @@ func (m *Meter) ReserveMemory(sizeBytes int) error {
 	return m.GetError()
 }
 
+// ReleaseMemory releases all that ReserveMemory has reserved.
+func (m *Meter) ReleaseMemory() {
+	if m != nil && m.reservedBytes > 0 {
+		GetRequest(m.Context).ReleaseMemory(m.reservedBytes)
+		m.reservedBytes = 0
+	}
+}
+
 // GetReservedBytes returns the sum that ReserveMemory has reserved.
 func (m *Meter) GetReservedBytes() int { return m.reservedBytes }
 

@@ -17,6 +17,34 @@ type Request struct {
 	memory   reservation
 	// cpuTime is a time.Duration.
 	cpuTime, scannedRowCount atomic.Int64
+	// parent is nil unless this is the Request of a memory scope, whose admission, memory and counters are those of its root.
+	parent     *Request
+	scopeBytes atomic.Int64
+}
+
+// getRoot returns the admitted Request to which r belongs.
+func (r *Request) getRoot() *Request {
+	for r != nil && r.parent != nil {
+		r = r.parent
+	}
+	return r
+}
+
+// OpenMemoryScope returns a context for a step whose allocations end before the request does. release frees what was reserved
+// through the Request of that context, and must follow the end of the step's goroutines.
+func OpenMemoryScope(ctx context.Context) (_ context.Context, release func()) {
+	parent := GetRequest(ctx)
+	if parent == nil {
+		return ctx, func() {}
+	}
+	scope := &Request{Context: ctx, scheduler: parent.scheduler, tenant: parent.tenant, parent: parent}
+	return scope, func() { scope.ReleaseMemory(int(scope.scopeBytes.Load())) }
+}
+
+func (r *Request) addScopeBytes(sizeBytes int) {
+	for ; r.parent != nil; r = r.parent {
+		r.scopeBytes.Add(int64(sizeBytes))
+	}
 }
 
 type requestKey struct{}
@@ -68,26 +96,26 @@ func (r *Request) Value(key any) any {
 }
 
 // IsForwarded reports whether r comes from AdmitForwardedRequest.
-func (r *Request) IsForwarded() bool { return r != nil && r.memory.isForwarded }
+func (r *Request) IsForwarded() bool { return r != nil && r.getRoot().memory.isForwarded }
 
 // GetCPUTime returns the time that the request's stopped Meters held a slot or delegated. It omits computations below one quantum.
 func (r *Request) GetCPUTime() time.Duration {
 	if r == nil {
 		return 0
 	}
-	return time.Duration(r.cpuTime.Load())
+	return time.Duration(r.getRoot().cpuTime.Load())
 }
 
 func (r *Request) addCPUTime(duration time.Duration) {
 	if r != nil {
-		r.cpuTime.Add(int64(duration))
+		r.getRoot().cpuTime.Add(int64(duration))
 	}
 }
 
 // AddScannedRows counts a read that has succeeded. It is safe for concurrent use.
 func (r *Request) AddScannedRows(rowCount int) {
 	if r != nil {
-		r.scannedRowCount.Add(int64(rowCount))
+		r.getRoot().scannedRowCount.Add(int64(rowCount))
 	}
 }
 
@@ -96,28 +124,35 @@ func (r *Request) GetScannedRowCount() int64 {
 	if r == nil {
 		return 0
 	}
-	return r.scannedRowCount.Load()
+	return r.getRoot().scannedRowCount.Load()
 }
 
-// ReserveMemory waits, within ctx, until the request may allocate sizeBytes more. It is safe for concurrent use.
+// ReserveMemory waits, within ctx, until the request may allocate sizeBytes more. It returns errcode.TooLarge at once
+// if the request can never hold that much. It is safe for concurrent use.
 func (r *Request) ReserveMemory(ctx context.Context, sizeBytes int) error {
 	if r == nil {
 		return nil
 	}
-	return r.scheduler.memory.growReservation(ctx, r.tenant, &r.memory, int64(sizeBytes))
+	root := r.getRoot()
+	err := root.scheduler.memory.growReservation(ctx, root.tenant, &root.memory, int64(sizeBytes))
+	if err == nil {
+		r.addScopeBytes(sizeBytes)
+	}
+	return err
 }
 
 // ReleaseMemory reverses a ReserveMemory of sizeBytes. It is safe for concurrent use.
 func (r *Request) ReleaseMemory(sizeBytes int) {
-	if r != nil {
-		r.scheduler.memory.releaseBytes(&r.memory, int64(sizeBytes))
+	if root := r.getRoot(); root != nil && sizeBytes > 0 {
+		r.addScopeBytes(-sizeBytes)
+		root.scheduler.memory.releaseBytes(&root.memory, int64(sizeBytes))
 	}
 }
 
 // RunWithMemoryPriority runs a step for which other requests wait while they hold memory. Its reservations precede
 // theirs, and one such step per tenant may exceed the share. step must not wait for another request of this node.
 func (r *Request) RunWithMemoryPriority(step func()) {
-	if r != nil {
+	if r = r.getRoot(); r != nil {
 		r.scheduler.memory.setPriority(&r.memory, true)
 		defer r.scheduler.memory.setPriority(&r.memory, false)
 	}
@@ -127,7 +162,7 @@ func (r *Request) RunWithMemoryPriority(step func()) {
 // RunWithoutMemoryWaits runs a step that holds a slot or memory for which other requests may wait. Meanwhile, a reservation
 // that does not fit fails at once with errcode.Overloaded, on every goroutine of the request.
 func (r *Request) RunWithoutMemoryWaits(step func() error) error {
-	if r != nil {
+	if r = r.getRoot(); r != nil {
 		r.scheduler.memory.addNonblockingSteps(&r.memory, 1)
 		defer r.scheduler.memory.addNonblockingSteps(&r.memory, -1)
 	}
@@ -136,7 +171,7 @@ func (r *Request) RunWithoutMemoryWaits(step func() error) error {
 
 // RunPeerCall runs a call to another node, which may need memory there that requests hold while they wait for this node.
 func (r *Request) RunPeerCall(call func()) {
-	if r != nil {
+	if r = r.getRoot(); r != nil {
 		r.scheduler.memory.addPeerCalls(&r.memory, 1)
 		defer r.scheduler.memory.addPeerCalls(&r.memory, -1)
 	}

@@ -137,7 +137,7 @@ func TestRequestsThatGrowTheirMemoryAllFinishWithinTheLimit(t *testing.T) {
 			requests.Go(func() {
 				request, _ := s.AdmitRequest(t.Context(), "tenant")
 				defer request.Close()
-				for _, sizeBytes := range append(slices.Repeat([]int{1 << 10, 1 << 20}, 20), 100<<20, 1<<40) {
+				for _, sizeBytes := range append(slices.Repeat([]int{1 << 10, 1 << 20}, 20), 100<<20, limitBytes/2) {
 					if err := request.ReserveMemory(t.Context(), sizeBytes); err != nil || s.GetReservedBytes() > limitBytes*3/4 {
 						t.Errorf("error = %v, reserved_bytes=%d", err, s.GetReservedBytes())
 					}

@@ -12,6 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/query/plan"
@@ -19,6 +20,9 @@ import (
 
 // These estimate the memory of a candidate without its values, and the time to collect it or to sort it.
 const candidateBytes, candidateCost = 256, 400 * time.Nanosecond
+
+// On a large collection, a scan of vectors runs on shared workers at its own pace, so other retrievers use that time.
+const maxConcurrentRetrievers = 3
 
 // candidate is a row that a retriever has selected.
 type candidate struct {
@@ -67,57 +71,92 @@ func (r *Runner) collectCandidates(ctx context.Context, search *plan.Search) (ca
 			defaults[index] = *retriever.Default
 		}
 	}
-	candidatesByOffset := map[collection.Offset]*candidate{}
-	lists, err := r.runRetrievers(ctx, search)
-	if err != nil {
-		return nil, err
+	set := candidateSet{byOffset: map[collection.Offset]*candidate{}, defaults: defaults, requiredCount: requiredCount}
+	groupLength := 1
+	if r.IsLarge {
+		groupLength = maxConcurrentRetrievers
 	}
-	for index, rows := range lists {
-		retriever := &search.Retrievers[index]
-		rowCount, rank := rows.CountRows(), 0
-		if err := cmp.Or(r.Meter.ReserveMemory(rowCount*(candidateBytes+4*len(defaults))), r.Meter.Charge(time.Duration(rowCount)*candidateCost)); err != nil {
+	// Each list may have the size of a result, so only those of one group exist at a time.
+	for start := 0; start < len(search.Retrievers); start += groupLength {
+		groupContext, release := overload.OpenMemoryScope(ctx)
+		lists, err := r.runRetrievers(groupContext, search.Filter, search.Retrievers[start:min(start+groupLength, len(search.Retrievers))])
+		for index := 0; index < len(lists) && err == nil; index++ {
+			if err = r.reserveCandidates(&set, lists[index]); err == nil {
+				set.addRows(lists[index], &search.Retrievers[start+index], start+index)
+			}
+		}
+		if release(); err != nil {
 			return nil, err
 		}
-		for row := range rows.IterateRows() {
-			current := candidatesByOffset[row.InsertionOffset]
-			if current == nil {
-				current = &candidate{Record: row.Record, insertionOffset: row.InsertionOffset, values: slices.Clone(defaults), missingCount: requiredCount}
-				candidates, candidatesByOffset[row.InsertionOffset] = append(candidates, current), current
-			}
-			if current.values[index] = row.Distance; retriever.ReturnsRank {
-				current.values[index] = float32(rank)
-			}
-			if rank++; retriever.Default == nil {
-				current.missingCount--
-			}
-		}
 	}
-	return slices.DeleteFunc(candidates, func(current *candidate) bool { return current.missingCount > 0 }), nil
+	return slices.DeleteFunc(set.candidates, func(current *candidate) bool { return current.missingCount > 0 }), nil
 }
 
-// runRetrievers returns the list of each retriever. On a large collection, a scan of vectors runs on shared workers at
-// its own pace, so the other retrievers use that time.
-func (r *Runner) runRetrievers(ctx context.Context, search *plan.Search) (_ []table.Rows, err error) {
-	const plansPerRetriever, maxConcurrentRetrievers = 2, 3
-	lists := make([]table.Rows, len(search.Retrievers))
-	if !r.IsLarge || len(lists) < 2 {
-		for index := 0; index < len(lists) && err == nil; index++ {
-			if err = r.preparePlans(ctx, plansPerRetriever); err == nil {
-				lists[index], err = r.runRetriever(ctx, search.Filter, &search.Retrievers[index])
-			}
-		}
-		return lists, err
+// candidateSet is the union of the lists of retrievers. It aliases none of them.
+type candidateSet struct {
+	candidates []*candidate
+	byOffset   map[collection.Offset]*candidate
+	// defaults and requiredCount are the values and the missingCount of a new candidate.
+	defaults      []float32
+	requiredCount int
+	idBytes       int
+}
+
+// reserveCandidates precedes set.addRows.
+func (r *Runner) reserveCandidates(set *candidateSet, rows table.Rows) error {
+	if err := r.Meter.Charge(time.Duration(rows.CountRows())*candidateCost + time.Duration(len(rows))); err != nil {
+		return err
 	}
+	addedBytes := 0
+	for row := range rows.IterateRows() {
+		if set.byOffset[row.InsertionOffset] == nil {
+			set.idBytes += len(row.ID)
+			addedBytes += candidateBytes + 4*len(set.defaults) + len(row.ID)
+		}
+	}
+	if set.idBytes > r.MaxResultBytes {
+		return errcode.Errorf(errcode.TooLarge, "the IDs of the candidates exceed max_result_bytes=%d; lower the limits of the $knn and $bm25 nodes", r.MaxResultBytes)
+	}
+	return r.Meter.ReserveMemory(addedBytes)
+}
+
+// addRows adds the list of the retriever at retrieverIndex.
+func (s *candidateSet) addRows(rows table.Rows, retriever *plan.Retriever, retrieverIndex int) {
+	rank := 0
+	for row := range rows.IterateRows() {
+		current := s.byOffset[row.InsertionOffset]
+		if current == nil {
+			current = &candidate{
+				Record: record.Record{ID: slices.Clone(row.ID)}, insertionOffset: row.InsertionOffset, values: slices.Clone(s.defaults), missingCount: s.requiredCount,
+			}
+			s.candidates, s.byOffset[row.InsertionOffset] = append(s.candidates, current), current
+		}
+		if current.values[retrieverIndex] = row.Distance; retriever.ReturnsRank {
+			current.values[retrieverIndex] = float32(rank)
+		}
+		if rank++; retriever.Default == nil {
+			current.missingCount--
+		}
+	}
+}
+
+// runRetrievers returns the list of each of retrievers, which run concurrently.
+func (r *Runner) runRetrievers(ctx context.Context, filter []byte, retrievers []plan.Retriever) (_ []table.Rows, err error) {
+	const plansPerRetriever = 2
+	lists := make([]table.Rows, len(retrievers))
 	if err := r.preparePlans(ctx, plansPerRetriever*len(lists)); err != nil {
 		return nil, err
 	}
+	if len(lists) == 1 {
+		lists[0], err = r.runRetriever(ctx, filter, &retrievers[0])
+		return lists, err
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentRetrievers)
 	for index := range lists {
 		group.Go(func() (err error) {
 			defer panics.Recover(&err)
 			if err = ctx.Err(); err == nil {
-				lists[index], err = r.runRetriever(ctx, search.Filter, &search.Retrievers[index])
+				lists[index], err = r.runRetriever(ctx, filter, &retrievers[index])
 			}
 			return err
 		})

@@ -31,7 +31,17 @@ func (r *Runner) RunSearches(ctx context.Context, searches []plan.Search) (plan.
 	lists, sizeBytes := make([]table.Rows, len(searches)), 0
 	for index := range searches {
 		var err error
-		if lists[index], err = r.runSearch(ctx, &searches[index]); err != nil {
+		searchContext, release := overload.OpenMemoryScope(ctx)
+		lists[index], err = r.runSearch(searchContext, &searches[index])
+		if err == nil && len(lists[index]) > overload.SmallAllocationBytes {
+			// The list outlasts the reservation of the rows from which it was copied.
+			if r.Meter != nil {
+				r.Meter.Stop()
+			}
+			err = overload.GetRequest(ctx).ReserveMemory(ctx, len(lists[index]))
+		}
+		release()
+		if r.Meter.ReleaseMemory(); err != nil {
 			return plan.Output{}, err
 		}
 		if sizeBytes += len(lists[index]); sizeBytes > r.MaxResultBytes {
