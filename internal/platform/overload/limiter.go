@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -20,6 +21,8 @@ type LimiterConfig struct {
 	Name string
 	// Capacity is the total cost of running work. One tenant may use three quarters of it.
 	Capacity int
+	// TenantCapacity, if not 0, replaces those three quarters.
+	TenantCapacity int
 	// MaxQueueLength bounds the waiting requests. One tenant may use half of it.
 	MaxQueueLength int
 	// QueueTimeout is the longest that a request waits.
@@ -48,7 +51,7 @@ func (s *Scheduler) NewLimiter(config LimiterConfig) *Limiter {
 }
 
 func (s *Scheduler) createLimiter(config LimiterConfig) *Limiter {
-	l := &Limiter{config: config, capacity: int64(config.Capacity), tenantCapacity: int64(max(1, config.Capacity*3/4)), monitor: s.monitor}
+	l := &Limiter{config: config, capacity: int64(config.Capacity), tenantCapacity: int64(cmp.Or(config.TenantCapacity, max(1, config.Capacity*3/4))), monitor: s.monitor}
 	l.queue.initialize(func(owner *account, next *waiter) decision { return l.tryStartLocked(owner, next.amount) })
 	return l
 }

@@ -54,6 +54,7 @@ type Scheduler struct {
 	gate       gate
 	memory     memoryPool
 	processors processorPool
+	logReads   logReadLimiters
 	metrics    promauto.Factory
 }
 
@@ -70,6 +71,7 @@ func NewScheduler(config Config, registerer prometheus.Registerer) *Scheduler {
 	s.gate.initialize(config.WaitForPoll, processorCount, cmp.Or(config.MaxRequestCount, defaultMaxRequestCount))
 	s.memory.initialize(cmp.Or(config.MemoryBytes, defaultMemoryBytes))
 	s.processors.initialize(max(1, processorCount/2))
+	s.logReads = newLogReadLimiters(s)
 	s.registerMetrics()
 	return s
 }

@@ -8,12 +8,16 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // maxChangeBytes bounds the log that is read for one changeSet. A link carries it in about a second.
 const maxChangeBytes = 64 << 20
+
+// A page of the log has the size of all previous ones within these limits, and ends with a whole batch.
+const minPageBytes, maxPageBytes = 256 << 10, 16 << 20
 
 const sliceHeaderBytes = 24
 
@@ -29,11 +33,30 @@ func visitBatches(
 	ctx context.Context, shards *shardclient.Client, reference collection.Reference, offsets collection.OffsetRange,
 	maxBytes int, visit func(*record.Batch) error,
 ) error {
+	// The slot covers the transfer of a page and its memory. Its holder waits for nothing but the log.
+	releaseSlot, hasLargeSlot := func() {}, false
+	defer func() { releaseSlot() }()
+	replaceSlot := func(isLarge bool) (err error) {
+		releaseSlot()
+		releaseSlot, err = overload.GetRequest(ctx).AcquireLogRead(ctx, isLarge)
+		hasLargeSlot = isLarge
+		return err
+	}
 	for readBytes := 0; offsets.Start < offsets.End; {
-		tail, err := shards.ReadTail(ctx, shardproto.TailRequest{
+		request := shardproto.TailRequest{
 			Reference: reference, Cursor: offsets.Start, EndOffset: offsets.End, MinHeadOffset: offsets.End,
-			OmitManifest: true, IsHint: true, IsBulk: readBytes > 0, MaxBytes: max(readBytes, 256<<10),
-		})
+			OmitManifest: true, IsHint: true, IsBulk: readBytes > 0, MaxBytes: min(max(readBytes, minPageBytes), maxPageBytes),
+		}
+		if readBytes == 0 {
+			request.OnLargeReply = func() error { return replaceSlot(true) }
+		}
+		// A read keeps its large slot, so that under overload some reads finish instead of all missing their deadlines.
+		if !hasLargeSlot {
+			if err := replaceSlot(request.IsBulk); err != nil {
+				return err
+			}
+		}
+		tail, err := shards.ReadTail(ctx, request)
 		if err != nil {
 			return err
 		}
