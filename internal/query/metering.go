@@ -45,7 +45,7 @@ func (s *Service) GetRecorder() *accounting.Recorder { return &s.executor.record
 // read is then called again once the request has reserved the memory. op.expectedBytes avoids that repetition.
 func readWithReservation(ctx context.Context, op *operation, read func() (answer, error)) (answer, error) {
 	request := overload.GetRequest(ctx)
-	if op.expectedBytes > 0 {
+	if op.isLockHeld = request.IsLockHeld(); op.expectedBytes > 0 {
 		if err := request.ReserveMemory(ctx, resultCopyCount*op.expectedBytes); err != nil {
 			return answer{}, err
 		}
@@ -83,6 +83,9 @@ func (e *executor) admitAndExecuteOperation(ctx context.Context, op *operation) 
 		return answer{}, err
 	}
 	defer request.Close()
+	if op.isLockHeld {
+		defer request.BeginLockedStep()()
+	}
 	answered, err := e.executeOperation(request.AttachTo(ctx), op)
 	e.recorder.RecordForwardedWork(op.key.Collection, request.GetCPUTime())
 	return answered, err

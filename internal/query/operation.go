@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/nerola/logvec/internal/engine/index"
@@ -35,6 +36,8 @@ type operation struct {
 	snapshot view.PartialSnapshot
 	// token, if not 0, selects an earlier snapshot than the barrier's. The operation then searches no vector.
 	token mutation.ReadToken
+	// isLockHeld is overload.Request.IsLockHeld of the client's request.
+	isLockHeld bool
 	// isHedge is transmitted as the RPC method.
 	isHedge bool
 	// isLimitShared makes a coordinator ask each node for its share of limit. It is not transmitted.
@@ -120,7 +123,7 @@ func readByteStrings[T ~[]byte](reader *wire.Reader) []T {
 // appendOperation appends:
 //
 //	uint8 plan.Encoding, uint8 include, the view key, the snapshot
-//	uvarints: insertion start and end, maxUnreservedBytes, skipCount, limit + 1
+//	uvarints: insertion start and end, the result of encodeMemoryRules, skipCount, limit + 1
 //	length-prefixed filter
 //	bool has IDs, the IDs
 //	uvarint count, length-prefixed float32 vectors
@@ -132,7 +135,7 @@ func appendOperation(destination []byte, op *operation) []byte {
 	destination = view.AppendKey(destination, &op.key)
 	destination = appendSnapshot(destination, &op.snapshot)
 	for _, value := range [...]uint64{
-		uint64(op.InsertionOffsets.Start), uint64(op.InsertionOffsets.End), uint64(op.maxUnreservedBytes),
+		uint64(op.InsertionOffsets.Start), uint64(op.InsertionOffsets.End), op.encodeMemoryRules(),
 		uint64(op.SkipCount), uint64(op.Limit + 1),
 	} {
 		destination = wire.AppendUvarint(destination, value)
@@ -150,6 +153,19 @@ func appendOperation(destination []byte, op *operation) []byte {
 	return appendLineage(op.AppendExtension(destination), &op.snapshot.Snapshot)
 }
 
+// encodeMemoryRules returns maxUnreservedBytes, which is even, with isLockHeld as its lowest bit. A node that predates that bit
+// reads it as part of the size, so MaxResultBytes then replaces 0.
+func (op *operation) encodeMemoryRules() uint64 {
+	if !op.isLockHeld {
+		return uint64(op.maxUnreservedBytes)
+	}
+	return uint64(cmp.Or(op.maxUnreservedBytes, MaxResultBytes)) | 1
+}
+
+func (op *operation) decodeMemoryRules(encoded uint64) {
+	op.maxUnreservedBytes, op.isLockHeld = int(min(encoded&^1, MaxResultBytes)%MaxResultBytes), encoded&1 != 0
+}
+
 // maxRowCount caps skip counts and limits, so that their sum cannot overflow. No collection is that large.
 const maxRowCount = math.MaxInt64 / 4
 
@@ -161,7 +177,7 @@ func decodeOperation(body []byte) (operation, error) {
 	op.Include, op.token = readIncludeAndToken(&reader)
 	op.key, op.snapshot = view.ReadKey(&reader), readSnapshot(&reader)
 	op.InsertionOffsets = collection.OffsetRange{Start: readOffset(&reader), End: readOffset(&reader)}
-	op.maxUnreservedBytes = int(min(reader.ReadUvarint(), MaxResultBytes))
+	op.decodeMemoryRules(reader.ReadUvarint())
 	op.SkipCount, op.Limit = int(min(reader.ReadUvarint(), maxRowCount)), int(min(reader.ReadUvarint(), maxRowCount+1))-1
 	op.Filter = reader.ReadBytes()
 	if hasIDs, ids := reader.ReadBool(), readByteStrings[[]byte](&reader); hasIDs {

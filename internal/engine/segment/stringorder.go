@@ -45,14 +45,14 @@ func (s *Indexed) FindStringOrder(key []byte) (PostingRange, bool) {
 	return PostingRange{}, false
 }
 
-// startOrder returns nil at maxStringOrderCount. The caller that gets isNew must call finishOrder.
-func (o *stringOrders) startOrder(key []byte) (_ *stringOrder, isNew bool) {
+// findOrStartOrder returns nil at maxStringOrderCount. The caller that gets isNew with mayStart must call finishOrder.
+func (o *stringOrders) findOrStartOrder(key []byte, mayStart bool) (_ *stringOrder, isNew bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.byKey == nil {
 		o.byKey = map[string]*stringOrder{}
 	}
-	if isNew = o.byKey[string(key)] == nil && len(o.byKey) < maxStringOrderCount; isNew {
+	if isNew = o.byKey[string(key)] == nil && len(o.byKey) < maxStringOrderCount; isNew && mayStart {
 		o.byKey[string(key)] = &stringOrder{isDone: make(chan struct{})}
 	}
 	return o.byKey[string(key)], isNew
@@ -78,10 +78,21 @@ func (s *Indexed) LacksStringOrder(key []byte) bool {
 
 // BuildStringOrder builds the string order of key if it can have one, or waits for a concurrent call that does.
 func (s *Indexed) BuildStringOrder(ctx context.Context, key []byte) error {
+	const rowBytes = 48 + maxOrderedStringBytes
 	if !s.LacksStringOrder(key) {
 		return nil
 	}
-	order, isNew := s.stringOrders.startOrder(key)
+	// Other calls wait for the builder while they hold memory, so the wait for its own precedes the start.
+	request, sizeBytes := overload.GetRequest(ctx), s.directory.rowCount*rowBytes
+	order, isNew := s.stringOrders.findOrStartOrder(key, false)
+	if isNew {
+		if err := request.ReserveMemory(ctx, sizeBytes); err != nil {
+			return err
+		}
+		if order, isNew = s.stringOrders.findOrStartOrder(key, true); !isNew {
+			request.ReleaseMemory(sizeBytes)
+		}
+	}
 	if order != nil && !isNew {
 		select {
 		case <-order.isDone:
@@ -91,14 +102,18 @@ func (s *Indexed) BuildStringOrder(ctx context.Context, key []byte) error {
 	if !isNew {
 		return ctx.Err()
 	}
+	defer request.ReleaseMemory(sizeBytes)
 	var sorted *fieldIndex
 	isFinal := false
 	defer func() { s.stringOrders.finishOrder(key, sorted, isFinal) }()
 	fieldNumber, _ := s.findField(classText, key)
-	hashed, err := s.fetchField(ctx, fieldNumber)
-	if err == nil {
-		sorted, err = s.sortStrings(ctx, hashed, key)
-	}
+	err := request.RunWithoutMemoryWaits(func() error {
+		hashed, err := s.fetchField(ctx, fieldNumber)
+		if err == nil {
+			sorted, err = s.sortStrings(ctx, hashed, key)
+		}
+		return err
+	})
 	isFinal = err == nil
 	return err
 }
@@ -157,12 +172,8 @@ func sortRuns(runs []stringRun, values []byte, meter *overload.Meter) {
 
 // sortStrings reads one row per value of hashed. It returns nil if there is no string, or one is too long.
 func (s *Indexed) sortStrings(ctx context.Context, hashed *fieldIndex, key []byte) (*fieldIndex, error) {
-	const rowBytes, postingCost = 48 + maxOrderedStringBytes, 100 * time.Nanosecond
-	postingCount, meter, request := hashed.rows.getLength(), overload.GetMeter(ctx), overload.GetRequest(ctx)
-	if err := request.ReserveMemory(ctx, s.directory.rowCount*rowBytes); err != nil {
-		return nil, err
-	}
-	defer request.ReleaseMemory(s.directory.rowCount * rowBytes)
+	const postingCost = 100 * time.Nanosecond
+	postingCount, meter := hashed.rows.getLength(), overload.GetMeter(ctx)
 	if err := cmp.Or(s.FetchColumns(ctx, ColumnMetadata.GetMask()), meter.Charge(time.Duration(postingCount)*postingCost)); err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 )
@@ -19,7 +20,14 @@ const (
 	minFreeDivisor = 16
 	// maxUnqueuedBytes is the largest reservation that may pass the waiting ones of its tenant.
 	maxUnqueuedBytes = 256 << 10
+	// shortagePrefix starts the message of every reservation that fails with errcode.Overloaded.
+	shortagePrefix = "too many bytes in flight: "
 )
+
+// IsMemoryShortage reports whether err is the refusal of a reservation that may fit later, on this node or another.
+func IsMemoryShortage(err error) bool {
+	return errcode.GetCode(err) == errcode.Overloaded && strings.Contains(err.Error(), shortagePrefix)
+}
 
 // memoryPool counts bytes. A tenant may hold no more than remains free, so one tenant gets half of the limit, two get a
 // third each, and some is always left for the next.
@@ -176,7 +184,7 @@ func (p *memoryPool) growReservation(ctx context.Context, tenant string, held *r
 	p.setSizesLocked(held, held.sizeBytes+addedBytes, held.requestedBytes+sizeBytes)
 	if maxExcessBytes := maxRequestBytes - maxSharedBytes; p.excessBytes > maxExcessBytes {
 		p.releaseBytesLocked(held, sizeBytes)
-		return newOverloadedError("too many bytes in flight: the request needs %d more, and the node's requests above %d bytes hold %d of max_excess_bytes=%d",
+		return newOverloadedError(shortagePrefix+"the request needs %d more, and the node's requests above %d bytes hold %d of max_excess_bytes=%d",
 			sizeBytes, maxSharedBytes, p.excessBytes, maxExcessBytes)
 	}
 	return nil
@@ -219,13 +227,16 @@ func (p *memoryPool) reserveFromShareLocked(ctx context.Context, tenant string, 
 }
 
 // reserveWithoutWaitLocked may exceed the share by a sixteenth of the limit, because its holders may be waiting for this request.
+// With priority it may also take the priorityOverdraft.
 func (p *memoryPool) reserveWithoutWaitLocked(held *reservation, addedBytes int64) error {
 	if p.tryReserveLocked(held, addedBytes) {
 		return nil
 	}
 	owner, slackBytes, freeBytes := held.owner, p.limitBytes/minFreeDivisor, p.limitBytes-p.totalUsage
-	if !p.isWithinShareLocked(owner.usage, addedBytes-slackBytes) || freeBytes-addedBytes < slackBytes {
-		return newOverloadedError("too many bytes in flight: the request needs %d more, tenant %q holds %d, and %d of the node's %d are free",
+	if held.hasPriority && owner.priorityOverdraft == nil && p.isNearShareLocked(owner) && freeBytes-addedBytes >= slackBytes {
+		owner.priorityOverdraft = held
+	} else if !p.isWithinShareLocked(owner.usage, addedBytes-slackBytes) || freeBytes-addedBytes < slackBytes {
+		return newOverloadedError(shortagePrefix+"the request needs %d more, tenant %q holds %d, and %d of the node's %d are free",
 			addedBytes, owner.tenant, owner.usage, freeBytes, p.limitBytes)
 	}
 	p.addUsageLocked(owner, addedBytes)
@@ -242,7 +253,7 @@ func (p *memoryPool) convertWaitErrorLocked(err error, owner *account, addedByte
 	if !errors.Is(err, errTimeout) {
 		return err
 	}
-	return newOverloadedError("too many bytes in flight: the request waited for %d more until its deadline, tenant %q holds %d, and %d of the node's %d are free",
+	return newOverloadedError(shortagePrefix+"the request waited for %d more until its deadline, tenant %q holds %d, and %d of the node's %d are free",
 		addedBytes, owner.tenant, owner.usage, p.limitBytes-p.totalUsage, p.limitBytes)
 }
 

@@ -17,6 +17,7 @@ type Request struct {
 	memory   reservation
 	// cpuTime is a time.Duration.
 	cpuTime, scannedRowCount atomic.Int64
+	isLockHeld               atomic.Bool
 	// parent is nil unless this is the Request of a memory scope, whose admission, memory and counters are those of its root.
 	parent     *Request
 	scopeBytes atomic.Int64
@@ -168,6 +169,26 @@ func (r *Request) RunWithoutMemoryWaits(step func() error) error {
 	}
 	return step()
 }
+
+// BeginLockedStep starts a step in which the request holds a lock, such as the reservation of a collection, for which requests
+// on any node wait while they hold memory. The step never waits for memory, as with RunWithoutMemoryWaits, and one such step per
+// tenant may exceed the share. After an error for which IsMemoryShortage holds, the caller releases the lock and starts again.
+func (r *Request) BeginLockedStep() (end func()) {
+	if r = r.getRoot(); r == nil {
+		return func() {}
+	}
+	r.isLockHeld.Store(true)
+	r.scheduler.memory.addNonblockingSteps(&r.memory, 1)
+	r.scheduler.memory.setPriority(&r.memory, true)
+	return func() {
+		r.scheduler.memory.setPriority(&r.memory, false)
+		r.scheduler.memory.addNonblockingSteps(&r.memory, -1)
+		r.isLockHeld.Store(false)
+	}
+}
+
+// IsLockHeld reports whether the request is within BeginLockedStep. Its parts on other nodes must then be too.
+func (r *Request) IsLockHeld() bool { return r != nil && r.getRoot().isLockHeld.Load() }
 
 // RunPeerCall runs a call to another node, which may need memory there that requests hold while they wait for this node.
 func (r *Request) RunPeerCall(call func()) {

@@ -33,6 +33,9 @@ type pendingPatch struct {
 	// matchIDs is nil before the first round. It is right for the records that no batch from validOffset names.
 	matchIDs    [][]byte
 	validOffset collection.Offset
+	// request holds matchBytes for matchIDs, which outlast the memory of their round.
+	request    *overload.Request
+	matchBytes int
 }
 
 // PatchMatches applies patch atomically, and returns the number of its matches.
@@ -41,7 +44,7 @@ func (c *Coordinator) PatchMatches(ctx context.Context, target Target, patch *Pa
 	if err != nil {
 		return 0, err
 	}
-	pending := &pendingPatch{Patch: patch, coordinator: c, target: target}
+	pending := &pendingPatch{Patch: patch, coordinator: c, target: target, request: overload.GetRequest(ctx)}
 	if _, err := c.commitRequest(ctx, target, readOffset, pending.computeWrite); err != nil {
 		return 0, err
 	}
@@ -54,9 +57,13 @@ func (p *pendingPatch) computeWrite(ctx context.Context, current *round) (write 
 	if err != nil {
 		return write, err
 	}
-	if p.matchIDs, p.validOffset = listIDs(rows), current.ReadOffset; len(p.matchIDs) > MaxPatchedRecordCount {
+	ids := listIDs(rows)
+	if len(ids) > MaxPatchedRecordCount {
 		return write, errcode.Errorf(errcode.TooLarge,
 			"the patch matches more than %d records; use a narrower filter", MaxPatchedRecordCount)
+	}
+	if err := p.retainMatches(ctx, ids, current.ReadOffset); err != nil {
+		return write, err
 	}
 	if write.batch, err = p.encodeBatch(ctx, rows); err != nil {
 		return write, err
@@ -66,6 +73,27 @@ func (p *pendingPatch) computeWrite(ctx context.Context, current *round) (write 
 		write.conflictKeys, err = listConflictKeys(ctx, reader, reference, p.Selector, p.matchIDs)
 	}
 	return write, err
+}
+
+// retainMatches makes copies of ids the matchIDs, so that those do not keep the rows of the round in memory.
+func (p *pendingPatch) retainMatches(ctx context.Context, ids [][]byte, readOffset collection.Offset) error {
+	idBytes := 0
+	for _, id := range ids {
+		idBytes += len(id)
+	}
+	if addedBytes := idBytes + sliceHeaderBytes*len(ids) - p.matchBytes; addedBytes > 0 {
+		if err := p.request.ReserveMemory(ctx, addedBytes); err != nil {
+			return err
+		}
+		p.matchBytes += addedBytes
+	}
+	arena := make([]byte, 0, idBytes)
+	for index, id := range ids {
+		arena = append(arena, id...)
+		ids[index] = arena[len(arena)-len(id):]
+	}
+	p.matchIDs, p.validOffset = ids, readOffset
+	return nil
 }
 
 // narrowSelector spares a later round the scan: only the previous matches and the records written since can match.

@@ -134,22 +134,34 @@ type singleMutation struct {
 	buildDuration time.Duration
 	// leaveQueue is nil until the mutation is the first in its reservationQueue.
 	leaveQueue func()
+	lastRound  round
+	// roundContext is the memory scope of lastRound, until finishRound.
+	roundContext context.Context
+	releaseRound []func()
 }
 
-func (m *singleMutation) buildWrite(ctx context.Context, current *round) (write conditionalWrite, err error) {
-	startTime := time.Now()
+func (m *singleMutation) buildWrite(ctx context.Context, current *round) (conditionalWrite, error) {
+	roundContext, releaseMemory := overload.OpenMemoryScope(ctx)
+	m.lastRound, m.roundContext, m.releaseRound = *current, roundContext, []func(){releaseMemory}
 	if current.isReserved {
-		// The writes that wait for the reservation hold memory.
-		overload.GetRequest(ctx).RunWithMemoryPriority(func() { write, err = m.computeWrite(ctx, current) })
-	} else {
-		write, err = m.computeWrite(ctx, current)
+		m.releaseRound = append(m.releaseRound, overload.GetRequest(ctx).BeginLockedStep())
 	}
+	startTime := time.Now()
+	write, err := m.computeWrite(roundContext, current)
 	m.buildDuration = time.Since(startTime)
 	return write, err
 }
 
+// finishRound releases the results and the batch of lastRound, so that the mutation does not queue with them.
+func (m *singleMutation) finishRound() {
+	for _, release := range m.releaseRound {
+		release()
+	}
+	m.releaseRound = nil
+}
+
 func (m *singleMutation) prepareRetry(ctx context.Context, failed *round) (_ time.Duration, err error) {
-	if !failed.isPrepared {
+	if m.finishRound(); !failed.isPrepared {
 		return 0, nil
 	}
 	if m.leaveQueue == nil {
@@ -158,18 +170,34 @@ func (m *singleMutation) prepareRetry(ctx context.Context, failed *round) (_ tim
 	return max(shardproto.MinReservation, 2*m.buildDuration), err
 }
 
-// commitRequest is commitMutation for a singleMutation, whose reads see at least readOffset.
+// commitRounds is commitMutation for m. It leaves m without memory, a reservation or a position in the queue.
+func (m *singleMutation) commitRounds(ctx context.Context, target Target, first round) (collection.OffsetRange, error) {
+	defer func() {
+		if m.finishRound(); m.leaveQueue != nil {
+			m.leaveQueue()
+		}
+	}()
+	appendBatch := target.Append
+	target.Append = func(_ context.Context, reference collection.Reference, batch []byte, options shardclient.AppendOptions) (collection.OffsetRange, error) {
+		return appendBatch(m.roundContext, reference, batch, options)
+	}
+	return m.coordinator.commitMutation(ctx, target, first, m)
+}
+
+// commitRequest is commitMutation for a singleMutation, whose reads see at least readOffset. A round with a reservation never
+// waits for memory. If it lacks some, the mutation continues with a round without one, which may wait.
 func (c *Coordinator) commitRequest(
 	ctx context.Context, target Target, readOffset collection.Offset,
 	computeWrite func(ctx context.Context, current *round) (conditionalWrite, error),
 ) (collection.OffsetRange, error) {
-	m := &singleMutation{coordinator: c, reference: target.Collection, computeWrite: computeWrite}
-	defer func() {
-		if m.leaveQueue != nil {
-			m.leaveQueue()
+	for first := (round{AppendCondition: shardproto.AppendCondition{ReadOffset: readOffset}}); ; {
+		m := &singleMutation{coordinator: c, reference: target.Collection, computeWrite: computeWrite}
+		offsets, err := m.commitRounds(ctx, target, first)
+		if !m.lastRound.isReserved || !overload.IsMemoryShortage(err) {
+			return offsets, err
 		}
-	}()
-	return c.commitMutation(ctx, target, round{AppendCondition: shardproto.AppendCondition{ReadOffset: readOffset}}, m)
+		first = newPreparedRound(m.lastRound.ReadOffset)
+	}
 }
 
 // readHeadOffset returns an offset that every later read sees. With isHint it may be stale, and needs no quorum.

@@ -64,10 +64,12 @@ func (c *Coordinator) CommitTransaction(
 				return conditionalWrite{}, err
 			}
 		}
-		err := c.requireUnchanged(ctx, target.Collection, transaction.IDs, validToken, current.ReadOffset)
+		if err := c.requireUnchanged(ctx, target.Collection, transaction.IDs, validToken, current.ReadOffset); err != nil {
+			return conditionalWrite{}, err
+		}
 		validToken = ReadToken(current.ReadOffset + 1)
 		keys := appendIDKeys(nil, transaction.IDs)
-		return conditionalWrite{batch: transaction.Batch, conflictKeys: keys, key: target.Key}, err
+		return conditionalWrite{batch: transaction.Batch, conflictKeys: keys, key: target.Key}, nil
 	}
 	readOffset := validToken.GetOffset()
 	var batch record.Batch
