@@ -1,0 +1,21 @@
+# Q2: one search of 2 KB took a query node past 4 GiB
+
+**Found by** an independent stress test, by a model.
+
+**Symptom.** A search with 32 `$bm25` nodes over 31,250 IDs of 4 KiB took a node from 0.4 GiB to its limit within seconds. The node's death was a transport error, so the failover sent the search to the next nodes.
+
+**Causes.** Reservations above 256 MiB per request were granted without being counted. A search kept the list of every retriever, and each may have the size of a whole result.
+
+**Fix.**
+
+- A search runs one retriever at a time, or three on a large collection, copies the IDs of new candidates, and releases the lists. Each search of a request releases all but its page. Candidates with over 256 MiB of IDs get 413.
+- Every reservation counts. A request above 2 GiB gets 413 at once, which causes no failover. The bytes above the 256 MiB that a request takes of its tenant's share have a limit of 1.75 GiB per node, for which nothing waits.
+
+Charging all bytes to the share was rejected: the largest result reserves three times 256 MiB, which exceeds the share, and would leave other tenants 64 MiB.
+
+**Failed attempt.** The first memory scope lacked its scheduler, so `RunStep` panicked in it. The reproduction of Q6 passed all the same, with status 500 for every patch.
+
+**Tests.** `TestSearchHoldsTheListsOfFewRetrievers`, `TestReservationsAboveTheCapAreCounted` and `TestMemoryScopeReleasesOnlyItsOwnReservations`. The search now gets 200 in 2 to 3 s, at a peak of 1,080 MiB.
+
+**Cost.** Reservations can total 2.75 GiB per node; they count a result three times. Requests above 256 MiB share their limit across tenants, so a fourth result of 256 MiB at once gets 429.
+A search with more than three nodes waits for each group of three.
