@@ -39,7 +39,7 @@ func TestSearchHoldsTheListsOfFewRetrievers(t *testing.T) {
 				firstOffset = int(listCount.Add(1)) * rowCount
 			}
 			for offset := firstOffset; offset < firstOffset+rowCount; offset++ {
-				rows = table.AppendRow(rows, &table.Row{Record: record.Record{ID: fmt.Appendf(nil, "%0*d", idBytes, offset)}, InsertionOffset: collection.Offset(offset)})
+				rows = table.AppendRow(rows, &table.Row{Record: record.Record{ID: fmt.Append(make([]byte, idBytes-8, idBytes), offset)}, InsertionOffset: collection.Offset(offset)})
 			}
 			return plan.Output{Lists: []table.Rows{rows}}, overload.GetRequest(ctx).ReserveMemory(ctx, listBytes)
 		}
