@@ -35,6 +35,8 @@ const (
 var errConcurrentNameChange = errcode.Errorf(errcode.Unavailable,
 	"a catalog changed a name or its leader during each of attempt_count=%d to pin the checkpoints", maxCutAttemptCount)
 
+var errUnpinnedReplica = errcode.Errorf(errcode.Unavailable, "the shard's other replicas have pinned no checkpoint")
+
 type cut struct {
 	id       uint64
 	replicas replicaClient
@@ -145,13 +147,18 @@ func (c *cut) pinReplicas(ctx context.Context, addresses []string, arguments che
 	return err
 }
 
-// writeCheckpoint uploads the checkpoint of one shard, and releases its pins.
+// writeCheckpoint uploads the checkpoint of one shard, and releases its pins. It returns errUnpinnedReplica if that
+// fails and the shard has a further replica, as after its move to other nodes.
 func (c *cut) writeCheckpoint(ctx context.Context, arguments checkpointRequest) (Checkpoint, error) {
 	shard := &c.shards[arguments.Shard]
 	defer shard.release()
 	arguments.CutID = c.id
-	addresses := c.replicas.moveSlowAddressesLast(shard.addresses)
-	return decodeCheckpoint(c.replicas.callListedReplicas(ctx, arguments.Shard, addresses, methodWriteCutCheckpoint, wire.Marshal(arguments)))
+	replicas, addresses := c.replicas, c.replicas.moveSlowAddressesLast(shard.addresses)
+	result, err := replicas.callListedReplicas(ctx, arguments.Shard, addresses, methodWriteCutCheckpoint, wire.Marshal(arguments))
+	if err != nil && replicas.findFurtherReplica(ctx, arguments.Shard, addresses) {
+		err = errors.Join(err, errUnpinnedReplica)
+	}
+	return decodeCheckpoint(result, err)
 }
 
 func (c *cut) releasePins() {

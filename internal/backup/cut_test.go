@@ -192,3 +192,33 @@ func TestRestoreOfUnpinnedCheckpointsDropsUsageOfReplacedTenant(t *testing.T) {
 		source.restoreMixedBackup(early, late, 1, 2, 3).requireRecordsWritten("replaced", 0)
 	})
 }
+
+// A move of the shard to other nodes has the same effect.
+func TestBackupStartsAgainIfOnlyAnotherReplicaCanUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startCluster(t, nil, backup.Policy{})
+		source.writeRecords("notes", 0, 1, "first")
+		source.ShutDownNode("log-2")
+		var isPinned, hasRestarted atomic.Bool
+		restartNodes := func() {
+			source.StartNode("log-2")
+			for _, name := range []string{"log-0", "log-1"} {
+				source.WaitUntilReady()
+				source.ShutDownNode(name)
+				source.StartNode(name)
+			}
+			source.WaitUntilReady()
+		}
+		// The data shards' next commands after the system shard's mark seal the holds.
+		registryCommandCount := 0
+		source.backups.Log = interceptedLog{source.backups.Log, func(address statemachine.Address) {
+			if address.Service == statemachine.ServiceBackups {
+				registryCommandCount++
+				isPinned.Store(registryCommandCount == 2)
+			} else if isPinned.Load() && !hasRestarted.Swap(true) {
+				restartNodes()
+			}
+		}}
+		source.restoreBackup(source.createBackup(time.Hour).ID).requireDatabase(source.readDatabase())
+	})
+}

@@ -21,7 +21,7 @@ var errConcurrentReplacement = errcode.Errorf(errcode.Unavailable,
 	"a fork or a restore from the recycle bin replaced a collection during the checkpoints")
 
 // commitBackupBetweenReplacements repeats commitBackup after errConcurrentReplacement, with forks and restores paused.
-// It also repeats it after errConcurrentMove.
+// It also repeats it after errConcurrentMove and errUnpinnedReplica.
 func (c Cluster) commitBackupBetweenReplacements(
 	ctx context.Context, base *Manifest, retention time.Duration, isScheduled bool,
 ) (manifest Manifest, err error) {
@@ -29,7 +29,7 @@ func (c Cluster) commitBackupBetweenReplacements(
 	for range 1 + maxForkPauseCount {
 		startTime := time.Now()
 		manifest, err = c.commitBackup(ctx, base, retention, isScheduled, pause)
-		if errors.Is(err, errConcurrentMove) {
+		if errors.Is(err, errConcurrentMove) || errors.Is(err, errUnpinnedReplica) {
 			continue
 		}
 		if !errors.Is(err, errConcurrentReplacement) {

@@ -49,18 +49,23 @@ func (c replicaClient) callAnyReplica(ctx context.Context, shardID statemachine.
 // followMoves passes call the replicas of a shard. After a failure it repeats that if the shard has a further replica.
 func (c replicaClient) followMoves(ctx context.Context, shardID statemachine.ShardID, call func(addresses []string) ([]byte, error)) ([]byte, error) {
 	var askedAddresses []string
-	isUnasked := func(address string) bool { return !slices.Contains(askedAddresses, address) }
 	for {
 		reply, err := call(c.listAddresses(shardID))
 		if err == nil {
 			return reply, nil
 		}
 		askedAddresses = append(askedAddresses, c.listAddresses(shardID)...)
-		var statusErr error
-		if c.status, statusErr = membership.NewClient(c.log).GetStatus(ctx); statusErr != nil || !slices.ContainsFunc(c.listAddresses(shardID), isUnasked) {
+		if !c.findFurtherReplica(ctx, shardID, askedAddresses) {
 			return nil, err
 		}
 	}
+}
+
+// findFurtherReplica replaces c.status, and reports whether the shard has a replica beyond askedAddresses.
+func (c *replicaClient) findFurtherReplica(ctx context.Context, shardID statemachine.ShardID, askedAddresses []string) bool {
+	var err error
+	c.status, err = membership.NewClient(c.log).GetStatus(ctx)
+	return err == nil && slices.ContainsFunc(c.listAddresses(shardID), func(address string) bool { return !slices.Contains(askedAddresses, address) })
 }
 
 // callListedReplicas returns the first successful reply of addresses, and cancels the other calls.

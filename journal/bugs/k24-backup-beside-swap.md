@@ -25,7 +25,10 @@ The restores of a cluster and of a tenant are unchanged. No command or stored fi
 **Tests.** `TestBackupBesideReplacementsHasTheRecordsOfEachName` and `TestBackupBeforeFinalizationHasTheRecordsOfEachName` fail without the fix. `TestStalledBackupDelaysADeletionOnlyBriefly` checks the bound.
 
 **Cost.** Those commands wait for the cut. If cuts take over 8 s beside such commands, the fourth and fifth attempt can make them fail with 429. Every replica stores one more local checkpoint, and retains its WAL until its shard is uploaded.
-A backup fails, and the schedule repeats it, if all pins of a shard are lost before its upload. There are three new RPC methods.
+If all pins of a shard are lost before its upload, the backup starts again if the shard has a further replica, and otherwise fails. There are three new RPC methods.
+
+Three servers with 36 shards, 40,000 tenants and S3 latency shared three cores with 32 clients, which sent about 500 swaps and deletions per second. Three backups took 2.4 to 2.6 s, and one with a paused server 3.6 s.
+No request failed. The slowest took 0.45 to 0.82 s, and 0.11 s without a backup.
 
 **Limits.** While a replica runs an earlier release, backups take unpinned checkpoints, and keep the bug. Existing backups cannot be repaired.
 Two collections are still at different instants of the cut, so a record that an application moves between them within it can be in neither.
