@@ -17,6 +17,7 @@ From `StateValidation`, the object `api-keys/revoked` lists what is disabled, so
 | A revocation, rotation, suspension or resumption takes effect at once, and is acknowledged after the upload. So is the 404 of a repeated revocation | With 200 during an outage of the store, a rollback of all disks leaves no evidence anywhere. No design can keep that revocation, except by refusing every key |
 | After each restart of a majority, the shard serves no key until it has applied the list | That covers undetected rollbacks. It compares restart terms for equality, so no clock matters |
 | Each stored list has a random ID. A shard or a backup that knows the ID applies nothing | Otherwise a power loss would undo a resumption that was committed and not yet stored |
+| The list has the restart term and the version of its last change. A later pending change of that term overrides it, except for a revocation | An independent test, by a model, undeleted a tenant with its keys while an upload was unconfirmed, and then cut the power. The IDs differed, so the list's deletion revoked those keys permanently. Making the undelete wait for the upload would only have turned its 200 into 504 |
 | The keys of a deleted tenant have a status of their own | An undelete can enable them, while a revocation is final |
 
 | Rejected, by reasoning | Why |
@@ -26,7 +27,7 @@ From `StateValidation`, the object `api-keys/revoked` lists what is disabled, so
 | Upload before the commit | No key could be revoked during an outage of the store |
 
 **Tests:** `TestRollbackRevivesNoDisabledKey`, `TestRevocationIsAcknowledgedOnlyOnceTheStoreHasIt`, `TestAcknowledgedRevocationsSurviveRandomRollbacks`, `TestRestartedShardServesKeysWithoutTheListOnlyAfterAResumption`,
-and `TestAcceptedLossRevivesNoKeyAndDropsNoneOfANewerBackup` on whole nodes.
+`TestUndeletedKeySurvivesARestartBeforeTheListHasIt`, `TestPendingUndeleteDoesNotOverrideALaterDeletion`, and `TestAcceptedLossRevivesNoKeyAndDropsNoneOfANewerBackup` on whole nodes.
 
 ## Cost
 
@@ -41,4 +42,5 @@ and `TestAcceptedLossRevivesNoKeyAndDropsNoneOfANewerBackup` on whole nodes.
 - A lost resumption is not repeated.
 - Below `StateValidation`, only revoked and rotated keys are listed, from the replicas' memory, and each new leader revokes them again with the old command (`TestRevocationBeforeTheFinalizationIsRepeatedAfterARollback`).
   No request waits, so a key can work for a moment after a rollback, and one that was revoked in an outage of the store can return. A suspension is not listed, because a leader of `7af6b8b` would not remove it at the resumption.
+- A rollback to disks from before the finalization ends the listed suspensions and tenant deletions. The next finalization applies them again, also if the tenant was resumed or undeleted in between.
 - K9 remains for a backup from before the finalization. Only `api-keys/valid` has the revocations that `7af6b8b` made.

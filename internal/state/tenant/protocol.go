@@ -95,10 +95,11 @@ type request struct {
 	IsSuspended  bool            `cbor:"19,keyasint,omitempty"`
 	// KeepsQuota makes commandSetQuota skip a tenant that has a limit. Below version.CreationFences it is ignored.
 	KeepsQuota bool `cbor:"20,keyasint,omitempty"`
-	// RestartTerm and ListID belong to commandApplyRevocations and commandFinishRevocations, and Statuses to the former.
+	// RestartTerm and ListID belong to commandApplyRevocations and commandFinishRevocations, and the next two to the former.
 	RestartTerm uint64         `cbor:"21,keyasint,omitempty"`
 	ListID      [16]byte       `cbor:"22,keyasint,omitzero"`
 	Statuses    accessStatuses `cbor:"23,keyasint,omitempty"`
+	ListOrigin  *listOrigin    `cbor:"24,keyasint,omitempty"`
 }
 
 // changeSet brings a cache from the requested version to Version.

@@ -32,13 +32,22 @@ type RevocationList struct {
 	// id is random for each stored state.
 	id       uuid.UUID
 	statuses accessStatuses
-	tag      objectstore.ETag
+	// origin is nil if the list has only earlyRevocations.
+	origin *listOrigin
+	tag    objectstore.ETag
+}
+
+// listOrigin identifies the state of the machine whose changes were last merged into a RevocationList.
+type listOrigin struct {
+	RestartTerm uint64 `json:"restart_term" cbor:"1,keyasint,omitempty"`
+	Version     uint64 `json:"version" cbor:"2,keyasint,omitempty"`
 }
 
 // revocationDocument is the stored form of a RevocationList.
 type revocationDocument struct {
-	ID      uuid.UUID `json:"id"`
-	Entries []byte    `json:"entries"`
+	ID      uuid.UUID   `json:"id"`
+	Entries []byte      `json:"entries"`
+	Origin  *listOrigin `json:"origin,omitempty"`
 }
 
 // ReadRevocationList returns errcode.Corruption for a damaged object.
@@ -57,7 +66,7 @@ func ReadRevocationList(ctx context.Context, store ListStore) (*RevocationList, 
 		return nil, errcode.Errorf(errcode.Corruption, "read key=%s: %v; delete that object to continue without it, "+
 			"and repeat every revocation and suspension that a rollback or a restore has undone", RevocationListKey, err)
 	}
-	list := &RevocationList{id: document.ID, statuses: make(accessStatuses, len(document.Entries)/revocationEntryBytes), tag: tag}
+	list := &RevocationList{id: document.ID, statuses: make(accessStatuses, len(document.Entries)/revocationEntryBytes), origin: document.Origin, tag: tag}
 	for entry := range slices.Chunk(document.Entries, revocationEntryBytes) {
 		list.statuses[subjectID(binary.BigEndian.Uint64(entry))] = accessStatus(entry[revocationEntryBytes-1])
 	}
@@ -76,7 +85,7 @@ func (l *RevocationList) storeChanges(ctx context.Context, store ListStore, chan
 		}
 	}
 	l.id = uuid.New()
-	document := revocationDocument{ID: l.id}
+	document := revocationDocument{ID: l.id, Origin: l.origin}
 	for _, id := range slices.Sorted(maps.Keys(l.statuses)) {
 		document.Entries = append(binary.BigEndian.AppendUint64(document.Entries, uint64(id)), byte(l.statuses[id]))
 	}
@@ -96,13 +105,14 @@ func (i *Image) ApplyRevocations(list *RevocationList) (keyCount int) {
 	if list.id == m.revocations.ListID {
 		return 0
 	}
+	statuses := m.revocations.omitSupersededStatuses(list.statuses, list.origin)
 	for _, previous := range m.live.Values() {
-		if current := list.statuses.restrictTenant(previous, false); current != previous {
+		if current := statuses.restrictTenant(previous, false); current != previous {
 			keyCount += len(previous.Keys) - len(current.Keys)
 			m.storeTenant(current)
 		}
 	}
-	m.restrictBinEntries(list.statuses)
+	m.restrictBinEntries(statuses)
 	return keyCount
 }
 

@@ -112,6 +112,7 @@ func (p *revocationPublisher) synchronizeList(ctx context.Context, client statem
 	if err != nil || len(work.Statuses) == 0 {
 		return err
 	}
+	list.origin = &listOrigin{RestartTerm: work.RestartTerm, Version: work.Version}
 	if err := list.storeChanges(storeContext, p.getStore(client), work.Statuses); err != nil {
 		return err
 	}
@@ -123,7 +124,7 @@ func (p *revocationPublisher) synchronizeList(ctx context.Context, client statem
 // applyList takes a list that was read after work, and so after the restart. The command has only the statuses of the
 // machine's keys and tenants, because the list has every key that was ever revoked.
 func applyList(ctx context.Context, client statemachine.Client, list *RevocationList, work *revocationWork) error {
-	arguments := request{RestartTerm: work.RestartTerm, ListID: list.id, Statuses: accessStatuses{}}
+	arguments := request{RestartTerm: work.RestartTerm, ListID: list.id, Statuses: accessStatuses{}, ListOrigin: list.origin}
 	if list.id != work.ListID {
 		ids, err := readMessage[[]subjectID](ctx, client.ReadBulk, readSubjectIDs, request{})
 		if err != nil {

@@ -84,6 +84,19 @@ func (s *revocationState) isChecked(restartTerm uint64) bool {
 	return s.CheckedTerm != nil && *s.CheckedTerm == restartTerm
 }
 
+// omitSupersededStatuses returns a list's statuses without those that a pending change follows, such as an undelete.
+// Versions order the two only within one restart term, in which the list comes from this machine's own history.
+func (s *revocationState) omitSupersededStatuses(statuses accessStatuses, origin *listOrigin) accessStatuses {
+	if origin == nil || !s.isChecked(origin.RestartTerm) {
+		return statuses
+	}
+	remaining := maps.Clone(statuses)
+	maps.DeleteFunc(remaining, func(id subjectID, status accessStatus) bool {
+		return status != statusRevoked && s.Pending[id].Version > origin.Version
+	})
+	return remaining
+}
+
 // revocationWork is the reply to readRevocationWork. Below version.StateValidation it has only IsEarly.
 type revocationWork struct {
 	IsEarly     bool     `cbor:"6,keyasint,omitempty"`
@@ -176,17 +189,18 @@ func (m *machine) applyRevocations(arguments *request) {
 	}
 	if m.revocations.CheckedTerm == nil || arguments.ListID != m.revocations.ListID {
 		// The list may describe a lost history, so it gets the state of each tenant that differs from it.
+		statuses := m.revocations.omitSupersededStatuses(arguments.Statuses, arguments.ListOrigin)
 		for _, previous := range m.live.Values() {
-			current := arguments.Statuses.restrictTenant(previous, false)
+			current := statuses.restrictTenant(previous, false)
 			if current != previous {
 				m.storeTenant(current)
 				m.recordRemovedKeys(previous, current)
 			}
-			if current.IsSuspended || arguments.Statuses[subjectID(current.Incarnation)] == statusDeleted {
+			if current.IsSuspended || statuses[subjectID(current.Incarnation)] == statusDeleted {
 				m.recordSuspension(current)
 			}
 		}
-		m.restrictBinEntries(arguments.Statuses)
+		m.restrictBinEntries(statuses)
 	}
 	if arguments.ListID == [16]byte{} {
 		// This creates the object, so that a restore can tell a lost list from an empty one.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -252,5 +253,52 @@ func TestRevocationBeforeTheFinalizationIsRepeatedAfterARollback(t *testing.T) {
 		requireAuthentication(t, f.local, revokedSecret, errcode.Unauthenticated)
 		requireAuthentication(t, f.local, rotatedSecret, errcode.Unauthenticated)
 		requireAuthentication(t, f.local, keptSecret, errcode.OK)
+	})
+}
+
+// The list has the deletion, but the machine lacks its ID, because the response to the upload was lost.
+func TestUndeletedKeySurvivesARestartBeforeTheListHasIt(t *testing.T) {
+	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+		ctx, owner := t.Context(), &Tenant{Name: "acme"}
+		_, secret := f.createTenantWithKey(t, owner.Name, false)
+		var hasUploaded atomic.Bool
+		f.store.SetInterceptor(func(_ context.Context, method objectstore.Method, _ string, execute func() error) error {
+			if method != objectstore.MethodPut && !hasUploaded.Load() {
+				return execute()
+			}
+			if !hasUploaded.Swap(true) {
+				_ = execute()
+			}
+			return errcode.Errorf(errcode.Unavailable, "the store is down")
+		})
+		requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
+		synctest.Wait()
+		f.undeleteTenant(owner.Name)
+		disks := f.cluster.CopyDisks()
+		f.restartMajority(disks)
+		f.setStoreOutage(false)
+		requireAuthentication(t, f.local, secret, errcode.OK)
+
+		// The same disks now precede the list, so their pending undelete must not override it.
+		requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
+		time.Sleep(time.Minute)
+		f.restartMajority(disks)
+		requireAuthentication(t, f.local, secret, errcode.Unauthenticated)
+	})
+}
+
+func TestPendingUndeleteDoesNotOverrideALaterDeletion(t *testing.T) {
+	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+		ctx, owner := t.Context(), &Tenant{Name: "acme"}
+		_, secret := f.createTenantWithKey(t, owner.Name, false)
+		f.setStoreOutage(true)
+		requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
+		f.undeleteTenant(owner.Name)
+		disks := f.cluster.CopyDisks()
+		f.setStoreOutage(false)
+		requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
+		time.Sleep(time.Minute)
+		f.restartMajority(disks)
+		requireAuthentication(t, f.local, secret, errcode.Unauthenticated)
 	})
 }
