@@ -30,12 +30,13 @@ CPU_BOUND_STAGES := test-go lint-go test-simulation lint-python
 REAL_TIME_STAGES := test-real-time test-clients test-examples test-s3
 # These start many clusters at once, on fixed ports.
 FINAL_STAGES := test-reproductions test-upgrades
-STAGES := $(CPU_BOUND_STAGES) $(REAL_TIME_STAGES) $(FINAL_STAGES)
+# test-known-issues runs last and alone: its scripts exhaust cores and memory, and use the ports of test-reproductions.
+STAGES := $(CPU_BOUND_STAGES) $(REAL_TIME_STAGES) $(FINAL_STAGES) test-known-issues
 STAGE_FLAGS := --no-print-directory --jobs=$(JOBS) $(if $(filter-out 1,$(JOBS)),$(OUTPUT_SYNC))
 REAL_TIME_PACKAGES := test/chaos test/e2e test/isolation
 GO_TEST := $(if $(RACE),GOTOOLCHAIN=$(RACE_TOOLCHAIN)) go test -count=1 $(RACE) -timeout 60m
 
-.PHONY: build test check lint test-known-issues test-mutations fuzz $(STAGES)
+.PHONY: build test check lint test-mutations fuzz $(STAGES)
 
 build:
 	CGO_ENABLED=0 go build -ldflags "-X github.com/nerola/logvec/internal/platform/version.Commit=$$(git describe --always --dirty --abbrev=40 --exclude '*' 2>/dev/null)" -o bin/logvec ./cmd/logvec
@@ -43,14 +44,14 @@ build:
 test:
 	@echo "Running $(STAGES), $(JOBS) at a time."
 	@$(MAKE) $(STAGE_FLAGS) $(CPU_BOUND_STAGES:%=time-%); status=$$?; $(MAKE) $(STAGE_FLAGS) $(REAL_TIME_STAGES:%=time-%) || status=1; \
-		$(MAKE) $(STAGE_FLAGS) $(FINAL_STAGES:%=time-%) && exit $$status
+		$(MAKE) $(STAGE_FLAGS) $(FINAL_STAGES:%=time-%) || status=1; $(MAKE) $(STAGE_FLAGS) time-test-known-issues && exit $$status
 
 time-%:
 	@start=$$(date +%s); $(MAKE) --no-print-directory --assume-old=build $*; status=$$?; \
 		echo "Stage $* ended with status $$status after $$(($$(date +%s) - start)) s."; exit $$status
 
 # These stages run in separate make processes, which must not build a shared prerequisite concurrently.
-time-test-clients time-test-examples time-test-s3 time-test-reproductions: build $(PYTHON_READY)
+time-test-clients time-test-examples time-test-s3 time-test-reproductions time-test-known-issues: build $(PYTHON_READY)
 
 BASE ?= main
 check: $(GOLANGCI_LINT) lint-python
@@ -95,8 +96,9 @@ test-mutations:
 test-reproductions: build $(PYTHON_READY)
 	$(PYTEST) test/reproductions -k "not test_known_issue"
 
-test-known-issues: build $(PYTHON_READY)
-	$(PYTEST) test/reproductions -k test_known_issue -rxX
+PREVIOUS_BINARY := $(addprefix $(RELEASE_PREFIX),$(filter 7af6b8b,$(RELEASES)))
+test-known-issues: build $(PYTHON_READY) $(PREVIOUS_BINARY)
+	LOGVEC_PREVIOUS_BINARY=$(PREVIOUS_BINARY) $(PYTEST) test/reproductions -k test_known_issue -ra
 
 test-clients: build $(PYTHON_READY)
 	$(PYTEST) --numprocesses $(JOBS) --dist worksteal test/conformance test/backpressure

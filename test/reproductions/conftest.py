@@ -60,7 +60,7 @@ def run_script(command, job_index):
             env={
                 "LOGVEC_BINARY": str(DIRECTORY.parents[1] / "bin" / "logvec"),
                 **os.environ,
-                "PYTHONPATH": str(DIRECTORY),
+                "PYTHONPATH": f"{DIRECTORY}:{DIRECTORY.parents[1]}/clients/python",
                 "ANONYMIZED_TELEMETRY": "False",
                 "AWS_EC2_METADATA_DISABLED": "true",
             },

@@ -6,10 +6,16 @@ from pathlib import Path
 
 import pytest
 
-# The script, with its arguments, for each ID in the README and docs/known-issues.md. The slowest start first.
+# The script, with its arguments, for the first ID of each row of the README's known issues. The slowest start first.
 KNOWN_ISSUES = {
     "E16": "search/uncached_flush_holds_inherited_vectors.py",
     "F1": "operations/damaged_segment_blocks_purge_of_other_collections.py",
+    "R1": "operations/deletion_during_pack_rewrite_restarts_purge_age.py",
+    "Q14": "operations/large_fork_tree_blocks_resharding.py",
+    "R7": "query/cursor_expires_below_documented_lag.py",
+    "Q10": "search/search_restarts_at_every_flush.py",
+    "Q12": "operations/one_missing_server_stops_all_cells.py",
+    "Q8": "writes/forks_retain_wal_and_fail_other_tenant.py",
     "A24": "operations/rollback_without_receipt_is_undetected.py",
     "B12": "search/large_write_on_slow_link_fails_reads.py",
     "F16": "writes/logged_filter_blocks_writes.py",
@@ -18,7 +24,24 @@ KNOWN_ISSUES = {
     "F46": "writes/stalled_cache_disk_blocks_shutdown.py",
     "B17": "writes/lagging_full_disk_stops_election.py",
     "B65": "writes/interrupted_deletion_stops_listings.py",
+    "M13": "network/haproxy_routes_to_isolated_node.py",
+    "M14": "network/haproxy_marks_tls_nodes_down_in_burst.py",
+    "R10": "search/many_query_vectors_always_get_429.py",
+    "Q4": "writes/forks_of_small_writes_fill_log_node_memory.py",
+    "Q17": "writes/grown_record_exceeds_memory_budget.py",
     "E22": "search/large_scans_exceed_half_of_processors.py",
+    "R12": "search/small_result_exceeds_result_limit.py",
+    "R5": "operations/usage_omits_absent_ids_of_patch.py",
+    "R3": "operations/drain_puts_majority_into_one_zone.py",
+    "K20": "operations/scheduled_backup_has_damaged_segment.py",
+    "J10": "operations/unfinalized_fork_key_reads_deleted_records.py",
+    "M18": "operations/rollout_ignores_further_log_nodes.py",
+    "Q18": "network/body_is_parsed_as_next_request.py",
+    "M22": "clients/model_change_drops_record_with_literal_expiry.py",
+    "M20": "clients/python_modify_of_spann_collection_raises.py",
+    "M11": "operations/running_import_overwrites_later_write.py",
+    "R9": "writes/storage_quota_refuses_removal_by_patch.py",
+    "R11": "clients/key_listing_refuses_documented_limit.py",
     "F47": "clients/javascript_large_floats_are_refused.py",
     "A1": "writes/late_request_resurrects_deleted_record.py",
 }
@@ -90,10 +113,7 @@ def test_promise_holds(script_results, command):
 
 
 def test_every_known_issue_has_a_script():
-    root = Path(__file__).parents[2]
-    text = "".join(
-        (root / name).read_text() for name in ("README.md", "docs/known-issues.md")
-    )
-    assert set(re.findall(r"^\| ([A-Z]\d+) \|", text, re.MULTILINE)) == set(
-        KNOWN_ISSUES
-    )
+    text = (Path(__file__).parents[2] / "README.md").read_text()
+    rows = re.findall(r"^\| ([A-Z]\d+)[ ,](.*)", text, re.MULTILINE)
+    tested_ids = [issue_id for issue_id, row in rows if not row.endswith("No test |")]
+    assert sorted(tested_ids) == sorted(KNOWN_ISSUES)
