@@ -30,6 +30,8 @@ KNOWN_ISSUES = {
     "Q4": "writes/forks_of_small_writes_fill_log_node_memory.py",
     "Q17": "writes/grown_record_exceeds_memory_budget.py",
     "E22": "search/large_scans_exceed_half_of_processors.py",
+    "K8": "operations/rollback_revives_key_of_deleted_tenant.py",
+    "J7": "operations/repeated_bucket_rollback_accepts_stale_version.py",
     "R12": "search/small_result_exceeds_result_limit.py",
     "R5": "operations/usage_omits_absent_ids_of_patch.py",
     "R3": "operations/drain_puts_majority_into_one_zone.py",
@@ -42,6 +44,8 @@ KNOWN_ISSUES = {
     "M11": "operations/running_import_overwrites_later_write.py",
     "R9": "writes/storage_quota_refuses_removal_by_patch.py",
     "R11": "clients/key_listing_refuses_documented_limit.py",
+    "J6": "network/imitated_upload_counts_as_stored.py",
+    "M8": "operations/truncated_export_imports_part.py",
     "F47": "clients/javascript_large_floats_are_refused.py",
     "A1": "writes/late_request_resurrects_deleted_record.py",
 }

@@ -1,6 +1,6 @@
 """A flush of a collection above the disk cache holds the vectors of all updated rows in memory.
 
-Trigger: one request updates the metadata of 12,000 records with 4,096 dimensions, and the
+Trigger: one request updates the metadata of 8,000 records with 4,096 dimensions, and the
 compactor has a disk cache of 32 MiB. --control updates 500 records.
 """
 
@@ -16,7 +16,7 @@ from harness.processes import start_thread
 from harness.runner import run_scenario
 from harness.supervised_cluster import start_supervised_cluster
 
-RECORD_COUNT, DIMENSION, BATCH_SIZE = 12_000, 4096, 500
+RECORD_COUNT, DIMENSION, BATCH_SIZE = 8_000, 4096, 500
 
 
 def sample_memory(node: Node, sizes: list[int]) -> None:
