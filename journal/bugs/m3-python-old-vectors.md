@@ -15,6 +15,7 @@ A delete or patch checks `where_document` with chromadb, so an empty `$contains`
 
 **What the first fix missed.** An independent test of it, by a model, wrote new text with `Record.metadata`, whose stored vector then stayed. A returned vector now remembers its record's texts, and a write that replaces its source omits it
 (`test_metadata_that_was_read_keeps_no_vector_of_a_replaced_text`). The fix had also refused base64 embeddings and arrays of integers and floats, which the package accepts again (`test_base64_embedding_and_mixed_numbers_are_accepted`).
+A second test found that `dataclasses.asdict` copies such a vector without its texts, so its write raised `AttributeError`. Every text now counts as replaced in such a copy (`test_metadata_from_asdict_gets_the_vector_of_its_text`).
 
 **Tests.** `test_new_document_gets_a_new_embedding`, `test_new_source_text_gets_a_new_sparse_vector`, `test_documented_argument_types_are_accepted`.
 

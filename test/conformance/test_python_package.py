@@ -1,5 +1,6 @@
 """The package in clients/python."""
 
+from dataclasses import asdict
 from types import MappingProxyType
 from typing import Any
 
@@ -212,6 +213,18 @@ def test_metadata_that_was_read_keeps_no_vector_of_a_replaced_text(client: Any) 
             metadatas=[record.metadata | {"title": "coffee"}],
         )
         assert read_sparse_indexes(notes) == [[1]]
+
+
+def test_metadata_from_asdict_gets_the_vector_of_its_text(client: Any) -> None:
+    notes = create_collection(client, "notes", schema=create_sparse_schema("#document"))
+    notes.add_records(ids=["a"], embeddings=[[1.0]], documents=["tea"])
+    metadatas = [asdict(record)["metadata"] for record in notes.get_records()]
+    notes.update_records(ids=["a"], metadatas=metadatas)
+    assert read_sparse_indexes(notes) == [[0]]
+    notes.update_records(
+        ids=["a"], embeddings=[[1.0]], documents=["coffee"], metadatas=metadatas
+    )
+    assert read_sparse_indexes(notes) == [[1]]
 
 
 def test_base64_embedding_and_mixed_numbers_are_accepted(client: Any) -> None:

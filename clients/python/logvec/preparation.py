@@ -3,6 +3,7 @@
 import base64
 import json
 from collections.abc import Mapping, Sequence
+from types import MappingProxyType
 from typing import Any, Literal
 
 import chromadb
@@ -34,7 +35,8 @@ def copy_embeddings(embeddings: Sequence[Any] | None) -> list[Any] | None:
 class StoredSparseVector(dict[str, Any]):
     """A sparse vector that a read has returned, with the texts that its record had."""
 
-    source_texts: Json
+    # dataclasses.asdict copies only the items, so every text counts as replaced in such a copy.
+    source_texts: Mapping[str, Any] = MappingProxyType({})
 
 
 def list_source_texts(document: str | None, metadata: Mapping[str, Any]) -> Json:
