@@ -67,10 +67,14 @@ func (c *chromaFlags) copyCollections(command *cobra.Command, destination *trans
 	if len(collections) == 0 {
 		return fmt.Errorf("no collection matches --chroma-tenant=%q --chroma-database=%q --collection=%q", c.client.Tenant, c.client.Database, name)
 	}
+	migration := transfer.Migration{Source: &c.client, Destination: destination, Merges: merges, DeletesMissing: c.deletesMissing}
+	if err := migration.DetectRepetition(command.Context(), collections); err != nil {
+		return err
+	}
 	failureCount := 0
 	for index := 0; index < len(collections) && command.Context().Err() == nil; index++ {
 		bar := newProgressBar(command.ErrOrStderr())
-		migration := transfer.Migration{Source: &c.client, Destination: destination, Merges: merges, DeletesMissing: c.deletesMissing, Progress: bar.reportProgress}
+		migration.Progress = bar.reportProgress
 		result, err := migration.CopyCollection(command.Context(), &collections[index])
 		outcome := fmt.Sprintf("%d records are equal on both sides", result.RecordCount)
 		if bar.finishBar(); err != nil {

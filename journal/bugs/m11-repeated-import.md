@@ -16,3 +16,11 @@ Without that flag or `--delete-missing`, a copy from Chroma only compares such a
 **Tests.** `TestRepeatedImportRestoresDeletedRecordsOnlyWithMerge`, `TestRepeatedMigrationUndoesLaterWritesOnlyWithMerges`, `test_copy_resumes_and_catches_up`.
 
 **Cost.** Scripts that resume an import, or load several files into one collection, need `--merge` or `LOGVEC_MERGE=true`.
+
+## What the first fix missed
+
+An independent test of the fix, by a model, deleted a copied collection, and deleted and recreated another. A repeated copy from Chroma restored the records of both with exit status 0,
+and the changelog recommends that repetition as a check. The evidence was only each collection's own dimension.
+
+If any selected collection has had records in logvec, a copy without `--merge` now only compares all of them (`test_copy_resumes_and_catches_up`). `--collection` copies a missing one without touching the others.
+That costs two listings of the destination's collections. There is no evidence if every copied collection was deleted, or if the command names the deleted one, as the import of a file does.

@@ -114,3 +114,18 @@ def test_copy_resumes_and_catches_up(server, client, chroma_url):
     assert exit_code == 1 and "set --delete-missing" in output, output
     assert '"notes": wrote 1, deleted 0;' in output, output
     assert_import('"notes": wrote 0, deleted 2;', "--delete-missing")
+
+    # A repetition restores neither a deleted collection nor the records of a recreated one.
+    for is_recreated in (False, True):
+        if is_recreated:
+            client.create_collection("links")
+        else:
+            client.delete_collection("links")
+        before = describe_collections(client)
+        exit_code, output = run_import()
+        assert exit_code == 1 and "set --collection" in output, output
+        assert "1 of 3 collections are incomplete" in output, output
+        assert describe_collections(client) == before
+    assert_import('"links": wrote 1, deleted 0;', "--collection", "links")
+    client.delete_collection("links")
+    assert_import('"links": wrote 1, deleted 0;', "--merge")

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
 	"time"
@@ -29,6 +30,7 @@ const (
 // ChromaCollection is a collection as Chroma's API describes it.
 type ChromaCollection struct {
 	ID, Name      string
+	Dimension     int
 	Metadata      jsonObject
 	Configuration struct {
 		HNSW, SPANN       jsonObject
@@ -110,6 +112,39 @@ type Migration struct {
 
 	// extraRecordErr names a record of the current pass that only Destination has. It does not stop the copy of the others.
 	extraRecordErr error
+	// copiedName is empty, or names a collection whose records in Destination show that this is a repetition.
+	copiedName string
+}
+
+// DetectRepetition precedes the copy of collections. If one of them has had records in Destination, a client may have deleted
+// or recreated the others since, so without Merges all of them are only compared.
+func (m *Migration) DetectRepetition(ctx context.Context, collections []ChromaCollection) error {
+	if m.Merges || m.DeletesMissing || len(collections) == 1 {
+		return nil
+	}
+	listed, err := m.Destination.ListCollections(ctx)
+	if err != nil {
+		return fmt.Errorf("list the collections in logvec: %w", err)
+	}
+	hasHadRecords := map[string]bool{}
+	for _, collection := range listed {
+		hasHadRecords[collection.Name] = collection.Dimension != 0
+	}
+	if index := slices.IndexFunc(collections, func(collection ChromaCollection) bool { return hasHadRecords[collection.Name] }); index >= 0 {
+		m.copiedName = collections[index].Name
+	}
+	return nil
+}
+
+// lookUpDestination returns an error with status 404 if Destination has no collection name.
+func (m *Migration) lookUpDestination(ctx context.Context, name string) error {
+	_, err := m.Destination.sendFirstRequest(ctx, apiRequest{method: http.MethodGet, path: "/" + url.PathEscape(name), isRead: true})
+	return err
+}
+
+func (m *Migration) createRepetitionError() error {
+	return fmt.Errorf("it is missing or empty in logvec, where a client may have deleted it after the earlier copy that wrote %q; "+
+		"set --collection to copy it alone, or set --merge to resume the whole copy", m.copiedName)
 }
 
 // MigrationResult counts the records of one collection.
@@ -117,6 +152,13 @@ type MigrationResult struct{ RecordCount, WrittenCount, DeletedCount int }
 
 // CopyCollection succeeds once a pass over both sides has found equal IDs, vectors, documents, URIs and metadata.
 func (m *Migration) CopyCollection(ctx context.Context, source *ChromaCollection) (result MigrationResult, _ error) {
+	if m.copiedName != "" {
+		if err := m.lookUpDestination(ctx, source.Name); hasStatus(err, http.StatusNotFound) {
+			return result, m.createRepetitionError()
+		} else if err != nil {
+			return result, err
+		}
+	}
 	m.Source.collection.ID = source.ID
 	settings, err := source.convertSettings()
 	if err == nil {
@@ -180,7 +222,7 @@ func (m *Migration) copyRecords(ctx context.Context, ids []string, result *Migra
 	if err != nil {
 		return err
 	}
-	mayWrite := m.Merges || m.DeletesMissing || !m.Destination.HasHadRecords()
+	mayWrite := m.Merges || m.DeletesMissing || m.copiedName == "" && !m.Destination.HasHadRecords()
 	var writtenIDs, changedIDs, expiredIDs, extraIDs []string
 	for _, id := range ids {
 		sourceLine, destinationLine := sourceLines[id], destinationLines[id]
@@ -194,6 +236,8 @@ func (m *Migration) copyRecords(ctx context.Context, ids []string, result *Migra
 			if mayWrite {
 				expiredIDs = append(expiredIDs, id)
 			}
+		case sourceLine != nil && !mayWrite && !m.Destination.HasHadRecords():
+			return m.createRepetitionError()
 		case sourceLine != nil && !mayWrite:
 			return fmt.Errorf("the record %.80q differs or is missing in logvec, whose collection has had records; "+
 				"set --merge to resume the copy, which undoes the writes and deletes that logvec has received since", id)

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"net/url"
 	"slices"
 )
 
@@ -37,8 +36,7 @@ func (m *Migration) findSpace(ctx context.Context, source *ChromaCollection, rep
 	case metadataSpace == reportedSpace && slices.Contains(candidates, reportedSpace):
 		return reportedSpace, nil
 	}
-	_, err = m.Destination.sendFirstRequest(ctx, apiRequest{method: http.MethodGet, path: "/" + url.PathEscape(source.Name), isRead: true})
-	if hasStatus(err, http.StatusNotFound) {
+	if err = m.lookUpDestination(ctx, source.Name); hasStatus(err, http.StatusNotFound) {
 		err = fmt.Errorf("its distance function is unknown: the configuration has space=%s, the metadata has %s, and its records fit %q; "+
 			"create the collection in logvec with the intended space, and repeat the command", reportedSpace, metadataSpace, candidates)
 	}
