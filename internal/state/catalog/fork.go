@@ -229,6 +229,11 @@ func (c *Client) attemptFork(
 	if err := c.data.AcquireLock(ctx, source, lock); err != nil {
 		return Collection{}, err
 	}
+	// Concurrent forks all pass the first check, which only spares the source a lock. This one sees their locks.
+	if err := c.data.AdmitFork(ctx, source); err != nil {
+		_ = c.data.ReleaseLock(ctx, source, lock) // Otherwise the lock expires.
+		return Collection{}, err
+	}
 	if c.requireVersion(ctx, c.selectShard(arguments.Tenant), version.StateValidation) != nil {
 		// Apply may keep the command's attributes, so they must be from a time at which the records are locked.
 		if found, err = c.lookUpCollection(ctx, readCollection, selector); err != nil {

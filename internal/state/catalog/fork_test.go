@@ -1,12 +1,19 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
 
 func (f *fixture) getHeadOffsets(tenantName string) (offsets []collection.Offset) {
@@ -56,6 +63,45 @@ func TestAnsweredForksDelayNoLaterWrite(t *testing.T) {
 			if elapsed := time.Since(startTime); elapsed > 100*time.Millisecond {
 				t.Errorf("writes took elapsed=%v after error = %v", elapsed, err)
 			}
+		}
+	})
+}
+
+func TestForksAreChargedForTheBatchesOfTheirTails(t *testing.T) {
+	const maxBatchCount, writeCount, forkCount = 2048, 200, 40
+	synctest.Test(t, func(t *testing.T) {
+		cluster := statemachinetest.NewCluster(3, shard.NewService(shard.Config{MaxTenantLogBytes: maxBatchCount << 11}),
+			NewService(recycleAge), NewTenantService(recycleAge))
+		defer cluster.Close()
+		f := &fixture{Client: NewClient(cluster), t: t, cluster: cluster, tenants: tenant.NewClient(tenant.Config{Client: cluster})}
+		defer f.tenants.Close()
+		_, source := f.fillTenant(1)
+		for range writeCount - 1 {
+			requireCode(t, f.appendRecord(source), errcode.OK)
+		}
+		owner := f.readTenant("acme")
+		var createdCount atomic.Int64
+		createFork := func(index int) {
+			if _, err := f.ForkCollection(t.Context(), owner, DefaultDatabaseName, source.ID, fmt.Sprint("fork", index)); err == nil {
+				createdCount.Add(1)
+			} else if errcode.GetCode(err) != errcode.Overloaded {
+				t.Errorf("fork=%d: error=%v, expected Overloaded", index, err)
+			}
+		}
+		var forks sync.WaitGroup
+		for index := range forkCount {
+			forks.Go(func() { createFork(index) })
+		}
+		forks.Wait()
+		for index := range forkCount {
+			createFork(forkCount + index)
+		}
+		if expectedCount := int64(maxBatchCount/writeCount - 1); createdCount.Load() != expectedCount {
+			t.Errorf("created_count=%d, expected %d", createdCount.Load(), expectedCount)
+		}
+		startTime := time.Now()
+		if requireCode(t, f.appendRecord(source), errcode.OK); time.Since(startTime) > 100*time.Millisecond {
+			t.Errorf("a write took %v after the refused forks", time.Since(startTime))
 		}
 	})
 }

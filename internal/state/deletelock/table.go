@@ -176,6 +176,15 @@ func (t *Table) AdmitWrite(now statemachine.Time, targets ...Target) (statemachi
 	return statemachine.Admission{}, nil
 }
 
+// IterateForkSources yields each ForkSource with the number of its locks, in no particular order.
+func (t *Table) IterateForkSources(yield func(source [16]byte, lockCount int) bool) {
+	for source, targets := range t.forksBySource {
+		if !yield(source, len(targets)) {
+			return
+		}
+	}
+}
+
 // ReadExpiredLocks answers ReadExpired.
 func (t *Table) ReadExpiredLocks(now statemachine.Time) statemachine.Reply {
 	expired := slices.DeleteFunc(t.ListLocks(), func(lock Lock) bool { return lock.ExpiryTime > now })

@@ -63,16 +63,31 @@ func (m *Machine) forkCollection(spec *shardproto.ForkSpec, now statemachine.Tim
 	m.expiries.AddCollection(fork)
 }
 
-// admitFork applies the limit of a tenant's tails, because each fork flushes its own copy. A fork that the catalog has
-// accepted cannot be refused, so this read precedes it.
+// logBytesPerBatch converts MaxTenantLogBytes to the limit on the batches of a tenant's tails. A fork copies about 50 bytes of
+// memory per batch, whatever its size, so the default allows 50 MiB.
+const logBytesPerBatch, minBatchLimit = 2 << 10, 1024
+
+// admitFork applies the limits of a tenant's tails, because each fork has and flushes its own copy. A fork that the catalog has
+// accepted cannot be refused, so this read precedes it. It counts the batches of the forks that have locked their sources.
 func (m *Machine) admitFork(sourceID collection.ID, _ *statemachine.Query) (shardproto.Empty, error) {
 	source := m.registry.FindVisible(sourceID)
 	if source == nil || source.Stored.HeadOffset == source.Stored.CompactedOffset {
 		return shardproto.Empty{}, m.slots.CheckOwned(sourceID)
 	}
-	if tenant := source.GetDatabase().Tenant; tenant.LogBytes >= uint64(m.config.MaxTenantLogBytes) {
+	tenant := source.GetDatabase().Tenant
+	if tenant.LogBytes >= uint64(m.config.MaxTenantLogBytes) {
 		return shardproto.Empty{}, errcode.Errorf(errcode.Overloaded,
 			"tenant [%s] has unflushed_bytes=%d in shard=%d, which is its limit", tenant.Name, tenant.LogBytes, m.shardID)
+	}
+	batchCount := tenant.LogBatchCount
+	for id, lockCount := range m.registry.Locks.IterateForkSources {
+		if locked := m.registry.FindCollection(id); locked != nil && locked.GetDatabase().Tenant == tenant {
+			batchCount += lockCount * len(locked.GetTail())
+		}
+	}
+	if maxBatchCount := max(minBatchLimit, int(m.config.MaxTenantLogBytes/logBytesPerBatch)); batchCount > maxBatchCount {
+		return shardproto.Empty{}, errcode.Errorf(errcode.Overloaded,
+			"tenant [%s] has unflushed_writes=%d in shard=%d, counting each fork's copy, above the limit of %d", tenant.Name, batchCount, m.shardID, maxBatchCount)
 	}
 	return shardproto.Empty{}, nil
 }

@@ -33,7 +33,7 @@ func (r *Registry) InsertFork(spec *shardproto.ForkSpec, source *Collection, now
 	fork.Stored, fork.Derived.trimmedFingerprint = stored, source.GetFingerprint(len(tail))
 	if len(tail) > 0 {
 		fork.ensureActivity().batches = slices.Clone(tail)
-		r.addLogBytes(fork, int64(SumBatchBytes(tail)))
+		r.countBatches(fork, 1, tail)
 	}
 	return fork
 }

@@ -166,7 +166,7 @@ func (r *Registry) RemoveCollection(c *Collection) {
 	database := c.GetDatabase()
 	r.changes.removedCollections = append(r.changes.removedCollections, c.ID)
 	r.setOrigin(c.ID, shardproto.Origin{})
-	r.addLogBytes(c, -int64(c.GetTailSize(c.Stored.CompactedOffset).Bytes))
+	r.countBatches(c, -1, c.GetTail())
 	database.isDeleted = database.isDeleted || c.hasOwnDatabase()
 	r.collections.removeCollection(c)
 	r.releaseDatabase(database)

@@ -65,6 +65,12 @@ func (c *Collection) FindBatches(offset collection.Offset) ([]Batch, bool) {
 	return batches[index:], true
 }
 
+// GetTail returns the batches that are not compacted.
+func (c *Collection) GetTail() []Batch {
+	batches, _ := c.FindBatches(c.Stored.CompactedOffset)
+	return batches
+}
+
 // GetTailSize returns the size of the log from offset, a batch boundary of the tail, to the head.
 func (c *Collection) GetTailSize(offset collection.Offset) collection.LogSize {
 	batches, _ := c.FindBatches(offset)
@@ -110,11 +116,13 @@ func (r *Registry) addBatch(
 	}
 	activity.batches = append(activity.batches, batch)
 	c.Stored.HeadOffset += offsetCount
-	r.addLogBytes(c, int64(location.Length))
+	r.countBatches(c, 1, activity.batches[len(activity.batches)-1:])
 }
 
-func (r *Registry) addLogBytes(c *Collection, byteCount int64) {
-	tenant := c.GetDatabase().Tenant
+// countBatches adds consecutive batches to the sizes of the tails, or subtracts them if sign is -1.
+func (r *Registry) countBatches(c *Collection, sign int64, batches []Batch) {
+	tenant, byteCount := c.GetDatabase().Tenant, sign*int64(SumBatchBytes(batches))
+	tenant.LogBatchCount += int(sign) * len(batches)
 	r.logBytes += uint64(byteCount)
 	tenant.LogBytes += uint64(byteCount)
 	tenant.usage.StoredBytes += uint64(byteCount)
@@ -152,7 +160,7 @@ func (r *Registry) AdvanceCompactedOffset(c *Collection, endOffset collection.Of
 	tail, _ := c.FindBatches(c.Stored.CompactedOffset)
 	remaining, _ := c.FindBatches(endOffset)
 	flushed := tail[:len(tail)-len(remaining)]
-	r.addLogBytes(c, -int64(SumBatchBytes(flushed)))
+	r.countBatches(c, -1, flushed)
 	c.Activity.compactedCount += len(flushed)
 	c.Stored.CompactedOffset, c.Stored.LastFlushTime = endOffset, now
 	r.history.batchCount += len(flushed)

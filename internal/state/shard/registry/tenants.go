@@ -61,7 +61,7 @@ func (r *Registry) MoveToDeletedTenant(id collection.DatabaseID) {
 	database := r.databases.FindValue(id)
 	countBytes := func(sign int64) {
 		for c := range r.iterateDatabase(database) {
-			r.addLogBytes(c, sign*int64(c.GetTailSize(c.Stored.CompactedOffset).Bytes))
+			r.countBatches(c, sign, c.GetTail())
 			database.Tenant.usage.StoredBytes += uint64(sign) * c.getCountedBytes()
 		}
 	}
