@@ -79,6 +79,7 @@ type Cache struct {
 	loadLimiters  [TierCount]*overload.Limiter
 	// largeLoadLimiters replace loadLimiters for large views.
 	largeLoadLimiters [TierCount]*overload.Limiter
+	foldLimiter       *foldLimiter
 	// A paced download takes one of pacedDownloadSlots, so that one that queries need does not wait behind it.
 	downloadSlots, pacedDownloadSlots chan struct{}
 	pushed                            push.Buffer
@@ -139,6 +140,7 @@ func NewCache(config Config) *Cache {
 		cache.loadLimiters[tier] = newLoadLimiter(config.Scheduler, tier, config.MaxLoadCount)
 		cache.largeLoadLimiters[tier] = newLargeLoadLimiter(config.Scheduler, tier, config.MaxLoadCount)
 	}
+	cache.foldLimiter = newFoldLimiter(config.Scheduler, config.MemoryBytes)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_query_views", Help: "Views in memory."},
 		func() float64 { return float64(cache.GetUsage().ViewCount) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_query_view_bytes", Help: "Memory charged to views."},

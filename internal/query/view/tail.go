@@ -64,6 +64,14 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 
 	v.hasUnfoldedRecords = tail.HeadOffset > request.Cursor
 	state := State{Snapshot: makeSnapshot(&tail), Space: tail.Space}
+	// A large fold keeps its capacity until its last page, because its view cannot be evicted earlier.
+	var releaseFold func()
+	defer func() {
+		if releaseFold != nil {
+			v.updateCharge(0)
+			releaseFold()
+		}
+	}()
 	for hasExpiry := false; ; {
 		hasExpiry = hasExpiry || v.key.Hashes.Bits == 0 && priority == priorityQuery && containsExpiry(tail.Batches)
 		state.PartitionBits = tail.PartitionBits
@@ -81,6 +89,17 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 			}
 			rows, state.Tier = v.createTable(&tail), TierDisk
 			v.table.Store(rows)
+		}
+		// The wait precedes the load of the segments, which would otherwise be pinned meanwhile. The placement map
+		// has budgeted an assigned load, which is paced.
+		if releaseFold == nil && priority != priorityAssigned {
+			startOffset := rows.GetOffset()
+			if needsSegments {
+				startOffset = max(startOffset, tail.CompactedOffset)
+			}
+			if releaseFold, err = v.admitFold(ctx, &tail, startOffset, state.HeadOffset); err != nil {
+				return State{}, err
+			}
 		}
 		if needsSegments {
 			tier, err := v.loadManifest(ctx, rows, tail.Manifest, priority)

@@ -1,0 +1,97 @@
+package view
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+func TestLargeFoldsOfOneTenantTakeTurns(t *testing.T) {
+	const forkCount, recordCount, batchCount = 8, 5000, 3
+	runCacheTest(t, 64<<20, func(t *testing.T, f *fixture) {
+		f.insertIDs("0")
+		updates := make([]record.Record, recordCount)
+		for index := range updates {
+			updates[index] = record.Record{ID: fmt.Append(nil, index), Document: make([]byte, 120)}
+		}
+		for range batchCount {
+			f.appendRecords(record.OperationUpdate, updates...)
+		}
+		specs := make([]shardproto.ForkSpec, forkCount)
+		for index := range specs {
+			specs[index].Source, specs[index].Reference = f.reference.ID, f.reference
+			specs[index].Reference.ID = collection.ID{2, byte(index)}
+		}
+		f.requireNoError(f.shards.ForkCollections(t.Context(), specs))
+		// The first page has two batches. A view reads the last one while it folds those.
+		var runningCount, pageCount atomic.Int64
+		f.log.Load().SetInterceptor(func(_ context.Context, _ statemachine.Address, _ bool, execute func() ([]byte, error)) ([]byte, error) {
+			reply, err := execute()
+			if firstPageBytes/2 < len(reply) && len(reply) < firstPageBytes {
+				if pageCount.Add(1); runningCount.Add(1) >= maxFoldCostDivisor {
+					t.Error("the folds of one tenant exceeded its share")
+				}
+				time.Sleep(10 * time.Millisecond)
+				runningCount.Add(-1)
+			}
+			return reply, err
+		})
+		var reads sync.WaitGroup
+		for index := range specs {
+			reads.Go(func() {
+				view := f.cache.AcquireView(Key{Collection: specs[index].Reference})
+				defer view.Release()
+				if state, err := view.Synchronize(t.Context()); err != nil || state.Table.GetOffset() != 1+batchCount*recordCount {
+					t.Errorf("fork=%d: head_offset=%d error=%v", index, state.HeadOffset, err)
+				}
+			})
+		}
+		reads.Wait()
+		if f.log.Load().SetInterceptor(nil); pageCount.Load() != forkCount {
+			t.Errorf("page_count=%d, expected %d", pageCount.Load(), forkCount)
+		}
+	})
+}
+
+func TestPartitionsOfACollectionAreAdmittedTogether(t *testing.T) {
+	const collectionCount, partitionCount, foldDuration = 6, 8, time.Second
+	synctest.Test(t, func(t *testing.T) {
+		limiter, startTime := newFoldLimiter(overload.NewScheduler(overload.Config{}, nil), 1<<30), time.Now()
+		var folds sync.WaitGroup
+		for index := range partitionCount * collectionCount {
+			// The first partitions of the later collections time out while the others wait for them.
+			collectionIndex, timeout := index%collectionCount, time.Minute
+			isAbandoned := 3 <= index && index < collectionCount
+			if isAbandoned {
+				timeout = foldDuration / 2
+			}
+			folds.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				release, err := limiter.acquireCapacity(ctx, collection.Reference{ID: collection.ID{byte(collectionIndex)}, Tenant: "tenant"}, 1<<30)
+				if (err != nil) != isAbandoned {
+					t.Errorf("index=%d: error=%v", index, err)
+				}
+				if err == nil {
+					time.Sleep(foldDuration)
+					release()
+				}
+			})
+			synctest.Wait()
+		}
+		// The first partitions of three collections run, and then two sets of three groups.
+		if folds.Wait(); time.Since(startTime) != 3*foldDuration || len(limiter.groups) > 0 {
+			t.Errorf("duration=%v group_count=%d, expected %v and 0", time.Since(startTime), len(limiter.groups), 3*foldDuration)
+		}
+	})
+}
