@@ -123,10 +123,31 @@ func (v *View) estimateFoldBytes(tail *shardproto.Tail, startOffset, headOffset 
 	return int(float64(pageBytes) * float64(headOffset-startOffset) / float64(tail.Offsets.End-tail.Offsets.Start))
 }
 
-// admitFold waits until the view may fold the log from startOffset to headOffset. release is nil for a small fold, and after an error.
-func (v *View) admitFold(ctx context.Context, tail *shardproto.Tail, startOffset, headOffset collection.Offset) (release func(), _ error) {
-	sizeBytes := v.estimateFoldBytes(tail, startOffset, headOffset) << v.key.Hashes.Bits
-	if sizeBytes < minLargeFoldBytes {
+// estimateDeltaBytes returns what the fold of the delta segments after tableOffset copies from the indexed ones.
+func estimateDeltaBytes(segments []collection.Segment, hashes collection.HashRange, tableOffset collection.Offset) int {
+	var inheritedBytes, indexedBytes int
+	for index := range segments {
+		switch entry := &segments[index]; {
+		case !entry.Hashes.OverlapsRange(hashes):
+		case entry.Kind == collection.SegmentIndexed:
+			indexedBytes += int(entry.Length) >> max(0, int(hashes.Bits)-int(entry.Hashes.Bits))
+		case entry.Offsets.End > tableOffset:
+			inheritedBytes += int(entry.RowCount) * inheritedRowBytes >> max(0, int(hashes.Bits)-int(entry.Hashes.Bits))
+		}
+	}
+	return min(inheritedBytes, indexedBytes)
+}
+
+// admitFold waits until the view may fold the log from tableOffset to headOffset, or with needsSegments the deltas of tail.Manifest
+// and the log after them. release is nil for a small fold, and after an error.
+func (v *View) admitFold(
+	ctx context.Context, tail *shardproto.Tail, tableOffset, headOffset collection.Offset, needsSegments bool,
+) (release func(), _ error) {
+	sizeBytes := 0
+	if needsSegments {
+		sizeBytes, tableOffset = estimateDeltaBytes(tail.Manifest.Segments, v.key.Hashes, tableOffset), max(tableOffset, tail.CompactedOffset)
+	}
+	if sizeBytes = (sizeBytes + v.estimateFoldBytes(tail, tableOffset, headOffset)) << v.key.Hashes.Bits; sizeBytes < minLargeFoldBytes {
 		return nil, nil
 	}
 	return v.cache.foldLimiter.acquireCapacity(ctx, v.key.Collection, sizeBytes)

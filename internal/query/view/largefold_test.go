@@ -95,3 +95,18 @@ func TestPartitionsOfACollectionAreAdmittedTogether(t *testing.T) {
 		}
 	})
 }
+
+func TestDeltasAreEstimatedByTheRowsThatTheyCopy(t *testing.T) {
+	half := collection.HashRange{Bits: 1}
+	delta := collection.Segment{Kind: collection.SegmentDelta, Length: 100, RowCount: 1000, Offsets: collection.OffsetRange{Start: 10, End: 1010}}
+	for _, testCase := range []struct {
+		indexedBytes  uint64
+		tableOffset   collection.Offset
+		expectedBytes int
+	}{{1 << 30, 0, 500 * inheritedRowBytes}, {4000, 0, 4000}, {1 << 30, 1010, 0}} {
+		segments := []collection.Segment{{Kind: collection.SegmentIndexed, Length: testCase.indexedBytes, Hashes: half}, delta}
+		if sizeBytes := estimateDeltaBytes(segments, half, testCase.tableOffset); sizeBytes != testCase.expectedBytes {
+			t.Errorf("case=%+v: size_bytes=%d", testCase, sizeBytes)
+		}
+	}
+}
