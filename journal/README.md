@@ -428,6 +428,8 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [J17: `$bm25` missed equal words](bugs/j17-bm25-misses-equal-words.md)
 - Bug: [Q5: `$bm25` took three to four times the memory budget](bugs/q5-text-index-exceeds-memory-budget.md)
 - Bug: [Q2: one search of 2 KB took a query node past 4 GiB](bugs/q2-one-search-exhausts-memory.md)
+- Bug: [Q3: counts of patched forks took a query node past 4 GiB](bugs/q3-folds-exhaust-memory.md)
+- Bug: [Q4: one tenant's forks filled the memory of every replica](bugs/q4-forks-fill-log-node-memory.md)
 - Bug: [Q6: first searches and conflicting patches deadlocked on memory](bugs/q6-deadlocks-on-memory.md)
 - Bug: [Q7: one tenant's commits made another tenant's reads fail](bugs/q7-commits-starve-other-tenants.md)
 - Bug: [A41: one very large component lowered recall](bugs/a41-large-component.md)
