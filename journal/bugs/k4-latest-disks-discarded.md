@@ -19,5 +19,11 @@ Accepting any incarnation that no configuration exceeds fails as soon as one oth
 
 **Tests.** `TestLatestDisksReturnAfterAStartOnEmptyOnes` (3 and 5 replicas, together and in turn), `TestLatestDisksReturnAfterAnotherGroupHasReplacedOne` and `TestSupersededDisksAreKeptWithoutAMajority` fail without the fix.
 
+**A regression of the fix.** An independent test, by a model, restarted all four nodes when the disks returned. Every peer accepted a returned disk before its first frame, so none rejected it, and it was never replaced.
+A shard that had promoted the empty disk kept that voter, and so had two replicas while the status showed three. Its leader now sends the rejection when the earlier disk answers for that member
+(`TestAcceptedDiskIsReplacedIfAGroupHasAMemberOnTheLaterOne`).
+
+**Open.** If the disks return in turn, the first one's shards promote the second node's empty disk, and the first node then rejoins. Returning the second disk during that rejoin removes the second of three voters.
+
 **Cost.** A superseded disk rejoins no shard while one of its shards lacks a majority, or the marker is not writable. A returned disk is still replaced once, by snapshots.
 A node of `7af6b8b` accepts no returned disk, and discards its own. Poll replies have one more optional field.

@@ -100,9 +100,9 @@ type rejection struct {
 	Seen   peerRecord
 }
 
-func (t *transport) sendRejection(address string, p *peer, bootID uint64) {
-	body := wire.Marshal(rejection{Sender: t.session.config.Node.Name, BootID: bootID, Seen: p.peerRecord})
-	_ = t.session.host.client.Send(rpc.FormatTarget(p.name, address), methodReject, body) // repeated for each frame
+func (t *transport) sendRejection(name, address string, seen incarnation, bootID uint64) {
+	body := wire.Marshal(rejection{Sender: t.session.config.Node.Name, BootID: bootID, Seen: peerRecord{Incarnation: seen}})
+	_ = t.session.host.client.Send(rpc.FormatTarget(name, address), methodReject, body) // repeated for each frame
 }
 
 func (s *session) handleRejection(body []byte) {

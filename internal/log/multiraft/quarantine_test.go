@@ -91,6 +91,21 @@ func TestLatestDisksReturnAfterAnotherGroupHasReplacedOne(t *testing.T) {
 	})
 }
 
+// Nodes 2 and 3 restart, and accept the returned disks before their first frames. Group 2 has a voter on node 0's empty disk.
+func TestAcceptedDiskIsReplacedIfAGroupHasAMemberOnTheLaterOne(t *testing.T) {
+	runCluster(t, 4, 3, 3, func(_ *testing.T, c *testCluster) {
+		c.setPlacement(0, c.nodes[0], c.nodes[1], c.nodes[2])
+		c.setPlacement(1, c.nodes[0], c.nodes[1], c.nodes[3])
+		c.setPlacement(2, c.nodes[0], c.nodes[2], c.nodes[3])
+		c.checkConvergence()
+		restoreDisks := c.stopAndCopyDisks(c.nodes[:2]...)
+		c.restartOnEmptyDisks(c.nodes[:2]...)
+		c.waitUntil("group 2 has replaced its replica", time.Minute, func() bool { return c.isConverged(2) })
+		c.restartOnDisks(restoreDisks, c.nodes...)
+		time.Sleep(time.Minute)
+	})
+}
+
 func TestSupersededDisksAreKeptWithoutAMajority(t *testing.T) {
 	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
 		c.checkConvergence()

@@ -61,6 +61,10 @@ func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 	s := r.session
 	sender := r.config.FindMember(m.from)
 	if sender != nil && (sender.Name != p.name || sender.Incarnation != p.Incarnation) {
+		// After acceptReturnedDisk, p answers for a member that is on its later disk. Only a rejoin replaces that member.
+		if sender.Name == p.name && sender.Incarnation > p.Incarnation {
+			s.transport.sendRejection(p.name, p.Address, sender.Incarnation, p.bootID)
+		}
 		return
 	}
 	remote := r.getRemote(m.from, p)

@@ -218,7 +218,7 @@ func (t *transport) processFrame(frame []byte) {
 		p = t.getPeer(Node{Name: string(header.name)})
 	}
 	if !p.acceptIdentity(header.nodeIdentity) {
-		t.sendRejection(string(header.address), p, header.BootID)
+		t.sendRejection(p.name, string(header.address), p.Incarnation, header.BootID)
 		return
 	}
 	if p.Address != string(header.address) {
