@@ -10,4 +10,8 @@
 
 **Test.** `TestRewrittenProfileIsReadAfterARefusal`.
 
+**A missed case.** An independent test of the fix, by a model, emptied the file for 3 s after the expiry, as `command > credentials` does. That load selected the instance role, whose failure
+is no refusal of the store, so the node sent no request until a restart. A failure to retrieve credentials now loads the configuration too (`TestProfileIsReadAgainIfAReloadHasFoundItEmpty`).
+By reading, a machine whose instance role works keeps that role after such a load.
+
 **Cost.** With wrong credentials from the SDK's chain, each request is sent twice.

@@ -37,12 +37,17 @@ func (c *credentialChain) loadConfiguration() error {
 	return err
 }
 
-// Retrieve implements aws.CredentialsProvider.
+// Retrieve implements aws.CredentialsProvider. A load during the rewrite of a profile finds no keys and selects a
+// later source, so a failure loads the configuration again. A canceled call does not, because its provider may be slow.
 func (c *credentialChain) Retrieve(ctx context.Context) (aws.Credentials, error) {
-	return (*c.current.Load()).Retrieve(ctx)
+	retrieved, err := (*c.current.Load()).Retrieve(ctx)
+	if err != nil && ctx.Err() == nil {
+		c.Invalidate()
+	}
+	return retrieved, err
 }
 
-// Invalidate follows the store's refusal of the credentials.
+// Invalidate follows the store's refusal of the credentials, or a failure to retrieve them.
 func (c *credentialChain) Invalidate() {
-	c.reloads.Do(func() { _ = c.loadConfiguration() }) // The next refusal repeats a failed load.
+	c.reloads.Do(func() { _ = c.loadConfiguration() }) // The next call repeats a failed load.
 }

@@ -108,6 +108,27 @@ func isolateAWSConfiguration(t *testing.T) {
 	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", missingPath)
 }
 
+func TestProfileIsReadAgainIfAReloadHasFoundItEmpty(t *testing.T) {
+	isolateAWSConfiguration(t)
+	path := filepath.Join(t.TempDir(), "credentials")
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", path)
+	const profile = "[default]\naws_access_key_id=access\naws_secret_access_key=secret\naws_session_token="
+	requireSuccess(t, os.WriteFile(path, []byte(profile+"expired"), 0o600))
+	endpoint := startMock(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if writer.Header().Set("ETag", `"tag"`); request.Header.Get("X-Amz-Security-Token") != "renewed" {
+			http.Error(writer, "<Error><Code>ExpiredToken</Code></Error>", http.StatusBadRequest)
+		}
+	}))
+	store, err := objectstore.NewS3(objectstore.S3Config{Endpoints: []string{endpoint}, Bucket: "logvec", UsesAWSCredentials: true})
+	requireSuccess(t, err)
+	requireSuccess(t, os.Truncate(path, 0))
+	if err := store.PutObject(objectstore.WithoutRetries(t.Context()), "key", nil); err == nil {
+		t.Fatal("the upload succeeded with an empty profile, expected an error")
+	}
+	requireSuccess(t, os.WriteFile(path, []byte(profile+"renewed"), 0o600))
+	requireSuccess(t, store.PutObject(t.Context(), "key", nil))
+}
+
 func TestRewrittenProfileIsReadAfterARefusal(t *testing.T) {
 	for _, code := range []string{"ExpiredToken", "InvalidAccessKeyId"} {
 		isolateAWSConfiguration(t)
