@@ -70,6 +70,18 @@ func TestWriteOfAPastTimeTakesEffectWithoutAnExpiry(t *testing.T) {
 	})
 }
 
+func TestAddOfAPastTimeIsCountedAndSetsTheDimensionBesideATTL(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
+		owner := s.createTenant("acme")
+		path := s.createEmptyCollection(owner)
+		s.requireResponse(owner.key, "PUT", path, `{"new_metadata":{"logvec:ttl_seconds":60}}`, 200)
+		commit := `{"operations":[{"operation":"add","payload":` + formatExpiringRecord("absent", -5*time.Second) + `}]}`
+		s.requireResponse(owner.key, "POST", path+"/conditional/commit", commit, 200, `"record_count":1`)
+		s.requireResponse(owner.key, "POST", path+"/add", `{"ids":["a"],"embeddings":[[1,2]]}`, 400, "dimension")
+		s.requireResponse(owner.key, "POST", path+"/get", `{}`, 200, `"ids":[]`)
+	})
+}
+
 func TestAddInATransactionCanOmitTheTTL(t *testing.T) {
 	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
 		owner := s.createTenant("acme")

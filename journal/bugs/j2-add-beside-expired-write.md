@@ -7,6 +7,9 @@ Admission looked only at applied batches, so the `add` was logged between the ex
 Admission now also knows the first expiry of the appends in flight ([J1](record-returned-after-expiry.md)). A later append waits for them and for their expiry. In the other order, a batch with an expired record could overtake
 a paced append, so it is refused while one is in flight, and its sender [replaces those records](j3-read-beside-expired-write.md).
 
-The leader keeps one minimum per collection, until no append is in flight. Under continuous writes of expiring records, the appends therefore drain once per lifetime.
+The leader keeps one minimum per collection, until no append with an expiry time is in flight. Under continuous writes of expiring records, those appends therefore drain once per lifetime.
+The first fix kept it until no append at all was in flight. An independent test of that fix, by a model, showed that 32 clients' deletes, which never wait, then blocked every `upsert` until its deadline, with 5 ms between the nodes.
 
-Tests: `shard` `TestCheckedAppendFollowsTheExpiryOfAConcurrentWrite`, `TestAppendWaitsForAnAppendInFlightWhoseRecordsHaveExpired` and `TestExpiredRecordDoesNotOvertakeAnAppendInFlight`.
+**Still open:** a query node of `7af6b8b` does not replace the records, and repeats its batch. Beside continuous writes to the collection, its write of a past time gets 503 until that node is upgraded.
+
+Tests: `shard` `TestCheckedAppendFollowsTheExpiryOfAConcurrentWrite`, `TestAppendWaitsForAnAppendInFlightWhoseRecordsHaveExpired`, `TestAppendDoesNotWaitForAppendsInFlightWithoutExpiry` and `TestExpiredRecordDoesNotOvertakeAnAppendInFlight`.

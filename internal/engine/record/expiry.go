@@ -49,7 +49,8 @@ func (m PatchedMetadata) GetExpiry() collection.ExpirySecond {
 }
 
 // ActivateExpiry returns a copy of one batch whose header has its first expiry. A record that may be inserted and
-// lacks HiddenExpiryKey gets defaultTime under both keys, unless that is nil.
+// lacks HiddenExpiryKey gets defaultTime under both keys, unless that is nil. The copy has the offsets and the dimension
+// of the batch, also after ReplaceExpiredRecords.
 func ActivateExpiry(encoded []byte, defaultTime Value) ([]byte, error) {
 	const addedRecordBytes, spareBytes = 52, 256
 	batch, _, err := ReadBatch(encoded)
@@ -58,11 +59,14 @@ func ActivateExpiry(encoded []byte, defaultTime Value) ([]byte, error) {
 	}
 	destination := make([]byte, 0, len(encoded)+addedRecordBytes*batch.RecordCount+spareBytes)
 	builder := StartBatch(destination, batch.Operation, batch.Filter)
+	builder.setDimension(batch.Dimension)
 	var firstExpiry collection.ExpirySecond
 	var merged Metadata
 	defaults := AppendMetadata(nil, []Field{{[]byte(HiddenExpiryKey), defaultTime}, {[]byte(ExpiresAtKey), defaultTime}})
-	for _, operand := range batch.IterateRecords() {
-		canInsert := GetEffect(batch.GetOperation(&operand), false) == EffectInsert
+	reader := wire.NewReader(batch.records)
+	for range batch.RecordCount {
+		operand := ReadRecord(&reader)
+		canInsert := operand.ID != nil && GetEffect(batch.GetOperation(&operand), false) == EffectInsert
 		if defaultTime != nil && canInsert && operand.Metadata.findExpiryValue() == nil {
 			merged = CombineMetadata(merged[:0], operand.Metadata, defaults)
 			operand.Metadata = merged
@@ -71,6 +75,10 @@ func ActivateExpiry(encoded []byte, defaultTime Value) ([]byte, error) {
 		builder.AddRecord(&operand)
 	}
 	return builder.finishExpiringBatch(firstExpiry), nil
+}
+
+func (b *BatchBuilder) setDimension(dimension int) {
+	binary.LittleEndian.PutUint32(b.data[b.startIndex+dimensionIndex:], uint32(dimension))
 }
 
 // finishExpiringBatch is FinishBatch for a batch at the start of its destination. firstExpiry may be 0.
@@ -92,7 +100,7 @@ func ReplaceExpiredRecords(encoded []byte, unixSeconds float64) ([]byte, error) 
 		return nil, err
 	}
 	builder := StartBatch(make([]byte, 0, len(encoded)+spareBytes), OperationTransaction, nil)
-	binary.LittleEndian.PutUint32(builder.data[dimensionIndex:], uint32(batch.Dimension))
+	builder.setDimension(batch.Dimension)
 	var firstExpiry collection.ExpirySecond
 	reader := wire.NewReader(batch.records)
 	for range batch.RecordCount {

@@ -115,6 +115,32 @@ func TestAppendWaitsForAnAppendInFlightWhoseRecordsHaveExpired(t *testing.T) {
 	})
 }
 
+// Deletes never wait for an expiry, so a collection may always have other appends in flight.
+func TestAppendDoesNotWaitForAppendsInFlightWithoutExpiry(t *testing.T) {
+	runWithExpiryFixture(t, pacedConfig, func(f expiryFixture) {
+		f.appendRecords(f.reference, 8000)
+		var writes sync.WaitGroup
+		defer writes.Wait()
+		writes.Go(func() {
+			if err := f.appendExpiring(500, 100*time.Millisecond); err != nil {
+				f.Error(err)
+			}
+		})
+		synctest.Wait()
+		writes.Go(func() { f.appendRecords(f.reference, 1490) })
+		time.Sleep(2 * time.Second)
+		f.expectLastBatches("expiring", "expiry")
+		headOffset, err := f.client.WaitForEarlierWrites(f.Context(), f.reference)
+		f.expectCode(err, errcode.OK)
+		// A small conditional append is not paced for the others.
+		options := shardclient.AppendOptions{Condition: &shardproto.AppendCondition{ReadOffset: headOffset, Keys: []shardproto.ConflictKey{1}}}
+		offsets, err := f.client.AppendWithOptions(f.Context(), f.reference, makeBatch(record.OperationUpsert, 1, 2), options)
+		if err != nil || offsets.Start != headOffset {
+			f.Errorf("offset=%d and error=%v, expected offset=%d, which precedes the paced append", offsets.Start, err, headOffset)
+		}
+	})
+}
+
 func TestExpiredRecordDoesNotOvertakeAnAppendInFlight(t *testing.T) {
 	runWithExpiryFixture(t, pacedConfig, func(f expiryFixture) {
 		f.appendRecords(f.reference, 8000)

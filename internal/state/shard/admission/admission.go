@@ -53,6 +53,8 @@ type writerState struct {
 	// firstExpiry is at most that of any append in flight, and lastStartTime at least its arrival time.
 	firstExpiry   collection.ExpirySecond
 	lastStartTime statemachine.Time
+	// expiringCount counts the appends in flight that have a first expiry. The others may never drain.
+	expiringCount int
 
 	isBlocked bool
 	// Blocked appends wait until these times, which are zero until one is blocked. Deletes have higher limits, and so
@@ -287,13 +289,17 @@ func (a *Admitter) admitAppend(
 		writer.pacingEndTime = max(writer.pacingEndTime, command.Time+statemachine.Time(delay+time.Millisecond))
 	}
 	writer.hasExclusiveAppend = condition != nil
-	writer.firstExpiry = writer.firstExpiry.SelectEarlier(decoded.Batch.FirstExpiry)
+	isExpiring := decoded.Batch.FirstExpiry != 0
+	if isExpiring {
+		writer.firstExpiry = writer.firstExpiry.SelectEarlier(decoded.Batch.FirstExpiry)
+		writer.expiringCount++
+	}
 	writer.lastStartTime = max(writer.lastStartTime, command.ArrivalTime)
 	if condition != nil {
 		a.reservations.recordAdmission(&decoded, condition, command.Time)
 	}
 	a.storeWriterLocked(id, writer)
-	return statemachine.Admission{Delay: delay, Release: a.createRelease(id, tenant, size)}, nil
+	return statemachine.Admission{Delay: delay, Release: a.createRelease(id, tenant, size, isExpiring)}, nil
 }
 
 // getPacingDelay is a proportional controller: a writer settles at the share where it matches the drain rate.
@@ -375,33 +381,34 @@ func (a *Admitter) storeWriterLocked(id collection.ID, writer writerState) {
 
 // admittedAppend holds the arguments of releaseAppend. It is pooled together with its closure.
 type admittedAppend struct {
-	admitter *Admitter
-	id       collection.ID
-	tenant   *registry.Tenant
-	size     collection.LogSize
-	release  func()
+	admitter   *Admitter
+	id         collection.ID
+	tenant     *registry.Tenant
+	size       collection.LogSize
+	isExpiring bool
+	release    func()
 }
 
 var admittedAppends sync.Pool
 
 func (a *admittedAppend) releaseAndRecycle() {
-	a.admitter.releaseAppend(a.id, a.tenant, a.size)
+	a.admitter.releaseAppend(a.id, a.tenant, a.size, a.isExpiring)
 	a.admitter, a.tenant = nil, nil
 	admittedAppends.Put(a)
 }
 
 // createRelease returns a function that calls releaseAppend. It must be called at most once.
-func (a *Admitter) createRelease(id collection.ID, tenant *registry.Tenant, size collection.LogSize) func() {
+func (a *Admitter) createRelease(id collection.ID, tenant *registry.Tenant, size collection.LogSize, isExpiring bool) func() {
 	admitted, isPooled := admittedAppends.Get().(*admittedAppend)
 	if !isPooled {
 		admitted = &admittedAppend{}
 		admitted.release = admitted.releaseAndRecycle
 	}
-	admitted.admitter, admitted.id, admitted.tenant, admitted.size = a, id, tenant, size
+	admitted.admitter, admitted.id, admitted.tenant, admitted.size, admitted.isExpiring = a, id, tenant, size, isExpiring
 	return admitted.release
 }
 
-func (a *Admitter) releaseAppend(id collection.ID, tenant *registry.Tenant, size collection.LogSize) {
+func (a *Admitter) releaseAppend(id collection.ID, tenant *registry.Tenant, size collection.LogSize, isExpiring bool) {
 	tenant.InFlightBytes.Add(-int64(size.Bytes))
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -411,7 +418,10 @@ func (a *Admitter) releaseAppend(id collection.ID, tenant *registry.Tenant, size
 		Bytes:   writer.inFlight.Bytes - size.Bytes,
 	}
 	writer.hasExclusiveAppend = false
-	if writer.inFlight.Bytes == 0 {
+	if isExpiring {
+		writer.expiringCount--
+	}
+	if writer.expiringCount == 0 {
 		writer.firstExpiry = 0
 	}
 	a.storeWriterLocked(id, writer)
@@ -437,7 +447,8 @@ func (a *Admitter) ResetLeaderTimes() {
 	clear(a.reservations)
 	for id, writer := range a.writers {
 		a.storeWriterLocked(id, writerState{
-			inFlight: writer.inFlight, hasExclusiveAppend: writer.hasExclusiveAppend, firstExpiry: writer.firstExpiry,
+			inFlight: writer.inFlight, hasExclusiveAppend: writer.hasExclusiveAppend,
+			firstExpiry: writer.firstExpiry, expiringCount: writer.expiringCount,
 		})
 	}
 	a.blockedCount = 0
