@@ -19,13 +19,19 @@ func newGroupDelete(model *modelCollection, group, limit int) *DeleteRequest {
 	return &DeleteRequest{Collection: model.reference, Selector: Selector{Filter: createGroupFilter(group)}, Limit: limit}
 }
 
-// runAfterNextBarrier calls action once, between the log's answer to a barrier and its delivery.
-func (c *testCluster) runAfterNextBarrier(action func()) {
-	c.interceptBarrier.Store(new(interceptor(func(context.Context) error {
-		c.interceptBarrier.Store(nil)
-		action()
+type interceptedRequestKey struct{}
+
+// runAfterNextBarrier calls action once, between the log's answer to a barrier of a request with the returned context and its
+// delivery. A delete's feed reads the log in the background, where action would run concurrently with the test.
+func (c *testCluster) runAfterNextBarrier(action func()) context.Context {
+	c.interceptBarrier.Store(new(interceptor(func(ctx context.Context) error {
+		if ctx.Value(interceptedRequestKey{}) != nil {
+			c.interceptBarrier.Store(nil)
+			action()
+		}
 		return nil
 	})))
+	return context.WithValue(c.t.Context(), interceptedRequestKey{}, true)
 }
 
 func (c *testCluster) readLastBatch(model *modelCollection) (batch record.Batch) {
@@ -80,7 +86,7 @@ func TestDeleteWhereIsEvaluatedAtItsOffset(t *testing.T) {
 			if len(matches) == 0 {
 				continue
 			}
-			cluster.runAfterNextBarrier(func() {
+			ctx := cluster.runAfterNextBarrier(func() {
 				for range 1 + model.random.IntN(4) {
 					model.writeRows(operations[model.random.IntN(len(operations))], model.sampleIDs(1+model.random.IntN([]int{1, 3, 60}[round/4%3]), 120))
 				}
@@ -89,7 +95,10 @@ func TestDeleteWhereIsEvaluatedAtItsOffset(t *testing.T) {
 				}
 			})
 			limit := []int{NoLimit, 1, 5, 20}[round%4]
-			removedCount, err := node.DeleteWhere(t.Context(), &DeleteRequest{Collection: model.reference, Selector: selector, Limit: limit})
+			removedCount, err := node.DeleteWhere(ctx, &DeleteRequest{Collection: model.reference, Selector: selector, Limit: limit})
+			if cluster.interceptBarrier.Load() != nil {
+				t.Fatalf("round=%d: the delete has sent no barrier", round)
+			}
 			_, matches = model.selectRows(1, ids)
 			if matches = limitRows(matches, limit); err != nil || removedCount != len(matches) {
 				t.Fatalf("round=%d limit=%d: removed_count=%d, error=%v; expected %d", round, limit, removedCount, err, len(matches))
@@ -177,8 +186,8 @@ func TestLogHoldsOnlyACheapFilterThatRemovesManyRows(t *testing.T) {
 			runClusterTest(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
 				model, node := cluster.createCollection("tenant", 1), cluster.nodes[0]
 				model.insertRows(test.rowCount - 7)
-				cluster.runAfterNextBarrier(func() { model.insertRows(7) })
-				removedCount, err := node.DeleteWhere(t.Context(), &DeleteRequest{
+				ctx := cluster.runAfterNextBarrier(func() { model.insertRows(7) })
+				removedCount, err := node.DeleteWhere(ctx, &DeleteRequest{
 					Collection: model.reference, Selector: Selector{Filter: filter.AppendFilter(nil, test.filter)}, Limit: NoLimit,
 				})
 				if err != nil || removedCount != test.rowCount {

@@ -1,0 +1,17 @@
+# Tests of `7af6b8b` that failed now and then
+
+**Found by** an independent run of `.ci/run` on busy cores, by a model, except the last two rows.
+
+| Test | Cause | Fix and check |
+|---|---|---|
+| `TestFaultScheduleOnServers` | [J1](record-returned-after-expiry.md), a real loss | See there |
+| `TestReconciliationAfterRandomLifecycles` | K14, a real loss | The unfinished import of a deleted collection is salvaged |
+| `TestSimulation`, seed 9 | The model began a write while the previous one's outcome was unknown | It reads all rows first. `TestModelResolvesUncertainWriteBeforeNextWrite` |
+| `TestBulkLoadUnderFaults` | It waits for pushed batches, which need 16 MiB/s. With three runs on two busy cores its one sequential client reached about 6 MiB/s | A request grows with the previous one's latency. 3 of 3 such runs failed before, and 0 of 3 afterwards |
+| `TestRollingUpgradeCanBeUndoneUntilItIsFinalized` | **Not found.** Four requests got 429 at a load average of 200. The refusals of an overloaded node would explain that, but the logs were not kept | It did not recur at a load average of 60. `make test` now keeps the logs |
+| `TestDeleteWhereIsEvaluatedAtItsOffset`, 2 of 612 runs | The test's hook runs writes after the next barrier. A delete's background feed sometimes sent that barrier, so the writes ran concurrently with the comparison | The hook runs only for the request's context, and the test requires that it ran. 1,610 runs passed |
+| The upgrade tests from `7af6b8b` | That release loses writes beside an expiry (J2), which two of three histories showed while it ran | The clients send expiry times once every node is upgraded. So no test covers expiry with mixed binaries |
+
+The delete test first looked like a wrong answer: other records than the expected ones were gone. The log showed the hook's writes after the delete, and a stack showed their sender.
+
+A crashed node of the simulation also stayed down for up to 10 s beyond its drawn outage, and so missed later faults. Its shutdown now runs in the background, except with a disk cache.
