@@ -16,8 +16,11 @@
 **Failed attempts.** Ranged reads alone left 400 MiB: the fetch that found the cache full first filled the overflow memory, at every search. A fetch of such a section now claims its space before it starts.
 Treating that refusal as a full cache made the read download other documents in small batches, and reach its deadline. One block per round of downloads took 3.5 s per search, instead of 0.8.
 
+**A regression,** found by an independent test of the fix, by a model. A restricted block has few postings, so it ended only at 32,768 rows. With documents of 2,000 words that took longer than the deadline, and 16 of 16 attempts of one search got 429.
+A block now also ends at 2^20 tokens, and one with 65,536 tokens is not built again with later rows. The fifth attempt then succeeded (`TestRestrictedBlocksOfLongDocumentsAreBoundedAndBuiltOnce`).
+
 **Tests.** `TestTextSearchesStayWithinTheBudgetAndKeepTheirResults`, `TestStoredTextIndexThatExceedsTheDiskCacheIsReadInRanges`, `TestTextSectionsAreReadInRangesIfTheDiskCacheIsFull` and
 `TestStepWithoutMemoryWaitsPassesWaitersOrFailsAtOnce`. In three runs each, the two scripts peak at 260 to 263 MiB and at 286 to 319.
 
-**Cost.** Where an index does not fit the budget and none is stored, each search for a new word reads the documents again. Without space in the disk cache, a search takes at least six round trips to the object store.
+**Cost.** Where an index does not fit the budget and none is stored, each search for a new word reads the documents again, and discards the restricted blocks of a search that got 429. Without space in the disk cache, a search takes at least six round trips to the object store.
 A first search on a node whose request memory is full gets 429 instead of waiting.

@@ -16,6 +16,8 @@ const (
 	// A block below maxRebuiltBlockBytes is built again together with new rows, unless it has over twice as many. A
 	// memtable that grows between queries thus has few blocks, and a query tokenizes for a few milliseconds at most.
 	maxRebuiltBlockBytes = 64 << 10
+	// maxRebuiltTokenCount also applies, because the size of a restricted block does not depend on the length of its documents.
+	maxRebuiltTokenCount = 64 << 10
 	// indexByteCost estimates the time to index one byte of a document or a sparse vector.
 	indexByteCost = 10 * time.Nanosecond
 )
@@ -103,7 +105,8 @@ func (b *termIndexBuild) extendIndex(ctx context.Context, index *termIndex) erro
 		rebuildable = index.blocks[index.completeCount:]
 	}
 	for _, last := range slices.Backward(rebuildable) {
-		if last.GetSizeBytes() >= maxRebuiltBlockBytes || last.RowCount > 2*(b.part.rowCount-startRow) || last.RowCount == text.MaxBlockRowCount {
+		isLarge := last.GetSizeBytes() >= maxRebuiltBlockBytes || last.TokenCount >= maxRebuiltTokenCount
+		if isLarge || last.RowCount > 2*(b.part.rowCount-startRow) || last.RowCount == text.MaxBlockRowCount {
 			break
 		}
 		index.blocks, startRow = index.blocks[:len(index.blocks)-1], startRow-last.RowCount

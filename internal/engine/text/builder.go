@@ -18,6 +18,9 @@ const maxBlockPostingCount, maxBlockTermCount = 2 << 20, 1 << 18
 // smallBlockDivisor lowers those counts, and the memory to about 10 MiB.
 const smallBlockDivisor = 8
 
+// maxSmallBlockTokenCount bounds the time to build a block with few postings, which is lost if the search reaches its deadline.
+const maxSmallBlockTokenCount = 1 << 20
+
 // Builder makes one block at a time, of either documents or sparse vectors. The zero value is ready.
 type Builder struct {
 	Analyzer Analyzer
@@ -31,6 +34,8 @@ type Builder struct {
 	// postings is in row order.
 	postings []posting
 	rows     []rowState
+	// tokenCount is the sum over rows, including the tokens that OnlyTerms omits.
+	tokenCount int
 	// isText is set by AddDocument.
 	isText bool
 }
@@ -56,6 +61,9 @@ type rowState struct{ postingEnd, tokenCount uint32 }
 func (b *Builder) IsFull() bool {
 	factor := 1
 	if b.MakesSmallBlocks {
+		if b.tokenCount >= maxSmallBlockTokenCount {
+			return true
+		}
 		factor = smallBlockDivisor
 	}
 	return len(b.rows) == MaxBlockRowCount || factor*len(b.postings) >= maxBlockPostingCount || factor*len(b.terms) >= maxBlockTermCount
@@ -134,6 +142,7 @@ func (b *Builder) AddDocument(meter *overload.Meter, document []byte) error {
 	}
 	addBatch(batch[:tokenCount%uint32(len(batch))])
 	b.rows, b.isText = append(b.rows, rowState{uint32(len(b.postings)), tokenCount}), true
+	b.tokenCount += int(tokenCount)
 	return nil
 }
 
@@ -179,7 +188,7 @@ func (b *Builder) FinishBlock() (Header, Bytes) {
 		putNumber(data[writers[index].valuePosition:], writers[index].maxMagnitude, int(writers[index].valueWidth))
 	}
 	clear(b.slots)
-	b.terms, b.postings, b.rows, b.isText = b.terms[:0], b.postings[:0], b.rows[:0], false
+	b.terms, b.postings, b.rows, b.tokenCount, b.isText = b.terms[:0], b.postings[:0], b.rows[:0], 0, false
 	return header, data
 }
 
