@@ -237,6 +237,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [F46: a query node with a stalled cache disk does not exit](bugs/f46-stalled-disk-delays-exit.md)
 - Bug: [J4: an internal retry applied a write twice](bugs/j4-retry-with-another-bucket.md)
 - Bug: [J5: a restart after a failed fsync left a gap in the WAL](bugs/j5-restart-after-failed-fsync.md)
+- Bug: [K31: returning two nodes to their disks in turn left shards unavailable](bugs/k31-disks-return-in-turn.md)
 - Bug: [K4: two nodes discarded their latest disks after one start without them](bugs/k4-latest-disks-discarded.md)
 - Bug: [K5: a flipped bit in Pebble's MANIFEST discarded an intact WAL](bugs/k5-damaged-manifest.md)
 - Bug: [K6: another shard's snapshot deleted the last copies in the quarantine](bugs/k6-last-copy-in-quarantine.md)

@@ -120,7 +120,7 @@ groups:
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} wait for {{ $labels.awaited_nodes }} to confirm their restart (reason {{ $labels.reason }})."
           description: >-
-            {{ if eq $labels.reason "data" }}A majority runs on empty or earlier disks. Restart those nodes on their latest disks, or restore the cluster from a backup.
+            {{ if eq $labels.reason "data" }}A majority runs on empty or earlier disks. Stop all of those nodes before starting any on their latest disks, or restore the cluster from a backup.
             {{ else if eq $labels.reason "superseded" }}The node has had a later disk. Start all nodes on their latest disks, or restore the cluster from a backup.
             {{ else if eq $labels.reason "quarantine" }}The node's quarantine may be a shard's last copy. Start all nodes, or return the quarantines (docs/internals/log.md), or restore the cluster from a backup.
             {{ else if eq $labels.reason "rollback" }}A majority of the disks has lost committed writes. Restart the nodes on their latest disks, restore a backup, or run logvec cluster accept-loss (docs/operations/rollback.md).

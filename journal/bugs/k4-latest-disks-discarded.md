@@ -23,7 +23,7 @@ Accepting any incarnation that no configuration exceeds fails as soon as one oth
 A shard that had promoted the empty disk kept that voter, and so had two replicas while the status showed three. Its leader now sends the rejection when the earlier disk answers for that member
 (`TestAcceptedDiskIsReplacedIfAGroupHasAMemberOnTheLaterOne`).
 
-**Open.** If the disks return in turn, the first one's shards promote the second node's empty disk, and the first node then rejoins. Returning the second disk during that rejoin removes the second of three voters.
+**A missed case.** Disks that return in turn are [K31](k31-disks-return-in-turn.md).
 
-**Cost.** A superseded disk rejoins no shard while one of its shards lacks a majority, or the marker is not writable. A returned disk is still replaced once, by snapshots.
+**Cost.** A superseded disk rejoins no shard while one of its shards lacks a majority, or the marker is not writable. A returned disk that a peer still rejects is replaced once, by snapshots.
 A node of `7af6b8b` accepts no returned disk, and discards its own. Poll replies have one more optional field.

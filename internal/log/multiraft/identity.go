@@ -109,12 +109,28 @@ func (s *session) handleRejection(body []byte) {
 	var message rejection
 	// A delayed frame of an earlier process is rejected too, which says nothing about this one.
 	if wire.Unmarshal(body, &message) == nil && message.BootID == s.bootID {
+		s.rejectionSignal.send()
 		s.rejectionOnce.Do(func() {
 			s.startTask(func() error {
 				s.waitUntilDiskIsReplaceable()
 				return newSupersededDiskError("node "+message.Sender, message.Seen.Incarnation)
 			})
 		})
+	}
+}
+
+// waitForNextRejection ignores earlier rejections, whose senders may have accepted the disk since (acceptReturnedDisk).
+// It returns false if the session has ended.
+func (s *session) waitForNextRejection() bool {
+	select {
+	case <-s.rejectionSignal:
+	default:
+	}
+	select {
+	case <-s.rejectionSignal:
+		return true
+	case <-s.ctx.Done():
+		return false
 	}
 }
 

@@ -93,7 +93,8 @@ func (h *Host) checkStateIsReplaceable(reason error) (err error) {
 }
 
 // waitUntilDiskIsReplaceable returns once a superseded disk may be discarded, or the session has ended. Its replicas run
-// meanwhile (acceptReturnedDisk). As in claimRepair, the intent precedes the deciding check.
+// meanwhile (acceptReturnedDisk). A disk that no peer rejects any more stays, because its replicas are intact voters.
+// As in claimRepair, the intent precedes the deciding check.
 func (s *session) waitUntilDiskIsReplaceable() {
 	h := s.host
 	isRedundant := func() bool {
@@ -103,7 +104,7 @@ func (s *session) waitUntilDiskIsReplaceable() {
 	}
 	for s.ctx.Err() == nil {
 		s.waitUntilDiscardIsSafe()
-		if isRedundant() && s.checkMarkerIsWritable() {
+		if isRedundant() && s.waitForNextRejection() && s.checkMarkerIsWritable() {
 			h.repairEndTime.Store(new(time.Now().Add(repairIntentDuration)))
 			if isRedundant() && s.isDiscardSafe(time.Time{}) {
 				return

@@ -77,6 +77,25 @@ func TestLatestDisksReturnAfterAStartOnEmptyOnes(t *testing.T) {
 	}
 }
 
+// Node 0's return lets the groups promote node 1's empty disk, which node 1's return then removes.
+func TestAcceptedDiskStaysAVoterUntilTheSecondDiskReturns(t *testing.T) {
+	runCluster(t, 3, 3, 2, func(_ *testing.T, c *testCluster) {
+		c.checkConvergence()
+		first, second := c.nodes[0], c.nodes[1]
+		restoreFirstDisk, restoreSecondDisk := c.stopAndCopyDisks(first), c.stopAndCopyDisks(second)
+		c.restartOnEmptyDisks(first, second)
+		c.checkNoWriteSucceeds()
+		c.restartOnDisks(restoreFirstDisk, first)
+		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline) && first.getCounter(discardCounter) == 0; {
+			time.Sleep(time.Millisecond)
+		}
+		c.restartOnDisks(restoreSecondDisk, second)
+		c.writeToAllGroups(1, 64)
+		c.checkRejoined(second)
+		c.checkDiscardCount(first, 0)
+	})
+}
+
 // Group 1 replaces the replica of node 0 while that runs on the empty disk, so its members know the later disk for good.
 func TestLatestDisksReturnAfterAnotherGroupHasReplacedOne(t *testing.T) {
 	runCluster(t, 4, 3, 2, func(_ *testing.T, c *testCluster) {

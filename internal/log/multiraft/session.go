@@ -56,8 +56,8 @@ type session struct {
 	taskMutex sync.Mutex // orders addTask with the end of ctx
 	tasks     sync.WaitGroup
 
-	loopSignal, quarantineSignal signal
-	snapshotSendSlots            semaphore
+	loopSignal, quarantineSignal, rejectionSignal signal
+	snapshotSendSlots                             semaphore
 	// lostIncarnation is the highest incarnation of this node that a previous session found to be lost.
 	lostIncarnation incarnation
 	rejectionOnce   sync.Once
@@ -95,7 +95,7 @@ type session struct {
 func newSession(h *Host, lostIncarnation incarnation) *session {
 	s := &session{
 		host: h, config: &h.config, logger: h.config.Logger,
-		loopSignal: make(signal, 1), quarantineSignal: make(signal, 1),
+		loopSignal: make(signal, 1), quarantineSignal: make(signal, 1), rejectionSignal: make(signal, 1),
 		loopLock: make(semaphore, 1), snapshotSendSlots: make(semaphore, maxSnapshotSendCount),
 		lostIncarnation: lostIncarnation, bootID: generateRandomID(),
 		replicas:          map[statemachine.ShardID]*Replica{},

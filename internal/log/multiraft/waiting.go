@@ -86,7 +86,7 @@ func (w WaitingReplica) FormatRemedy() string {
 	switch w.Reason {
 	case WaitForData:
 		return fmt.Sprintf("the disks of %s are empty or older than their replicas, so the shard has lost its majority; "+
-			"restart those nodes on their latest disks, or restore the cluster from a backup", awaited)
+			"stop all of those nodes before starting any on their latest disks, or restore the cluster from a backup", awaited)
 	case WaitWithSupersededDisk:
 		return fmt.Sprintf("%s has had a later disk, and keeps this one because the shard has no majority without it; "+
 			"start all nodes of the shard on their latest disks, or restore the cluster from a backup", w.Node)

@@ -3,7 +3,7 @@
 Trigger: the first node returns, the shards resume, and they promote the second node's directory without a volume. The first node then discards its
 intact, current disk, and deletes the quarantine. The second node is stopped with SIGTERM before the first has rejoined.
 --case=discard stops it at the first node's log line, and --case=ready once the first node's /readyz is 200.
---control waits 20 s for the first node to rejoin.
+--control waits 20 s for the first node to rejoin. --nodes=3 passes, because no shard has replaced the first node's replica, so it keeps its disk.
 """
 
 import argparse
@@ -28,12 +28,16 @@ def return_volume(node: Node) -> None:
 def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
     cluster = ManualCluster(directory, options.port)
     nodes = cluster.define_founders(
-        "log", ["log-0", "log-1", "log-2"], "--shards=8", "--flush-age=1h"
+        "log",
+        [f"log-{index}" for index in range(options.nodes)],
+        "--shards=8",
+        "--flush-age=1h",
+        has_zones=False,
     )
     cluster.set_seeds(nodes)
     query_node = cluster.define_node("query", "query-0")
     start_nodes([*nodes, query_node])
-    client, (first, second, _) = cluster.create_client(query_node), nodes
+    client, (first, second, *_) = cluster.create_client(query_node), nodes
     paths = [client.create_collection(f"memories-{index}") for index in range(32)]
     for path in paths:
         client.require_success(
@@ -97,6 +101,7 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--case", choices=["discard", "ready"], default="discard")
     parser.add_argument(
         "--delay",
