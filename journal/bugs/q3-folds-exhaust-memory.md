@@ -11,9 +11,11 @@ A collection takes at most a quarter of the capacity, and a tenant three quarter
 
 **Failed attempts.** Admitting each view after the load of its segments still reached 4 GiB: the forks had 8 partitions each, and the 480 waiting ones pinned 1.5 GB of segments. A read also pins its finished partitions until the last is ready.
 The wait now precedes the load, and the partitions of a collection share one admission. An estimate from the log alone passed the reproduction, but reached 4 GiB once the patch was flushed to deltas.
+With one limiter, four cold collections held all capacity during an outage of the store, and reads of a collection in memory got 429 after 1,100 upserts. An independent test, by a model, found that.
+Folds that load from the store now have a second limiter of the same size.
 
-**Tests.** `TestLargeFoldsOfOneTenantTakeTurns`, `TestPartitionsOfACollectionAreAdmittedTogether` and `TestDeltasAreEstimatedByTheRowsThatTheyCopy`. The peak is 1.2 to 1.4 GiB. On five cores, a third to two thirds of the counts get 200, and most others 429.
+**Tests.** `TestLargeFoldsOfOneTenantTakeTurns`, `TestPartitionsOfACollectionAreAdmittedTogether`, `TestColdFoldsDoNotBlockOtherFoldsDuringAStoreOutage` and `TestDeltasAreEstimatedByTheRowsThatTheyCopy`. The peak is 1.2 to 1.4 GiB. On five cores, a third to two thirds of the counts get 200, and most others 429.
 
-**Cost.** A tenant folds as few as three large collections at once on a node. A fold that waits for the log or the object store keeps its capacity.
+**Cost.** A tenant folds as few as three large collections at once on a node. A fold that waits for the log or the object store keeps its capacity, also that of a loaded view whose replaced rows are not in the disk cache.
 
 **Not covered.** The fold of one collection has no limit of its own. Assigned loads, reads at an earlier token, and the page that a waiting view has already read take no capacity.

@@ -79,7 +79,8 @@ type Cache struct {
 	loadLimiters  [TierCount]*overload.Limiter
 	// largeLoadLimiters replace loadLimiters for large views.
 	largeLoadLimiters [TierCount]*overload.Limiter
-	foldLimiter       *foldLimiter
+	// coldFoldLimiter replaces foldLimiter for a fold that loads from the object store, so that an outage stops no other fold.
+	foldLimiter, coldFoldLimiter *foldLimiter
 	// A paced download takes one of pacedDownloadSlots, so that one that queries need does not wait behind it.
 	downloadSlots, pacedDownloadSlots chan struct{}
 	pushed                            push.Buffer
@@ -140,7 +141,8 @@ func NewCache(config Config) *Cache {
 		cache.loadLimiters[tier] = newLoadLimiter(config.Scheduler, tier, config.MaxLoadCount)
 		cache.largeLoadLimiters[tier] = newLargeLoadLimiter(config.Scheduler, tier, config.MaxLoadCount)
 	}
-	cache.foldLimiter = newFoldLimiter(config.Scheduler, config.MemoryBytes)
+	cache.foldLimiter = newFoldLimiter(config.Scheduler, "large folds", config.MemoryBytes)
+	cache.coldFoldLimiter = newFoldLimiter(config.Scheduler, "large folds of cold views", config.MemoryBytes)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_query_views", Help: "Views in memory."},
 		func() float64 { return float64(cache.GetUsage().ViewCount) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "logvec_query_view_bytes", Help: "Memory charged to views."},

@@ -15,7 +15,7 @@ const (
 	inheritedRowBytes = 8 << 10
 	// A fold that is expected to add minLargeFoldBytes to its collection takes one unit of the foldLimiter per loadUnitBytes.
 	minLargeFoldBytes = 8 << 20
-	// foldBudgetDivisor is the ratio of Config.MemoryBytes to the expected size of all running large folds.
+	// foldBudgetDivisor is the ratio of Config.MemoryBytes to the expected size of the running folds of one foldLimiter.
 	foldBudgetDivisor = 2
 	minFoldCapacity   = 64
 	// maxFoldCostDivisor caps the cost of one collection, so that a slow one does not stop all others.
@@ -41,10 +41,10 @@ type foldGroup struct {
 	memberCount int
 }
 
-func newFoldLimiter(scheduler *overload.Scheduler, memoryBytes int64) *foldLimiter {
+func newFoldLimiter(scheduler *overload.Scheduler, name string, memoryBytes int64) *foldLimiter {
 	capacity := max(minFoldCapacity, int(memoryBytes/foldBudgetDivisor/loadUnitBytes))
 	return &foldLimiter{groups: map[collection.ID]*foldGroup{}, maxCost: capacity / maxFoldCostDivisor, limiter: scheduler.NewLimiter(overload.LimiterConfig{
-		Name: "large folds", Capacity: capacity, MaxQueueLength: maxLargeLoadQueueLength, QueueTimeout: loadTimeout / 2,
+		Name: name, Capacity: capacity, MaxQueueLength: maxLargeLoadQueueLength, QueueTimeout: loadTimeout / 2,
 	})}
 }
 
@@ -143,12 +143,16 @@ func estimateDeltaBytes(segments []collection.Segment, hashes collection.HashRan
 func (v *View) admitFold(
 	ctx context.Context, tail *shardproto.Tail, tableOffset, headOffset collection.Offset, needsSegments bool,
 ) (release func(), _ error) {
-	sizeBytes := 0
+	sizeBytes, startOffset := 0, tableOffset
 	if needsSegments {
-		sizeBytes, tableOffset = estimateDeltaBytes(tail.Manifest.Segments, v.key.Hashes, tableOffset), max(tableOffset, tail.CompactedOffset)
+		sizeBytes, startOffset = estimateDeltaBytes(tail.Manifest.Segments, v.key.Hashes, tableOffset), max(tableOffset, tail.CompactedOffset)
 	}
-	if sizeBytes = (sizeBytes + v.estimateFoldBytes(tail, tableOffset, headOffset)) << v.key.Hashes.Bits; sizeBytes < minLargeFoldBytes {
+	if sizeBytes = (sizeBytes + v.estimateFoldBytes(tail, startOffset, headOffset)) << v.key.Hashes.Bits; sizeBytes < minLargeFoldBytes {
 		return nil, nil
 	}
-	return v.cache.foldLimiter.acquireCapacity(ctx, v.key.Collection, sizeBytes)
+	limiter := v.cache.foldLimiter
+	if needsSegments && v.findLoadTier(tail.Manifest.SelectSegments(v.key.Hashes), tableOffset) == TierCold {
+		limiter = v.cache.coldFoldLimiter
+	}
+	return limiter.acquireCapacity(ctx, v.key.Collection, sizeBytes)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 func TestLargeFoldsOfOneTenantTakeTurns(t *testing.T) {
@@ -63,10 +64,57 @@ func TestLargeFoldsOfOneTenantTakeTurns(t *testing.T) {
 	})
 }
 
+func TestColdFoldsDoNotBlockOtherFoldsDuringAStoreOutage(t *testing.T) {
+	const recordCount = 5000
+	runCacheTest(t, 64<<20, func(t *testing.T, f *fixture) {
+		f.insertMappedSegment()
+		outageContext, endOutage := context.WithCancel(t.Context())
+		f.store.SetInterceptor(func(ctx context.Context, _ objectstore.Method, _ string, execute func() error) error {
+			select {
+			case <-outageContext.Done():
+				return execute()
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+		ids := make([]string, recordCount)
+		for index := range ids {
+			ids[index] = fmt.Sprint(index)
+		}
+		f.insertIDs(ids...)
+		specs := make([]shardproto.ForkSpec, maxFoldCostDivisor)
+		for index := range specs {
+			specs[index].Source, specs[index].Reference = f.reference.ID, f.reference
+			specs[index].Reference.ID = collection.ID{2, byte(index)}
+		}
+		f.requireNoError(f.shards.ForkCollections(t.Context(), specs))
+		var reads sync.WaitGroup
+		defer reads.Wait()
+		defer endOutage()
+		for index := range specs {
+			reads.Go(func() {
+				view := f.cache.AcquireView(Key{Collection: specs[index].Reference})
+				defer view.Release()
+				if _, err := view.Synchronize(t.Context()); err != nil {
+					t.Errorf("fork=%d: error=%v", index, err)
+				}
+			})
+		}
+		synctest.Wait()
+
+		f.reference.ID = collection.ID{3}
+		f.requireNoError(f.shards.CreateCollection(t.Context(), shardproto.CollectionSpec{Reference: f.reference}))
+		f.insertIDs(ids...)
+		if rowCount := f.synchronizeRoot().Table.GetRowCount(); rowCount != recordCount {
+			t.Errorf("row_count=%d, expected %d", rowCount, recordCount)
+		}
+	})
+}
+
 func TestPartitionsOfACollectionAreAdmittedTogether(t *testing.T) {
 	const collectionCount, partitionCount, foldDuration = 6, 8, time.Second
 	synctest.Test(t, func(t *testing.T) {
-		limiter, startTime := newFoldLimiter(overload.NewScheduler(overload.Config{}, nil), 1<<30), time.Now()
+		limiter, startTime := newFoldLimiter(overload.NewScheduler(overload.Config{}, nil), "large folds", 1<<30), time.Now()
 		var folds sync.WaitGroup
 		for index := range partitionCount * collectionCount {
 			// The first partitions of the later collections time out while the others wait for them.

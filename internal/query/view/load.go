@@ -219,17 +219,22 @@ func (v *View) finishLoad(load *manifestLoad, tier Tier, err error) {
 	close(load.done)
 }
 
+// findLoadTier returns TierDisk if the disk cache has all of segments that a table at cursor lacks, and otherwise TierCold.
+func (v *View) findLoadTier(segments []collection.Segment, cursor collection.Offset) Tier {
+	for _, entry := range segments {
+		if entry.Offsets.End > cursor && !v.cache.config.Blobs.ContainsRange(entry.Object, int64(entry.Position), int64(entry.Length)) {
+			return TierCold
+		}
+	}
+	return TierDisk
+}
+
 // applyNow applies a manifest that a request waits for. Each tier has its own limiter, so that a load from
 // the disk cache does not wait behind the object store.
 func (v *View) applyNow(ctx context.Context, rows *table.Table, manifest *collection.Manifest) (Tier, error) {
 	config := &v.cache.config
-	segments, tier, cursor := manifest.SelectSegments(v.key.Hashes), TierDisk, rows.GetOffset()
-	for _, entry := range segments {
-		if entry.Offsets.End > cursor && !config.Blobs.ContainsRange(entry.Object, int64(entry.Position), int64(entry.Length)) {
-			tier = TierCold
-			break
-		}
-	}
+	segments := manifest.SelectSegments(v.key.Hashes)
+	tier := v.findLoadTier(segments, rows.GetOffset())
 	sizeBytes := estimateMemoryBytes(segments)
 	cost := 1 + min(int(sizeBytes/loadUnitBytes), config.MaxLoadCount/maxLoadCostDivisor)
 	limiter := v.cache.loadLimiters[tier]
