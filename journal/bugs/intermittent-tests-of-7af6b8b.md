@@ -1,6 +1,6 @@
 # Tests of `7af6b8b` that failed now and then
 
-**Found by** an independent run of `.ci/run` on busy cores, by a model, except the last two rows.
+**Found by** an independent run of `.ci/run` on busy cores, by a model, except the last three rows.
 
 | Test | Cause | Fix and check |
 |---|---|---|
@@ -10,6 +10,7 @@
 | `TestBulkLoadUnderFaults` | It waits for pushed batches, which need 16 MiB/s. With three runs on two busy cores its one sequential client reached about 6 MiB/s | A request grows with the previous one's latency. 3 of 3 such runs failed before, and 0 of 3 afterwards |
 | `TestRollingUpgradeCanBeUndoneUntilItIsFinalized` | **Not found.** Four requests got 429 at a load average of 200. The refusals of an overloaded node would explain that, but the logs were not kept | It did not recur at a load average of 60. `make test` now keeps the logs |
 | `TestDeleteWhereIsEvaluatedAtItsOffset`, 2 of 612 runs | The test's hook runs writes after the next barrier. A delete's background feed sometimes sent that barrier, so the writes ran concurrently with the comparison | The hook runs only for the request's context, and the test requires that it ran. 1,610 runs passed |
+| The upgrade test from `52382ff`, once | A swap got 404. By reading, it reached the query node of that release which the test starts after the finalization, and which has no such route | The checker counts a 404 for an unknown route as a refusal. Any other 404 is still a violation |
 | The upgrade tests from `7af6b8b` | That release loses writes beside an expiry (J2), which two of three histories showed while it ran | The clients send expiry times once every node is upgraded. So no test covers expiry with mixed binaries |
 
 The delete test first looked like a wrong answer: other records than the expected ones were gone. The log showed the hook's writes after the delete, and a stack showed their sender.

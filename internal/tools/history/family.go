@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
@@ -91,6 +92,9 @@ func (f *family) sendStep(kind, method, path string, header http.Header, body, a
 	// An issue time can expire, and these routes need a finalized upgrade.
 	if status := formatOutcome(err); status == fmt.Sprint(http.StatusPreconditionFailed) || status == fmt.Sprint(http.StatusNotImplemented) {
 		result = outcomeRejected
+	} else if result == outcomeNotFound && strings.Contains(err.Error(), "no route matches") {
+		// A node of 52382ff lacks these routes, so its 404 says nothing about the collection.
+		result, err = outcomeRejected, &statusError{http.StatusNotImplemented, err.Error()}
 	} else if errors.Is(err, errMalformedAnswer) {
 		f.reportViolation(method+" "+path, err)
 	}
