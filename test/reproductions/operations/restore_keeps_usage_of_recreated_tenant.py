@@ -67,14 +67,17 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
         )
         client.require_success("POST", "/api/v2/tenants", {"name": name})
 
-    def get_counts(client):
+    def read_tenants(client):
+        """Return the database count and records_written. Only a first tenant has a database."""
         return [
-            client.require_success("GET", f"/api/v2/tenants/{name}/usage")[
-                "records_written"
-            ]
-            for name in TENANT_NAMES
+            (
+                len(client.require_success("GET", f"{path}/databases")),
+                client.require_success("GET", f"{path}/usage")["records_written"],
+            )
+            for path in (f"/api/v2/tenants/{name}" for name in TENANT_NAMES)
         ]
 
+    first_tenants = read_tenants(client)
     if options.control:
         list(executor.map(recreate_tenant, TENANT_NAMES))
     backup = executor.submit(cluster.run_command, "backup", "create")
@@ -84,7 +87,9 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
     time.sleep(2)
     upload_allowed.set()
     require(backup.result()[0] == 0, f"backup create: {backup.result()}")
-    expected = get_counts(client)
+    second_tenants = read_tenants(client)
+    require(first_tenants == [(1, 6)] * 6, f"{first_tenants=}")
+    require(second_tenants == [(0, 0)] * 6, f"{second_tenants=}")
     result = cluster.run_command(
         "restore",
         "--backup=latest",
@@ -100,10 +105,10 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
         )
     )
     time.sleep(3)
-    actual = get_counts(cluster.create_client(restored))
-    return any(
-        actual
-    ), f"expected records_written={expected} as in the source; got {actual}"
+    actual = read_tenants(cluster.create_client(restored))
+    # A backup may have the state from before a change that follows its recovery point.
+    expected = {(0, 0)} if options.control else {(0, 0), (1, 6)}
+    return not set(actual) <= expected, f"expected each of {actual=} in {expected}"
 
 
 if __name__ == "__main__":
