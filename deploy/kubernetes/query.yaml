@@ -74,7 +74,10 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/logvec}
             - {name: credentials, mountPath: /etc/logvec, readOnly: true}
+            # For `kubectl exec` of backup and verify.
+            - {name: temporary, mountPath: /tmp}
       volumes:
+        - {name: temporary, emptyDir: {}}
         - {name: credentials, secret: {secretName: logvec-credentials, defaultMode: 0440}}
   volumeClaimTemplates:
     - metadata: {name: data}

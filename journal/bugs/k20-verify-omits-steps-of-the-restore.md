@@ -14,3 +14,5 @@ That function also loads the keys that it has produced, so a state from which no
 **Cost.** `verify --backup` and `backup create` need room for one shard's log in `TMPDIR`, and encode the uncompacted records. A restore and a verification load each founding shard's keys a second time.
 
 **Not changed.** A scheduled backup is still not verified. That would take the memory of a restore on a log node, and read all segments every hour.
+
+K34: an independent test of this fix, by a model, found that it fails both commands without a writable `TMPDIR`. The Kubernetes manifests now give every pod one. No cluster has run them since.

@@ -1,4 +1,4 @@
-"""`backup create` fails without a writable TMPDIR, as in the pods of deploy/kubernetes with a read-only root.
+"""`backup create` fails without a writable TMPDIR, as in a container with a read-only root.
 
 Trigger: TMPDIR does not exist. --control names an existing directory.
 """
