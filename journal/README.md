@@ -454,3 +454,4 @@ Each file records one design decision, bug or measurement, with the options that
 - Measurement: [Large collections before the pool](measurements/large-collection-baseline.md)
 - Measurement: [Separate machines at `49a45f1`](measurements/separate-machines-baseline.md)
 - Measurement: [The write p99 follows the WAL's syncs](measurements/write-tail-latency.md)
+- Measurement: [What the fixes after `7af6b8b` cost](measurements/cost-of-the-fixes-after-7af6b8b.md)

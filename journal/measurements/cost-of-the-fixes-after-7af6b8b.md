@@ -1,0 +1,20 @@
+# What the fixes after `7af6b8b` cost
+
+`7af6b8b` and `d1e2274` ran alternately, three times each, on an idle 32-vCPU AMD EPYC. Each cell lists the three runs.
+
+```sh
+logvec bench agents --scale 0.002 --large-scale 0 --rate 0.1 --duration 30s
+go test ./internal/engine/index -run '^$' -bench 'Search/(uniform|clustered|weakly_clustered)/clients=1$' -benchtime 100x -index.rows 1100000
+```
+
+| | `7af6b8b` | `d1e2274` |
+|---|---|---|
+| Queries per second and used server core, beside as many writes | 787, 803, 848 | 790, 814, 780 |
+| So CPU per step, ms | 1.27, 1.25, 1.18 | 1.27, 1.23, 1.28 |
+| Wrong answers in 785,000 audited keys | 0 | 0 |
+| CPU per query of 1.1 million clustered vectors, ms | 5.4, 5.4, 5.6 | 5.9, 5.7, 6.1 |
+| Weakly clustered | 6.6, 8.1, 6.3 | 22.2, 21.6, 20.3 |
+| Uniform | 6.7, 6.5, 6.9 | 33.2, 31.5, 34.4 |
+
+The ranges of the CPU per step overlap. That load is light and has separate roles, so its figure is not comparable with the one at capacity. It has no large collection, expiry or version.
+The large queries pay for [the wider margins](../bugs/j11-low-recall-of-single-topics.md): 1.1, 3.3 and 5.0 times the CPU at the median.
