@@ -49,3 +49,6 @@ The 4-bit codes and the vectors are on the disk, so a query on an empty page cac
 ```sh
 go test ./internal/engine/index -run '^$' -bench 'Search/(uniform|clustered|weakly_clustered)/clients=1$' -benchtime 100x -index.rows 1100000
 ```
+
+**A further cost.** An independent test of this fix, by a model, ran 1.06 million rows with a full disk cache and a budget of 512 MiB. The heap peaked at 821 MiB instead of 571, and the median query took 1.6 to 1.9 s instead of 20 to 50 ms (3 of 3; not profiled).
+[The CPU on an idle machine](../measurements/cost-of-the-fixes-after-7af6b8b.md) was measured separately.

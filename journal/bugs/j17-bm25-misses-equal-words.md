@@ -25,3 +25,6 @@ The switch needs `StateValidation`, because a query's terms are hashed at the ga
 **Cost.** After the finalization, a collection's first searches read every document until it is rewritten, and those of a large one can get 429. Before it, each request with a `$bm25` reads the shard's version.
 Tokenizing ASCII costs the same. Russian, Chinese and Korean take three to four times as long, and German with many umlauts and `ß` eight times: 40 to 80 ns per byte, in one run on a busy machine.
 One new command, and one flag each in a collection and in a manifest entry.
+
+**Open after the fix.** An independent test of this fix, by a model, found two more. J23: the analyzer segments before it normalizes, so `CO2` misses `CO₂`. Changing that after a release needs a third analyzer.
+Q21, a regression: on 600,000 documents, almost every search got 429 for 15 to 30 s after the finalization, until the index was rewritten. Keeping the earlier analyzer for a collection until then was not tried.

@@ -44,3 +44,6 @@ From `StateValidation`, the object `api-keys/revoked` lists what is disabled, so
   No request waits, so a key can work for a moment after a rollback, and one that was revoked in an outage of the store can return. A suspension is not listed, because a leader of `7af6b8b` would not remove it at the resumption.
 - A rollback to disks from before the finalization ends the listed suspensions and tenant deletions. The next finalization applies them again, also if the tenant was resumed or undeleted in between.
 - K9 remains for a backup from before the finalization. Only `api-keys/valid` has the revocations that `7af6b8b` made.
+
+**K32, open.** An independent test of this fix, by a model, rolled the disks back to before the finalization. At version 22 only revocations are repeated, so suspended and deleted tenants read records again.
+No resumption or undelete reaches the list at that version, so the next finalization applies the stale entries. That second half is new with the fix.

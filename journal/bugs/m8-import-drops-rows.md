@@ -20,3 +20,5 @@ The decoder of UTF-16 and UTF-32 is unchanged: `unicode.BOMOverride` would be on
 `TestParquetWithoutOneOfItsRowGroupsIsAnError`. `TestDumpSkipsLongRowsOfOtherTables` guards the new reader.
 
 **Cost.** A dump whose comments were removed now fails after its rows were written. `pg_dumpall` is refused even with one database, and a table with children needs `--table`.
+
+**M23, an open regression.** An independent test of this fix, by a model, found rare dumps that `7af6b8b` imported and that now fail with an error: `INHERITS` in a function, an inheriting foreign table, a typed table, and `CREATE TABLE` in a comment.

@@ -19,3 +19,5 @@ Charging all bytes to the share was rejected: the largest result reserves three 
 
 **Cost.** Reservations can total 2.75 GiB per node; they count a result three times. Requests above 256 MiB share their limit across tenants, so a fourth result of 256 MiB at once gets 429.
 A search with more than three nodes waits for each group of three.
+
+**Q22, an open regression.** An independent test of this fix, by a model, sent six concurrent queries with results of 240 MB. One got 429 at once (2 of 2), where `7af6b8b` answered all, because the limit on excess memory never waits.
