@@ -40,7 +40,7 @@ func (c *cluster) startLoadWithTenants(tenantCount int) *load {
 // startRecorder sets the endpoints, the key and the dimension of config.
 func (c *cluster) startRecorder(config history.Config) *load {
 	config.Endpoints, config.Key, config.Dimension = c.listEndpoints(), c.adminKey, *dimensionFlag
-	config.HasExactClocks, config.DefersExpiry = !*clockSkewFlag, c.binaryPath == *previousFlag
+	config.HasExactClocks, config.HasEarlierRelease = !*clockSkewFlag, c.binaryPath == *previousFlag
 	recorder := history.NewRecorder(config)
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var clients sync.WaitGroup

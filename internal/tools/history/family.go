@@ -92,7 +92,7 @@ func (f *family) sendStep(kind, method, path string, header http.Header, body, a
 	// An issue time can expire, and these routes need a finalized upgrade.
 	if status := formatOutcome(err); status == fmt.Sprint(http.StatusPreconditionFailed) || status == fmt.Sprint(http.StatusNotImplemented) {
 		result = outcomeRejected
-	} else if result == outcomeNotFound && strings.Contains(err.Error(), "no route matches") {
+	} else if f.config.HasEarlierRelease && result == outcomeNotFound && strings.Contains(err.Error(), "no route matches") {
 		// A node of 52382ff lacks these routes, so its 404 says nothing about the collection.
 		result, err = outcomeRejected, &statusError{http.StatusNotImplemented, err.Error()}
 	} else if errors.Is(err, errMalformedAnswer) {

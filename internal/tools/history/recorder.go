@@ -42,8 +42,9 @@ type Config struct {
 	RecreateInterval time.Duration
 	// HasExactClocks says that the client's wall clock and all of the cluster's agree. Recent expiry times need that.
 	HasExactClocks bool
-	// DefersExpiry makes the clients send no expiry time before Recorder.EnableExpiry. Release 7af6b8b loses writes beside one.
-	DefersExpiry bool
+	// HasEarlierRelease says that a node may lack a route. The clients then send no expiry time before Recorder.EnableExpiry,
+	// because 7af6b8b loses writes beside one.
+	HasEarlierRelease bool
 	// CheckTimeout bounds the check of one group; the default is 5 minutes.
 	CheckTimeout time.Duration
 }
@@ -66,10 +67,10 @@ type Recorder struct {
 	slowestRecent SlowAnswer
 }
 
-// EnableExpiry ends Config.DefersExpiry.
+// EnableExpiry follows the last node's upgrade.
 func (r *Recorder) EnableExpiry() { r.isExpiryEnabled.Store(true) }
 
-func (r *Recorder) sendsExpiry() bool { return !r.config.DefersExpiry || r.isExpiryEnabled.Load() }
+func (r *Recorder) sendsExpiry() bool { return !r.config.HasEarlierRelease || r.isExpiryEnabled.Load() }
 
 // Result summarizes a checked history.
 type Result struct {
