@@ -19,3 +19,5 @@ Folds that load from the store now have a second limiter of the same size.
 **Cost.** A tenant folds as few as three large collections at once on a node. A fold that waits for the log or the object store keeps its capacity, also that of a loaded view whose replaced rows are not in the disk cache.
 
 **Not covered.** The fold of one collection has no limit of its own. Assigned loads, reads at an earlier token, and the page that a waiting view has already read take no capacity.
+
+**Q23, an open regression.** An independent test of the second limiter, by a model, showed its remaining case: loaded views whose rows are not cached hold the ordinary limiter during an outage of the store. Another tenant's counts took 2 to 10 s, and 0.06 s with `7af6b8b` (3 of 3).

@@ -16,6 +16,7 @@ KNOWN_ISSUES = {
     "R7": "query/cursor_expires_below_documented_lag.py",
     "K31": "operations/second_returning_disk_ends_shards.py",
     "K33": "operations/backups_fail_beside_sustained_writes.py",
+    "Q23": "query/store_outage_blocks_folds_beside_loaded_views.py",
     "Q10": "search/search_restarts_at_every_flush.py",
     "Q12": "operations/one_missing_server_stops_all_cells.py",
     "Q8": "writes/forks_retain_wal_and_fail_other_tenant.py",
