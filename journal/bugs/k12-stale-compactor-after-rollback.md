@@ -26,3 +26,5 @@ A deletion job renews its lease before its first request, and stops once no rene
 | A random number in each blob's key | A revoked job's whole prefix is deleted, and the sweep takes the lost period's blobs for orphans, so neither case would close |
 | A deletion job or a backup waits for its leader's commit record | It would close both, but one leader without the store would stop purges and backups |
 | They wait for any replica's record | It would close both. A compactor must then read the records of several nodes for each job |
+
+After a lost reply, an upload fails in the read that compares the object. Its error named only that GET, which failed `TestStaleCompactors`. It now names the upload.

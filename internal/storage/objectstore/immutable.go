@@ -36,8 +36,10 @@ func putWithoutOverwrite(ctx context.Context, store Store, key string, data []by
 		if err == nil && !bytes.Equal(stored, data) {
 			return fmt.Errorf("upload key=%s: %w", key, ErrOtherContent)
 		}
-		if errcode.GetCode(err) != errcode.NotFound {
-			return err
+		if err == nil {
+			return nil
+		} else if errcode.GetCode(err) != errcode.NotFound {
+			return fmt.Errorf("object store request put key=%s found an object, which could not be compared: %w", key, err)
 		}
 		if !clock.SleepFor(ctx, conflictRetryDelay) {
 			return ctx.Err()
