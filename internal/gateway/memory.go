@@ -45,7 +45,8 @@ func parseMetered[T any](ctx context.Context, g *Gateway, e *exchange, parse fun
 	bodyBytes := len(e.requestBody)
 	if bodyBytes > maxUnqueuedBodyBytes {
 		// The limits on a batch and on its elements end the decoding of a large body before its worst case.
-		maxBytes := min(bodyBytes+payload.GetMaxDecodedBytes(bodyBytes), requestExpansionFactor*payload.MaxBodyBytes)
+		// Only the actual size may exceed the request's limit, and so refuse it.
+		maxBytes := min(bodyBytes+payload.GetMaxDecodedBytes(bodyBytes), requestExpansionFactor*payload.MaxBodyBytes, e.admitted.GetMaxMemoryBytes())
 		if err := e.admitted.ResizeMemory(ctx, maxBytes); err != nil {
 			return decoded, err
 		}

@@ -21,3 +21,5 @@ Charging all bytes to the share was rejected: the largest result reserves three 
 A search with more than three nodes waits for each group of three.
 
 **Q22, an open regression.** An independent test of this fix, by a model, sent six concurrent queries with results of 240 MB. One got 429 at once (2 of 2), where `7af6b8b` answered all, because the limit on excess memory never waits.
+
+The limit per request also refused an `add` of 8 MiB with a budget of 64 MiB, for the worst case that its parse reserves (`TestResultsOfSlowReadersAreNotBuiltBeyondTheBudget`). That reservation now ends at the limit. The default budget never reached it.

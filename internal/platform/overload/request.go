@@ -208,6 +208,11 @@ func (r *Request) ResizeMemory(ctx context.Context, sizeBytes int) error {
 	return nil
 }
 
+// GetMaxMemoryBytes returns the largest reservation that a request can have.
+func (r *Request) GetMaxMemoryBytes() int {
+	return int(maxRequestFactor * r.scheduler.memory.limitBytes)
+}
+
 // FinishProcessing releases everything but retainedBytes of memory, which the response holds until it is sent.
 func (r *Request) FinishProcessing(retainedBytes int) {
 	if r.admitted != nil {
