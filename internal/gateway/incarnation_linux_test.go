@@ -32,9 +32,12 @@ func (s *testServer) sendHeader(key, method, path, body string) func() testRespo
 func TestKeyThatIsRevokedBeforeTheBodyArrivesIsRefusedOnEveryRoute(t *testing.T) {
 	s := startServer(t, Config{})
 	owner := s.createTenant("other")
-	waitUntil(t, "earlier requests have ended", func() bool { return s.gateway.scheduler.GetReservedBytes() == 0 })
 	sendersByRequest := map[string]func() testResponse{}
 	forEachRequest(s, owner, owner, func(r *route, method, path, body string) {
+		// A request releases its memory after its response, and forEachRequest begins with one.
+		if len(sendersByRequest) == 0 {
+			waitUntil(t, "earlier requests have ended", func() bool { return s.gateway.scheduler.GetReservedBytes() == 0 })
+		}
 		if r.hasBody && r.access != accessAdmin {
 			sendersByRequest[r.name+" "+body] = s.sendHeader(owner.key, method, path, body+" ")
 		}

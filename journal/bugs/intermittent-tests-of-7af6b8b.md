@@ -16,3 +16,5 @@
 The delete test first looked like a wrong answer: other records than the expected ones were gone. The log showed the hook's writes after the delete, and a stack showed their sender.
 
 A crashed node of the simulation also stayed down for up to 10 s beyond its drawn outage, and so missed later faults. Its shutdown now runs in the background, except with a disk cache.
+
+`TestKeyThatIsRevokedBeforeTheBodyArrivesIsRefusedOnEveryRoute` began to hang in about one of 1,400 runs. Its helper had gained a request for a read token, whose memory could still count in the first baseline. The test now waits for its release.
