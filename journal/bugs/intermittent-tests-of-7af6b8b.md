@@ -18,3 +18,5 @@ The delete test first looked like a wrong answer: other records than the expecte
 A crashed node of the simulation also stayed down for up to 10 s beyond its drawn outage, and so missed later faults. Its shutdown now runs in the background, except with a disk cache.
 
 `TestKeyThatIsRevokedBeforeTheBodyArrivesIsRefusedOnEveryRoute` began to hang in about one of 1,400 runs. Its helper had gained a request for a read token, whose memory could still count in the first baseline. The test now waits for its release.
+
+The mutation `4_answer_with_data` went undetected after K22's fix, because a confirmed replica now reports the reason `data` too. `TestEmptyAnswersDoNotConfirmARestart` also requires that the replica stays unconfirmed.

@@ -178,6 +178,19 @@ func TestEmptyAnswersDoNotConfirmARestart(t *testing.T) {
 		if series := g.nodes[0].listUnconfirmedSeries(); !slices.Equal(series, []string{"log1,log2 data 1"}) {
 			t.Errorf("unconfirmed_replicas has series=%q, expected the reason data", series)
 		}
+		// A confirmed replica without a majority reports that reason too.
+		var unconfirmedCount int
+		session := g.nodes[0].host.session.Load()
+		session.runLocked(func() {
+			for _, r := range session.replicas {
+				if r.restart.IsUnconfirmed() {
+					unconfirmedCount++
+				}
+			}
+		})
+		if unconfirmedCount != 1 {
+			t.Errorf("unconfirmed_count=%d, expected the replica to stay unconfirmed", unconfirmedCount)
+		}
 	})
 }
 
