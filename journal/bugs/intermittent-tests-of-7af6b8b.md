@@ -20,3 +20,5 @@ A crashed node of the simulation also stayed down for up to 10 s beyond its draw
 `TestKeyThatIsRevokedBeforeTheBodyArrivesIsRefusedOnEveryRoute` began to hang in about one of 1,400 runs. Its helper had gained a request for a read token, whose memory could still count in the first baseline. The test now waits for its release.
 
 The mutation `4_answer_with_data` went undetected after K22's fix, because a confirmed replica now reports the reason `data` too. `TestEmptyAnswersDoNotConfirmARestart` also requires that the replica stays unconfirmed.
+
+`TestFixturesOfEarlierReleasesOpen` once found `logvec up` ready at version 22. By reading, `Finalize` takes its target from the reported binaries, and a new leader has no report yet. `up` now repeats it until its own version is active. `logvec cluster finalize` can still print the old version just after an election. No test forces that order.
