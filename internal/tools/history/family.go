@@ -43,6 +43,9 @@ type family struct {
 type familyModel struct {
 	minCounter, maxCounter uint32
 	expiring               map[string]*expiringRecord
+	// pendingID and pendingExpiryTime describe an add that is not settled. The audit can read while it may have been applied.
+	pendingID         string
+	pendingExpiryTime time.Time
 }
 
 type expiringRecord struct {
@@ -69,6 +72,9 @@ func (m *familyModel) checkAnswer(answer *familyAnswer, endTime time.Time) error
 	for id, expected := range m.expiring {
 		index := slices.Index(answer.IDs, id)
 		isPresent := index >= 0
+		if isPresent && id == m.pendingID && answer.Metadatas[index].ExpiresAt == float64(m.pendingExpiryTime.Unix()) {
+			*expected, m.pendingID = expiringRecord{expiryTime: m.pendingExpiryTime}, ""
+		}
 		if isPresent && expected.wasAbsent {
 			return fmt.Errorf("the expired record id=%s has returned", id)
 		} else if isPresent && answer.Metadatas[index].ExpiresAt != float64(expected.expiryTime.Unix()) {
@@ -199,7 +205,12 @@ func (f *family) planExpiringRecord() {
 
 func (f *family) planExpiringAdd(id string, expiryTime time.Time) {
 	body := jsonObject{"ids": []string{id}, "embeddings": [][]int{{1}}, "metadatas": []jsonObject{{"logvec:expires_at": expiryTime.Unix()}}}
+	f.planStep(func() bool {
+		f.model.pendingID, f.model.pendingExpiryTime = id, expiryTime
+		return true
+	})
 	f.planKeyedWrite(f.id, "add", body, func(isAcknowledged bool) {
+		f.model.pendingID = ""
 		if delete(f.model.expiring, id); isAcknowledged {
 			f.model.expiring[id] = &expiringRecord{expiryTime: expiryTime}
 		}

@@ -1,6 +1,11 @@
 package history
 
 import (
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -42,5 +47,42 @@ func TestFamilyModelRefusesAnotherExpiryTime(t *testing.T) {
 	answer := familyAnswer{IDs: []string{counterID, "a"}, Metadatas: []rowMetadata{{}, {ExpiresAt: 99}}}
 	if model.checkAnswer(&answer, time.Unix(1, 0)) == nil {
 		t.Error("the model accepted expires_at=99, expected 100")
+	}
+}
+
+// The clients can stop between any two steps, and the audit then reads the collection.
+func TestFamilyAcceptsExactlyTheAppliedAddAfterEachStep(t *testing.T) {
+	firstTime, secondTime := time.Unix(100, 0), time.Unix(3700, 0)
+	var storedTime atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasSuffix(request.URL.Path, "/add") {
+			storedTime.Store(secondTime.Unix())
+		}
+		_, _ = writer.Write([]byte("{}"))
+	}))
+	defer server.Close()
+	for stepCount := 0; ; stepCount++ {
+		storedTime.Store(firstTime.Unix())
+		f := family{Recorder: NewRecorder(Config{Endpoints: []string{server.URL}}), random: rand.New(rand.NewPCG(1, 1))}
+		f.model.expiring = map[string]*expiringRecord{"a": {expiryTime: firstTime}}
+		f.planExpiringAdd("a", secondTime)
+		for range stepCount {
+			if f.pendingSteps[0]() {
+				f.pendingSteps = f.pendingSteps[1:]
+			}
+		}
+		checkTime := func(unixSeconds int64) error {
+			answer := familyAnswer{IDs: []string{counterID, "a"}, Metadatas: []rowMetadata{{}, {ExpiresAt: float64(unixSeconds)}}}
+			return f.model.checkAnswer(&answer, time.Unix(1, 0))
+		}
+		if err := checkTime(storedTime.Load()); err != nil {
+			t.Errorf("step_count=%d: %v", stepCount, err)
+		}
+		if checkTime(secondTime.Unix()+1) == nil || storedTime.Load() == secondTime.Unix() && checkTime(firstTime.Unix()) == nil {
+			t.Errorf("step_count=%d: the model accepted a time other than expires_at=%d", stepCount, storedTime.Load())
+		}
+		if len(f.pendingSteps) == 0 {
+			return
+		}
 	}
 }
