@@ -126,12 +126,13 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 }
 
 // runCommand runs a subcommand of logvec with the cluster's credentials.
-func (c *cluster) runCommand(arguments ...string) {
+func (c *cluster) runCommand(arguments ...string) string {
 	c.t.Helper()
 	output, err := exec.CommandContext(c.t.Context(), c.binaryPath, append(arguments, "--credentials-dir="+c.getCredentialsPath())...).CombinedOutput()
 	if err != nil {
 		c.t.Fatalf("logvec %v: %v\n%s", arguments, err, output)
 	}
+	return string(output)
 }
 
 func createClients(credentialsPath, storeEndpoint string) (rpc.Network, objectstore.Store, error) {

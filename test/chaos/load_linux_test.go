@@ -27,6 +27,8 @@ type load struct {
 	*cluster
 	recorder    *history.Recorder
 	stopClients func()
+	// backupID names the backup that an upgrade test takes with the previous release.
+	backupID string
 }
 
 func (c *cluster) startLoad() *load { return c.startLoadWithTenants(2) }

@@ -3,6 +3,7 @@ package chaos
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"syscall"
 	"testing"
@@ -30,7 +31,14 @@ func startPreviousRelease(t *testing.T) (clients *load, probePaths []string) {
 	c.splitCollection(probePaths[0])
 	clients = c.startLoad()
 	clients.waitForSuccesses(5000)
-	c.runCommand("backup", "create", c.formatSeedsFlag(), "--s3-endpoints="+c.getStoreEndpoint())
+	// An attempt that overlaps a fork consumes an ID, so the first backup need not have the ID 1.
+	output := c.runCommand("backup", "create", c.formatSeedsFlag(), "--s3-endpoints="+c.getStoreEndpoint())
+	match := regexp.MustCompile(`WRITTEN BYTES\n(\d+) `).FindStringSubmatch(output)
+	if match == nil {
+		t.Fatalf("output=%q of backup create has no ID", output)
+	}
+	clients.backupID = match[1]
+	c.logEvent("backup_id=%s", clients.backupID)
 	c.binaryPath = logvecPath
 	return clients, probePaths
 }
@@ -44,7 +52,7 @@ func (l *load) finishUpgrade() {
 	(&injection{cluster: l.cluster, logNode: l.logNodes[0]}).loseDisk()()
 	l.waitUntilHealthy()
 	l.waitForSuccesses(5000)
-	for _, arguments := range [][]string{{"verify", "--backup=1"}, {"backup", "delete", "1"}} {
+	for _, arguments := range [][]string{{"verify", "--backup=" + l.backupID}, {"backup", "delete", l.backupID}} {
 		l.runCommand(append(arguments, l.formatSeedsFlag(), "--s3-endpoints="+l.getStoreEndpoint())...)
 	}
 	l.finishAndCheck()
