@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -21,6 +22,10 @@ type CheckpointReader struct {
 	state   replicaState
 	keys    raftstore.KeyIterator
 	pin     *filePin
+	// entryLock guards the fields below. The spool has the unread entries below pinnedIndex, and the WAL has the others.
+	entryLock   semaphore
+	spool       entrySpool
+	pinnedIndex uint64
 }
 
 // ReadCheckpoint stores a checkpoint that has applied minIndex, and keeps it readable until read returns.
@@ -39,22 +44,27 @@ func (r *Replica) ReadCheckpoint(ctx context.Context, minIndex statemachine.Raft
 			return errcode.Errorf(errcode.Unavailable, "replica of group=%d has applied_index=%d, expected at least %d", r.group, r.GetStatus().AppliedIndex, minIndex)
 		}
 	}
-	reader := &CheckpointReader{replica: r}
+	reader := &CheckpointReader{replica: r, entryLock: make(semaphore, 1)}
 	defer reader.ReleaseEntries()
 	s.checkpointer.storageLock.acquire()
 	var err error
-	reader.state, reader.keys, reader.pin, err = r.openCheckpoint()
+	reader.state, reader.keys, reader.pin, err = r.openCheckpoint(make(signal, 1))
 	s.checkpointer.storageLock.release()
 	if err != nil {
 		return err
 	}
 	defer reader.keys.Close()
+	reader.pinnedIndex = reader.state.RetainedIndex
+	var spooling sync.WaitGroup
+	spooling.Go(func() { reader.runSpooling(ctx) })
+	defer spooling.Wait()
+	defer cancel()
 	return read(ctx, reader)
 }
 
 // openCheckpoint stores a checkpoint and keeps it readable. The caller holds the storageLock, and removes
-// the pin, also after an error.
-func (r *Replica) openCheckpoint() (state replicaState, keys raftstore.KeyIterator, pin *filePin, err error) {
+// the pin, also after an error. spoolDemand may be nil.
+func (r *Replica) openCheckpoint(spoolDemand signal) (state replicaState, keys raftstore.KeyIterator, pin *filePin, err error) {
 	s := r.session
 	if err := s.checkpointer.writeCheckpoint(); err != nil {
 		return state, keys, nil, err
@@ -62,6 +72,7 @@ func (r *Replica) openCheckpoint() (state replicaState, keys raftstore.KeyIterat
 	s.runLocked(func() {
 		if state = r.checkpoint; r.isActive && state.AppliedIndex >= state.CompleteIndex {
 			pin = s.retention.pinFiles(r.log.GetOldestFile(state.RetainedIndex, s.wal.GetSyncedFile()))
+			pin.spoolDemand = spoolDemand
 		}
 	})
 	if pin == nil {
@@ -95,12 +106,12 @@ func (c *CheckpointReader) VisitKeys(visit func(key, value []byte) error) error 
 }
 
 // VisitEntries passes the retained entries in ascending order. It may be called once, before ReleaseEntries.
-// It returns errcode.Unavailable if it is so slow that the WAL needs the space.
+// It returns errcode.Unavailable if it is so slow that the WAL needs the space, and the disk has none for a spool.
 func (c *CheckpointReader) VisitEntries(visit func(index statemachine.RaftIndex, data []byte) error) error {
 	for index := c.state.RetainedIndex; index <= c.state.AppliedIndex; index++ {
-		entry, err := c.replica.readPinnedEntry(c.pin, index)
+		data, err := c.readNextEntry()
 		if err == nil {
-			err = visit(statemachine.RaftIndex(index), entry.Data)
+			err = visit(statemachine.RaftIndex(index), data)
 		}
 		if err != nil {
 			return err
@@ -109,8 +120,26 @@ func (c *CheckpointReader) VisitEntries(visit func(index statemachine.RaftIndex,
 	return nil
 }
 
+func (c *CheckpointReader) readNextEntry() ([]byte, error) {
+	c.entryLock.acquire()
+	defer c.entryLock.release()
+	if len(c.spool.entries) > 0 {
+		return c.spool.popEntry()
+	}
+	entry, err := c.replica.readPinnedEntry(c.pin, c.pinnedIndex)
+	if err != nil {
+		return nil, err
+	}
+	c.pinnedIndex++
+	return entry.Data, nil
+}
+
 // ReleaseEntries lets the WAL delete the retained entries.
 func (c *CheckpointReader) ReleaseEntries() {
+	c.entryLock.acquire()
+	defer c.entryLock.release()
+	c.pinnedIndex = c.state.AppliedIndex + 1
+	c.spool.closeFile()
 	s := c.replica.session
 	s.runLocked(func() { delete(s.retention.pins, c.pin) })
 }

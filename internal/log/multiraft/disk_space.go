@@ -23,6 +23,8 @@ type diskSpace struct {
 	budgetBytes atomic.Int64
 	// entryBytes is what further entries may use until the next measurement. It is negative once the reserve is reached.
 	entryBytes atomic.Int64
+	// spoolBytes is what an entrySpool may use until the next measurement, without reducing the budget.
+	spoolBytes atomic.Int64
 	// appendedBytes counts the entries since the last selectChunk.
 	appendedBytes atomic.Int64
 	// electionBytes counts the entries that admitAppend has accepted since the disk became full.
@@ -43,7 +45,9 @@ func (s *session) measureSpace(files []wal.FileInfo) {
 	}
 	reserveBytes := int64(min(maxReserveBytes, usage.TotalBytes/reserveDivisor))
 	unusedBytes := d.availableBytes + int64(s.wal.GetSpareCount())*fileBytes - 2*reserveBytes
-	budgetBytes := max(1, min(s.config.WALBytes, sumFileBytes(files, 0)+pendingBytes+unusedBytes))
+	capacityBytes := sumFileBytes(files, 0) + pendingBytes + unusedBytes
+	budgetBytes := max(1, min(s.config.WALBytes, capacityBytes))
+	d.spoolBytes.Store(min(capacityBytes-s.config.WALBytes, d.availableBytes-2*reserveBytes))
 	d.budgetBytes.Store(budgetBytes)
 	d.entryBytes.Store(d.availableBytes - reserveBytes)
 	if d.availableBytes >= reserveBytes {

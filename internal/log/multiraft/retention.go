@@ -29,6 +29,8 @@ const (
 	minReleasedBytes = 512 << 20
 	// maxPinnedShare is the share of the budget that a transfer may retain. It is below statemachine.ReservedDiskUsage.
 	maxPinnedShare = 0.75
+	// spoolShare is the share of the budget at which the pin of a CheckpointReader is asked to spool its entries.
+	spoolShare = pressureShare
 	// Behind maxExpiredFileCount needed files the log does not rotate by age. That would delete nothing, and a preallocated
 	// file uses its whole size.
 	maxExpiredFileCount = 4
@@ -41,6 +43,9 @@ type filePin struct {
 	stagedBytes int64
 	// isCanceled means that the files may be deleted. Reads then return errcode.Truncated, and a received snapshot is refused.
 	isCanceled bool
+	// spoolDemand, if not nil, asks the owner to copy the entries and to remove the pin. That depends only on the local disk,
+	// so the pin is not canceled.
+	spoolDemand signal
 }
 
 // walRetention deletes WAL files and reports disk pressure. It is guarded by the loopLock.
@@ -134,12 +139,17 @@ func (w *walRetention) cancelSlowPins(files []wal.FileInfo, replicaFile wal.File
 	if len(w.session.replacedReplicas) > 0 {
 		return // A checkpoint that is being stored may name the entries of a pin.
 	}
-	limitBytes := int64(maxPinnedShare * float64(w.session.disk.budgetBytes.Load()))
+	budget := float64(w.session.disk.budgetBytes.Load())
+	limitBytes := int64(maxPinnedShare * budget)
 	for pin := range w.pins {
 		limitBytes += pin.stagedBytes
 	}
 	for pin := range w.pins {
-		if sumFileBytes(files, pin.file) >= limitBytes && sumFileBytes(files, replicaFile) < limitBytes {
+		if pinnedBytes := sumFileBytes(files, pin.file); pin.spoolDemand != nil {
+			if float64(pinnedBytes) >= spoolShare*budget {
+				pin.spoolDemand.send()
+			}
+		} else if pinnedBytes >= limitBytes && sumFileBytes(files, replicaFile) < limitBytes {
 			pin.isCanceled = true
 			delete(w.pins, pin)
 		}

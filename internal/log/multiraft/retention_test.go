@@ -2,6 +2,8 @@ package multiraft
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -89,8 +91,39 @@ func TestSlowSnapshotDoesNotRetainTheWALOfItsSender(t *testing.T) {
 	})
 }
 
+func TestSlowCheckpointReaderGetsItsEntriesWithoutRetainingTheWAL(t *testing.T) {
+	// The WAL advances before the first entry is read, or after pauseCount entries.
+	for _, pauseCount := range []int{0, 1, 5} {
+		runCluster(t, 1, 1, 1, func(t *testing.T, c *testCluster) {
+			c.writeToGroup(0, 10, 16<<10)
+			readEntries := func(pauseCount int) (entries []string) {
+				advanceWAL := func() {
+					if len(entries) == pauseCount {
+						c.checkWALAdvances(c.nodes[0], 0)
+					}
+				}
+				if err := c.nodes[0].getApplication(0).replica.ReadCheckpoint(t.Context(), 0, func(_ context.Context, reader *CheckpointReader) error {
+					advanceWAL()
+					return reader.VisitEntries(func(index statemachine.RaftIndex, data []byte) error {
+						entries = append(entries, fmt.Sprint(index, string(data)))
+						advanceWAL()
+						return nil
+					})
+				}); err != nil {
+					t.Fatalf("pause_count=%d: %v", pauseCount, err)
+				}
+				return entries
+			}
+			if expected, entries := readEntries(-1), readEntries(pauseCount); len(expected) < 10 || !slices.Equal(entries, expected) {
+				t.Errorf("pause_count=%d: entry_count=%d, expected the %d entries of a fast reader", pauseCount, len(entries), len(expected))
+			}
+		})
+	}
+}
+
 func TestSlowCheckpointReaderFailsInsteadOfRetainingTheWAL(t *testing.T) {
 	runCluster(t, 1, 1, 1, func(t *testing.T, c *testCluster) {
+		c.nodes[0].disk.CapacityBytes.Store(c.nodes[0].host.config.WALBytes) // No space is left for a spool.
 		err := c.nodes[0].getApplication(0).replica.ReadCheckpoint(t.Context(), 0, func(_ context.Context, reader *CheckpointReader) error {
 			c.checkWALAdvances(c.nodes[0], 0)
 			return reader.VisitEntries(func(statemachine.RaftIndex, []byte) error { return nil })

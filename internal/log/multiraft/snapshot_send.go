@@ -147,7 +147,7 @@ func (w *snapshotSender) openCheckpoint(term uint64) (keys raftstore.KeyIterator
 	if err := w.checkLeadership(term); err != nil {
 		return keys, nil, err
 	}
-	w.header.State, keys, pin, err = r.openCheckpoint()
+	w.header.State, keys, pin, err = r.openCheckpoint(nil)
 	return keys, pin, err
 }
 
