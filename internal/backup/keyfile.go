@@ -122,16 +122,22 @@ func visitPairs(input io.ReaderAt, size int64, visit func(key []byte, position, 
 	return nil
 }
 
+// readContent returns the file after verifying its checksum.
+func (f File) readContent(ctx context.Context, store objectstore.Store) ([]byte, error) {
+	buffer := bytes.NewBuffer(make([]byte, 0, max(0, f.Size)))
+	err := retryCorruptRead(func() error {
+		buffer.Reset()
+		return f.downloadContent(ctx, store, buffer)
+	})
+	return buffer.Bytes(), err
+}
+
 // readPairs holds the file in memory, and visits it after verifying its checksum. visit may retain its arguments.
 func (f File) readPairs(ctx context.Context, store objectstore.Store, visit visitFunc) error {
-	var buffer bytes.Buffer
-	if err := retryCorruptRead(func() error {
-		buffer.Reset()
-		return f.downloadContent(ctx, store, &buffer)
-	}); err != nil {
+	data, err := f.readContent(ctx, store)
+	if err != nil {
 		return err
 	}
-	data := buffer.Bytes()
 	return visitPairs(bytes.NewReader(data), f.Size, func(key []byte, position, length int64) error {
 		return visit(key, data[position:position+length])
 	})

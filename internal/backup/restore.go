@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -185,18 +186,23 @@ func createEntrySpool() (*os.File, error) {
 	return spool, nil
 }
 
-// readPayloads downloads a file of entries to TMPDIR.
+// readPayloads downloads a file of entries to TMPDIR, or to memory if TMPDIR is missing, read-only or full.
 func (f File) readPayloads(ctx context.Context, store objectstore.Store, read func(statemachine.PayloadReader) error) error {
 	spool, err := createEntrySpool()
-	if err != nil {
-		return err
+	if err == nil {
+		defer func() { _ = spool.Close() }()
+		err = retryCorruptRead(func() error { return f.downloadContent(ctx, store, io.NewOffsetWriter(spool, 0)) })
 	}
-	defer func() { _ = spool.Close() }()
 	payloads := &entryFile{file: spool}
-	if err := retryCorruptRead(func() error { return f.downloadContent(ctx, store, io.NewOffsetWriter(spool, 0)) }); err != nil {
-		return err
+	if _, isFileError := errors.AsType[*os.PathError](err); isFileError {
+		var data []byte
+		data, err = f.readContent(ctx, store)
+		payloads.file = bytes.NewReader(data)
 	}
-	if err := visitPairs(spool, f.Size, payloads.addEntry); err != nil {
+	if err == nil {
+		err = visitPairs(payloads.file, f.Size, payloads.addEntry)
+	}
+	if err != nil {
 		return err
 	}
 	return read(payloads)
