@@ -52,6 +52,8 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K20: `verify --backup` passed backups that could not be restored](bugs/k20-verify-omits-steps-of-the-restore.md)
 - Bug: [K23: `accept-loss` omitted the cells without a seed](bugs/k23-accept-loss-omits-cells.md)
 - Bug: [K24: a backup beside a swap restored a state that never existed](bugs/k24-backup-beside-swap.md)
+- Bug: [K33: backups failed beside sustained writes](bugs/k33-backups-fail-beside-writes.md)
+- Bug: [K34: `verify --backup` and `backup create` needed a writable `TMPDIR`](bugs/k34-verification-needs-tmpdir.md)
 - Bug: [K27: a deleted backup was listed again after an accepted loss](bugs/k27-accepted-loss-lists-deleted-backup.md)
 - Bug: [K28: flags of the object store were ignored without its endpoints](bugs/k28-store-flags-without-endpoints.md)
 - Bug: [K30: `accept-loss` reported intact collections as lost](bugs/k30-unreconciled-collections-reported-as-lost.md)

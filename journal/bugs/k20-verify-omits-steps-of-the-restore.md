@@ -15,4 +15,4 @@ That function also loads the keys that it has produced, so a state from which no
 
 **Not changed.** A scheduled backup is still not verified. That would take the memory of a restore on a log node, and read all segments every hour.
 
-K34: an independent test of this fix, by a model, found that it fails both commands without a writable `TMPDIR`. The Kubernetes manifests now give every pod one. No cluster has run them since.
+The need for `TMPDIR` was a regression ([K34](k34-verification-needs-tmpdir.md)).

@@ -33,6 +33,4 @@ No request failed. The slowest took 0.45 to 0.82 s, and 0.11 s without a backup.
 **Limits.** While a replica runs an earlier release, backups take unpinned checkpoints, and keep the bug. Existing backups cannot be repaired.
 Two collections are still at different instants of the cut, so a record that an application moves between them within it can be in neither.
 
-**K33, an open regression.** An independent test of this fix, by a model, made backups fail with `the WAL needed its space`: 6 of 7 at 45 MB/s with a WAL of 128 MiB, and 0 of 3 with 320 MiB. With one log node cut off from the store, 3 of 3 failed at 14 MB/s with 384 MiB.
-Every replica pins its WAL at the cut, and a pin is canceled at 75% of `--wal-bytes`, so the uploads must end before a quarter of it is written. By arithmetic the default WAL reaches that at about 35 MB/s with that fault.
-A fallback to unpinned checkpoints would bring K24 back under load, and silently, so the fix stays. Spooling the pinned entries to a local file was not tried.
+The pins made backups fail under load ([K33](k33-backups-fail-beside-writes.md)).
