@@ -94,3 +94,18 @@ func TestAddInATransactionCanOmitTheTTL(t *testing.T) {
 		s.requireResponse(owner.key, "POST", path+"/get", `{}`, 200, `"ids":["null","literal"]`)
 	})
 }
+
+func TestLaterOperationOfATransactionReplacesAPastTime(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
+		owner := s.createTenant("acme")
+		path := s.createEmptyCollection(owner)
+		s.requireResponse(owner.key, "POST", path+"/add", `{"ids":["updated"],"embeddings":[[1]],"documents":["kept"]}`, 201)
+		const past = `{"logvec:expires_at":1}`
+		s.requireResponse(owner.key, "POST", path+"/conditional/commit", `{"operations":[
+			{"operation":"add","payload":{"ids":["added","expired"],"embeddings":[[1],[1]],"metadatas":[`+past+`,`+past+`]}},
+			{"operation":"update","payload":{"ids":["updated"],"metadatas":[`+past+`]}},
+			{"operation":"update","payload":{"ids":["added","updated","expired"],
+				"metadatas":[{"logvec:expires_at":null},{"logvec:expires_at":4000000000},{"k":1}]}}]}`, 200)
+		s.requireResponse(owner.key, "POST", path+"/get", `{}`, 200, `"ids":["updated","added"]`, `"documents":["kept",null]`)
+	})
+}

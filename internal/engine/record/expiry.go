@@ -30,6 +30,11 @@ func (m Metadata) findExpiryValue() Value {
 	return nil
 }
 
+func (m Metadata) hasExpired(unixSeconds float64) bool {
+	value := m.findExpiryValue()
+	return value.IsNumber() && value.GetNumber() <= unixSeconds
+}
+
 // GetExpiry returns 0 if a record with the metadata does not expire.
 func (m Metadata) GetExpiry() collection.ExpirySecond {
 	if value := m.findExpiryValue(); value.IsNumber() {
@@ -92,7 +97,8 @@ func (b *BatchBuilder) finishExpiringBatch(firstExpiry collection.ExpirySecond) 
 
 // ReplaceExpiredRecords returns a copy of one batch in which each operand that has expired at unixSeconds is replaced by
 // its effect together with that of its expiry: an add by nothing, and an upsert or update by a delete. No read can then
-// fall between the two. The copy has the offsets and the dimension of the batch.
+// fall between the two. An operand stays if a later one has its ID, because that one may change the time. The copy has
+// the offsets and the dimension of the batch.
 func ReplaceExpiredRecords(encoded []byte, unixSeconds float64) ([]byte, error) {
 	const spareBytes = 256
 	batch, _, err := ReadBatch(encoded)
@@ -101,12 +107,18 @@ func ReplaceExpiredRecords(encoded []byte, unixSeconds float64) ([]byte, error) 
 	}
 	builder := StartBatch(make([]byte, 0, len(encoded)+spareBytes), OperationTransaction, nil)
 	builder.setDimension(batch.Dimension)
+	lastIndexes := map[string]int{} // It has the IDs of the expired operands.
+	for recordIndex, operand := range batch.IterateRecords() {
+		if _, isListed := lastIndexes[string(operand.ID)]; isListed || operand.Metadata.hasExpired(unixSeconds) {
+			lastIndexes[string(operand.ID)] = recordIndex
+		}
+	}
 	var firstExpiry collection.ExpirySecond
 	reader := wire.NewReader(batch.records)
-	for range batch.RecordCount {
+	for recordIndex := range batch.RecordCount {
 		operand := ReadRecord(&reader)
-		operation, expiryTime := batch.GetOperation(&operand), operand.Metadata.findExpiryValue()
-		switch isExpired := expiryTime.IsNumber() && expiryTime.GetNumber() <= unixSeconds; {
+		operation := batch.GetOperation(&operand)
+		switch isExpired := operand.Metadata.hasExpired(unixSeconds) && lastIndexes[string(operand.ID)] == recordIndex; {
 		case operand.ID == nil, isExpired && operation == OperationAdd:
 			operand = Record{}
 		case isExpired:
