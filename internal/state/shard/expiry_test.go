@@ -148,7 +148,31 @@ func TestExpiredRecordDoesNotOvertakeAnAppendInFlight(t *testing.T) {
 		defer writes.Wait()
 		writes.Go(func() { f.appendRecords(f.reference, 1990) })
 		synctest.Wait()
-		f.expectCode(f.appendExpiring(1, -5*time.Second), errcode.CheckRequired)
+		f.expectCode(f.appendExpiring(1, -5*time.Second), errcode.OK)
+		f.expectLastBatches("plain", "plain", "expiring", "expiry")
+	})
+}
+
+// A query node of release 7af6b8b does not replace expired records.
+func TestExpiredRecordIsAdmittedBesideContinuousAppends(t *testing.T) {
+	runWithExpiryFixture(t, pacedConfig, func(f expiryFixture) {
+		f.appendRecords(f.reference, 9000) // Each later append is in flight for its pacing delay.
+		var writes sync.WaitGroup
+		defer writes.Wait()
+		endTime := time.Now().Add(time.Second)
+		for writerIndex := range 8 {
+			writes.Go(func() {
+				for time.Sleep(time.Duration(writerIndex) * time.Millisecond); time.Now().Before(endTime); {
+					f.appendRecords(f.reference, 1)
+				}
+			})
+		}
+		time.Sleep(100 * time.Millisecond)
+		startTime := time.Now()
+		f.expectCode(f.appendExpiring(1, -5*time.Second), errcode.OK)
+		if duration := time.Since(startTime); duration > 100*time.Millisecond {
+			f.Errorf("the append took %v of virtual time, expected at most 100ms", duration)
+		}
 	})
 }
 

@@ -55,6 +55,8 @@ type writerState struct {
 	lastStartTime statemachine.Time
 	// expiringCount counts the appends in flight that have a first expiry. The others may never drain.
 	expiringCount int
+	// nonDeleteCount counts the appends in flight whose effect can depend on an expiry.
+	nonDeleteCount int
 
 	isBlocked bool
 	// Blocked appends wait until these times, which are zero until one is blocked. Deletes have higher limits, and so
@@ -84,6 +86,8 @@ type Admitter struct {
 	// blockedCount counts the writers with isBlocked.
 	blockedCount int
 	reservations reservationTable
+	// expiredAppends has the oldest one of each collection.
+	expiredAppends map[collection.ID]expiredAppend
 }
 
 // New returns an admitter for the members of collections.
@@ -93,7 +97,7 @@ func New(
 ) *Admitter {
 	return &Admitter{
 		registry: collections, writeKeys: keys, writes: writes, expiry: expiries, config: config, metrics: metrics,
-		writers: map[collection.ID]writerState{}, reservations: reservationTable{},
+		writers: map[collection.ID]writerState{}, reservations: reservationTable{}, expiredAppends: map[collection.ID]expiredAppend{},
 	}
 }
 
@@ -294,12 +298,15 @@ func (a *Admitter) admitAppend(
 		writer.firstExpiry = writer.firstExpiry.SelectEarlier(decoded.Batch.FirstExpiry)
 		writer.expiringCount++
 	}
+	if !isDelete {
+		writer.nonDeleteCount++
+	}
 	writer.lastStartTime = max(writer.lastStartTime, command.ArrivalTime)
 	if condition != nil {
 		a.reservations.recordAdmission(&decoded, condition, command.Time)
 	}
 	a.storeWriterLocked(id, writer)
-	return statemachine.Admission{Delay: delay, Release: a.createRelease(id, tenant, size, isExpiring)}, nil
+	return statemachine.Admission{Delay: delay, Release: a.createRelease(id, tenant, size, isExpiring, isDelete)}, nil
 }
 
 // getPacingDelay is a proportional controller: a writer settles at the share where it matches the drain rate.
@@ -386,29 +393,31 @@ type admittedAppend struct {
 	tenant     *registry.Tenant
 	size       collection.LogSize
 	isExpiring bool
+	isDelete   bool
 	release    func()
 }
 
 var admittedAppends sync.Pool
 
 func (a *admittedAppend) releaseAndRecycle() {
-	a.admitter.releaseAppend(a.id, a.tenant, a.size, a.isExpiring)
+	a.admitter.releaseAppend(a.id, a.tenant, a.size, a.isExpiring, a.isDelete)
 	a.admitter, a.tenant = nil, nil
 	admittedAppends.Put(a)
 }
 
 // createRelease returns a function that calls releaseAppend. It must be called at most once.
-func (a *Admitter) createRelease(id collection.ID, tenant *registry.Tenant, size collection.LogSize, isExpiring bool) func() {
+func (a *Admitter) createRelease(id collection.ID, tenant *registry.Tenant, size collection.LogSize, isExpiring, isDelete bool) func() {
 	admitted, isPooled := admittedAppends.Get().(*admittedAppend)
 	if !isPooled {
 		admitted = &admittedAppend{}
 		admitted.release = admitted.releaseAndRecycle
 	}
-	admitted.admitter, admitted.id, admitted.tenant, admitted.size, admitted.isExpiring = a, id, tenant, size, isExpiring
+	admitted.admitter, admitted.id, admitted.tenant, admitted.size = a, id, tenant, size
+	admitted.isExpiring, admitted.isDelete = isExpiring, isDelete
 	return admitted.release
 }
 
-func (a *Admitter) releaseAppend(id collection.ID, tenant *registry.Tenant, size collection.LogSize, isExpiring bool) {
+func (a *Admitter) releaseAppend(id collection.ID, tenant *registry.Tenant, size collection.LogSize, isExpiring, isDelete bool) {
 	tenant.InFlightBytes.Add(-int64(size.Bytes))
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -420,6 +429,9 @@ func (a *Admitter) releaseAppend(id collection.ID, tenant *registry.Tenant, size
 	writer.hasExclusiveAppend = false
 	if isExpiring {
 		writer.expiringCount--
+	}
+	if !isDelete {
+		writer.nonDeleteCount--
 	}
 	if writer.expiringCount == 0 {
 		writer.firstExpiry = 0
@@ -445,10 +457,11 @@ func (a *Admitter) ResetLeaderTimes() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	clear(a.reservations)
+	clear(a.expiredAppends)
 	for id, writer := range a.writers {
 		a.storeWriterLocked(id, writerState{
 			inFlight: writer.inFlight, hasExclusiveAppend: writer.hasExclusiveAppend,
-			firstExpiry: writer.firstExpiry, expiringCount: writer.expiringCount,
+			firstExpiry: writer.firstExpiry, expiringCount: writer.expiringCount, nonDeleteCount: writer.nonDeleteCount,
 		})
 	}
 	a.blockedCount = 0

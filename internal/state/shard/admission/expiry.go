@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"maps"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
@@ -18,6 +19,10 @@ const (
 	// clock, a record is then absent 2 s after its time.
 	maxExpiryDelay = 500 * time.Millisecond
 )
+
+// expiredAppend is a checked append with an expired record that waits for the appends in flight. Those that arrived after
+// startTime wait for it, until endTime. Each of its polls renews that.
+type expiredAppend struct{ startTime, endTime statemachine.Time }
 
 // isExpiryBlocked reports whether the due expiry of c must follow a reservation, which began before it became due.
 func (a *Admitter) isExpiryBlocked(c *registry.Collection, now statemachine.Time) bool {
@@ -106,10 +111,24 @@ func (a *Admitter) checkExpiryLocked(
 		return a.waitForExpiry(c), nil
 	}
 	// The sender replaces expired records by their effect. Later times can pass during its checks, which it need not repeat.
-	if !decoded.IsChecked && a.expiry.HasPassed(firstExpiry, command.Time) ||
-		writer.inFlight.Bytes > 0 && a.expiry.HasPassed(firstExpiry, writer.lastStartTime-statemachine.Time(maxExpiryDelay)) {
+	if !decoded.IsChecked && a.expiry.HasPassed(firstExpiry, command.Time) {
 		return statemachine.Admission{}, errcode.Errorf(errcode.CheckRequired,
 			"the batch for collection_id=%s has a record that expired at first_expiry=%d", c.ID, firstExpiry)
+	}
+	retry := statemachine.Admission{Retry: true, Delay: expiryPollInterval}
+	waiter, hasWaiter := a.expiredAppends[c.ID]
+	if hasWaiter && command.Time < waiter.endTime && startTime > waiter.startTime {
+		return retry, nil
+	}
+	if writer.nonDeleteCount > 0 && a.expiry.HasPassed(firstExpiry, writer.lastStartTime-statemachine.Time(maxExpiryDelay)) {
+		if !hasWaiter {
+			maps.DeleteFunc(a.expiredAppends, func(_ collection.ID, other expiredAppend) bool { return other.endTime <= command.Time })
+		}
+		a.expiredAppends[c.ID] = expiredAppend{startTime, command.Time + statemachine.Time(WaitPollInterval)}
+		return retry, nil
+	}
+	if hasWaiter && startTime >= waiter.startTime {
+		delete(a.expiredAppends, c.ID)
 	}
 	return statemachine.Admission{}, nil
 }
