@@ -18,7 +18,12 @@ var unionPool = sync.Pool{New: func() any { return new(version) }}
 // passes it to releaseVersion.
 func (g Group) acquireVersion(selector *Selector) (*version, error) {
 	if len(g) == 1 {
-		return g[0].acquireVersion()
+		v, err := g[0].acquireVersion()
+		if err == nil && v.isHidden && !selector.HasOffset {
+			g[0].releaseVersion(v)
+			return nil, ErrOffsetNotRetained
+		}
+		return v, err
 	}
 	union, members := unionPool.Get().(*version), make([]*version, 0, len(g))
 	for _, t := range g {

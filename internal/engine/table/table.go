@@ -27,7 +27,7 @@ import (
 var (
 	// ErrClosed reports a call after Close.
 	ErrClosed = errcode.Errorf(errcode.Unavailable, "table is closed")
-	// ErrOffsetNotRetained reports a Selector.AtOffset that is too old. Retry at a newer offset.
+	// ErrOffsetNotRetained reports a Selector.AtOffset that is too old, or a hidden version. Retry at a newer offset.
 	ErrOffsetNotRetained = errcode.Errorf(errcode.Unavailable, "read offset is no longer retained: retry at a newer offset")
 )
 
@@ -73,6 +73,8 @@ type Table struct {
 	replacedSegmentCount atomic.Int32
 	// offset outlives current.
 	offset atomic.Uint64
+	// hiddenEndOffset is the argument of HideVersionsBefore.
+	hiddenEndOffset atomic.Uint64
 	// userCount is the number of acquired versions.
 	userCount atomic.Int32
 	// writerSlot serializes writers. It is not a mutex, because a writer may wait for a fetch.
@@ -98,6 +100,12 @@ func Load(ctx context.Context, config Config, manifest *collection.Manifest) (*T
 
 // GetOffset returns the next offset to apply.
 func (t *Table) GetOffset() collection.Offset { return collection.Offset(t.offset.Load()) }
+
+// HideVersionsBefore makes a read without an offset return ErrOffsetNotRetained if it starts while the table is above
+// its present offset and below endOffset.
+func (t *Table) HideVersionsBefore(endOffset collection.Offset) {
+	t.hiddenEndOffset.Store(uint64(endOffset))
+}
 
 // GetRowCount returns the number of live rows, or 0 after Close.
 func (t *Table) GetRowCount() int {
@@ -186,6 +194,9 @@ func (t *Table) unlockWriter(locked *version) {
 
 // publishVersion replaces previous with next, which must not be modified afterwards. The caller is the writer.
 func (t *Table) publishVersion(previous, next *version) error {
+	if next.offset != previous.offset {
+		next.isHidden = uint64(next.offset) < t.hiddenEndOffset.Load()
+	}
 	next.expireHistory(t.config.HistoryDuration)
 	next.reclaimLargeRows(t.config.Space)
 	next.reclaimRows(t.config.Space)

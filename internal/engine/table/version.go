@@ -35,6 +35,8 @@ type version struct {
 	partHashes []collection.HashRange
 	// sharers maps the index of a part of such a union to the parts of all tables that have its segment, if there are several.
 	sharers map[int][]*part
+	// isHidden is set if only a read with an offset may use the version: see HideVersionsBefore.
+	isHidden bool
 	// isCompaction is set in a compaction, whose inputs outlive the version and which never searches.
 	isCompaction bool
 	// expectedRowCount sizes a memtable that the current group of operations starts.

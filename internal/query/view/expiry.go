@@ -2,11 +2,13 @@ package view
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -21,6 +23,27 @@ func containsExpiry(batches []byte) bool {
 	for len(batches) > 0 {
 		batch, remaining, err := record.ReadBatch(batches)
 		if err != nil || filter.IsExpiry(batch.Filter) {
+			return err == nil
+		}
+		batches = remaining
+	}
+	return false
+}
+
+// containsExpiredRecord reports whether the batches of page, or with needsSegments its segments after tableOffset, may have
+// a record that has expired at dueSecond. That is 0 if the shard has not reported its time.
+func containsExpiredRecord(page *shardproto.Tail, needsSegments bool, tableOffset collection.Offset, dueSecond collection.ExpirySecond) bool {
+	hasPassed := func(second collection.ExpirySecond) bool {
+		return second != 0 && (dueSecond == 0 || second <= dueSecond)
+	}
+	if needsSegments && slices.ContainsFunc(page.Manifest.Segments, func(entry collection.Segment) bool {
+		return entry.Offsets.End > tableOffset && hasPassed(entry.FirstExpiry)
+	}) {
+		return true
+	}
+	for batches := page.Batches; len(batches) > 0; {
+		batch, remaining, err := record.ReadBatch(batches)
+		if err != nil || hasPassed(batch.FirstExpiry) {
 			return err == nil
 		}
 		batches = remaining

@@ -2,7 +2,9 @@ package view
 
 import (
 	"context"
+	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
@@ -15,8 +17,13 @@ import (
 // insertExpiring logs a record as the gateway of an earlier release does, also if it has expired.
 func (f *fixture) insertExpiring(id string, lifetime time.Duration) {
 	f.t.Helper()
+	f.insertExpiringDocument(id, nil, lifetime)
+}
+
+func (f *fixture) insertExpiringDocument(id string, document []byte, lifetime time.Duration) {
+	f.t.Helper()
 	builder := record.StartBatch(nil, record.OperationUpsert, nil)
-	builder.AddRecord(&record.Record{ID: []byte(id), Vector: []float32{1}})
+	builder.AddRecord(&record.Record{ID: []byte(id), Vector: []float32{1}, Document: document})
 	batch, err := record.ActivateExpiry(builder.FinishBatch(), record.AppendIntValue(nil, time.Now().Add(lifetime).Unix()))
 	f.requireNoError(err)
 	_, err = f.shards.AppendWithOptions(f.t.Context(), f.reference, batch, shardclient.AppendOptions{IsChecked: true})
@@ -65,5 +72,51 @@ func TestViewTakesNoRecordBeyondItsBarrierFromAFollower(t *testing.T) {
 		f.cache = NewCache(config)
 		t.Cleanup(f.cache.Close)
 		f.requireIDs(table.Group{f.synchronizeRoot().Table}, "kept")
+	})
+}
+
+// delayedPageLog delays each page after the first one of a barrier by a second.
+type delayedPageLog struct{ *switchedLog }
+
+func (l delayedPageLog) ReadBulkHint(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	time.Sleep(time.Second)
+	return l.switchedLog.ReadBulkHint(ctx, address, body)
+}
+
+func TestReadBesideTheNextBarrierSeesNoExpiredRecord(t *testing.T) {
+	checkReadBetweenPages(t, -time.Minute, table.ErrOffsetNotRetained)
+}
+
+func TestReadBesideTheNextBarrierSeesAnUnexpiredRecord(t *testing.T) {
+	checkReadBetweenPages(t, time.Hour, nil)
+}
+
+// checkReadBetweenPages reads a table while a barrier has folded only its first page, which has a record with lifetime.
+func checkReadBetweenPages(t *testing.T, lifetime time.Duration, expectedErr error) {
+	runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+		config := f.cache.config
+		config.Shards = shardclient.NewClient(delayedPageLog{&f.log})
+		f.cache = NewCache(config)
+		t.Cleanup(f.cache.Close)
+		f.insertExpiring("first", time.Hour)
+		tables := table.Group{f.synchronizeRoot().Table}
+		f.insertExpiringDocument("large", make([]byte, firstPageBytes), lifetime)
+		f.insertExpiring("last", time.Hour)
+		barrierDone := make(chan struct{})
+		go func() {
+			defer close(barrierDone)
+			f.synchronizeRoot()
+		}()
+		time.Sleep(500 * time.Millisecond)
+		synctest.Wait()
+		if rowCount := tables[0].GetRowCount(); rowCount != 2 {
+			t.Errorf("row_count=%d, expected 2 after the first page", rowCount)
+		}
+		if _, err := tables.Get(t.Context(), &table.GetRequest{Limit: table.NoLimit}); !errors.Is(err, expectedErr) {
+			t.Errorf("lifetime=%v: error=%v between the pages, expected %v", lifetime, err, expectedErr)
+		}
+		if <-barrierDone; expectedErr != nil {
+			f.requireIDs(tables, "first", "last")
+		}
 	})
 }

@@ -72,7 +72,7 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 			releaseFold()
 		}
 	}()
-	for hasExpiry := false; ; {
+	for hasExpiry, dueSecond := false, tail.DueSecond; ; {
 		hasExpiry = hasExpiry || v.key.Hashes.Bits == 0 && priority == priorityQuery && containsExpiry(tail.Batches)
 		state.PartitionBits = tail.PartitionBits
 		// A table that was serving before a split continues from the log alone, until the new partitions
@@ -96,6 +96,10 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 			if releaseFold, err = v.admitFold(ctx, &tail, rows.GetOffset(), state.HeadOffset, needsSegments); err != nil {
 				return State{}, err
 			}
+		}
+		// A request that has the result of an earlier barrier must not read between such a record and its expiry.
+		if v.key.Hashes.Bits == 0 && containsExpiredRecord(&tail, needsSegments, rows.GetOffset(), dueSecond) {
+			rows.HideVersionsBefore(state.HeadOffset)
 		}
 		if needsSegments {
 			tier, err := v.loadManifest(ctx, rows, tail.Manifest, priority)
@@ -180,10 +184,10 @@ func (v *View) readFirstPage(ctx context.Context, request shardproto.TailRequest
 			if isRootLoad {
 				minVersion = tail.Version
 			}
-			headOffset, fingerprint := tail.HeadOffset, tail.HeadFingerprint
+			headOffset, fingerprint, dueSecond := tail.HeadOffset, tail.HeadFingerprint, tail.DueSecond
 			request.EndOffset = headOffset
 			if tail, err = v.readCommittedPage(ctx, headOffset, minVersion, request); err == nil && tail.CompactedOffset <= headOffset {
-				tail.HeadOffset, tail.HeadFingerprint = headOffset, fingerprint
+				tail.HeadOffset, tail.HeadFingerprint, tail.DueSecond = headOffset, fingerprint, dueSecond
 			} else if err == nil {
 				request.EndOffset = 0
 				tail, err = v.readTail(ctx, request)

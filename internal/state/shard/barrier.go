@@ -87,12 +87,12 @@ func (m *Machine) readTail(query *statemachine.Query) (statemachine.Reply, error
 		)
 	}
 
-	var dueSecond collection.ExpirySecond
 	if m.admitter.IsExpiryDue(c, query.Time) {
 		flags |= shardproto.ReplyIsExpiryDue
-		if second, isKnown := m.expiries.GetDueSecond(query.Time); isKnown && acceptsExpiryTimes {
-			dueSecond, flags = second, flags|shardproto.ReplyHasExpiryTimes
-		}
+	}
+	dueSecond, isTimeKnown := m.expiries.GetDueSecond(query.Time)
+	if isTimeKnown && acceptsExpiryTimes {
+		flags |= shardproto.ReplyHasExpiryTimes
 	}
 	if isReset || (!omitManifest && knownVersion != c.Stored.Version) {
 		flags |= shardproto.ReplyHasManifest

@@ -66,7 +66,7 @@ type Tail struct {
 	IsMarkConfirmed bool
 	// IsExpiryDue says that the log may lack the removal of expired records. The client handles it.
 	IsExpiryDue bool
-	// With IsExpiryDue, NextExpiry is the time of that removal, and DueSecond the replica's time. Both are 0 if the replica
+	// NextExpiry is the time of the next removal, and DueSecond the replica's time. Both are 0 if the replica
 	// does not know the time, or does not report it.
 	NextExpiry, DueSecond collection.ExpirySecond
 	// IsReset means that Cursor was not used. Manifest is then set, and Offsets starts at CompactedOffset,
