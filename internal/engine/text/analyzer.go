@@ -28,7 +28,7 @@ type Analyzer uint8
 const (
 	// AnalyzerLowerCase lowers each code point of a word.
 	AnalyzerLowerCase Analyzer = iota
-	// AnalyzerCaseFold applies appendCaseFolded. It needs version.StateValidation.
+	// AnalyzerCaseFold applies yieldNormalizedWords and appendCaseFolded. It needs version.StateValidation.
 	AnalyzerCaseFold
 )
 
@@ -87,6 +87,21 @@ var lowerAlphanumerics = func() (table [256]byte) {
 
 // segmentWords is the definition of IterateTerms. It returns false once yield does.
 func (a Analyzer) segmentWords(text, token []byte, yield func(Term) bool) bool {
+	if a == AnalyzerLowerCase || isASCII(text) {
+		return a.yieldWords(text, token, yield)
+	}
+	for len(text) > 0 {
+		length := findChunkLength(text)
+		if !yieldNormalizedWords(text[:length], token, yield) {
+			return false
+		}
+		text = text[length:]
+	}
+	return true
+}
+
+// yieldWords is segmentWords for the word boundaries of text as it is.
+func (a Analyzer) yieldWords(text, token []byte, yield func(Term) bool) bool {
 	var hasAlphanumeric bool
 	for len(text) > 0 {
 		length, word, _ := words.SplitFunc(text, true) // It has no error.

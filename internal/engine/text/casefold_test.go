@@ -2,6 +2,7 @@ package text
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"unicode"
 
@@ -55,6 +56,27 @@ func TestCaseFoldedTokensKeepTheirBytes(t *testing.T) {
 	for word, expected := range map[string]string{"ΚΑΦΈΣ": "καφέσ", "KO\u0308LN": "k\u00f6ln", "Maße": "masse", "회의": "\ud68c\uc758", "\u13e3": "\uabb3", "ｶﾞ": "\u30ac"} {
 		if token := string(appendCaseFolded(nil, []byte(word))); token != expected {
 			t.Errorf("word=%+q has token=%+q, expected %+q", word, token, expected)
+		}
+	}
+}
+
+func TestCompatibilityCharacterContinuesItsWord(t *testing.T) {
+	for document, queries := range map[string][]string{
+		"CO₂": {"co2", "CO"}, "H₂O": {"h2o"}, "5m²": {"5m2"}, "№5": {"no5", "5"}, "５㎏": {"5kg"}, "½": {"1⁄2"}, "㈱": {"株"}, "ทำ": {norm.NFKC.String("ทำ")},
+		"Acme™": {"acme", "AcmeTM"}, "Rech\u200bnung": {"Rechnung", "nung"}, "can\u200b't": {"can't"},
+		strings.Repeat("字", 1365) + "CO₂": {"co2"}, strings.Repeat("é,", 4000) + "CO₂": {"co2"},
+	} {
+		terms := listFoldedTerms("a " + document + " b")
+		for _, query := range queries {
+			queryTerms := listFoldedTerms(query)
+			if len(queryTerms) == 0 || slices.ContainsFunc(queryTerms, func(term Term) bool { return !slices.Contains(terms, term) }) {
+				t.Errorf("document=%+.30q lacks a term of query=%+q", document, query)
+			}
+		}
+	}
+	for document, expectedCount := range map[string]int{"CO₂": 2, "a,CO₂,b": 4, "字，字。": 2, "a😀b": 2, "ﬁle": 1} {
+		if terms := listFoldedTerms(document); len(terms) != expectedCount {
+			t.Errorf("document=%+q has %d terms, expected %d", document, len(terms), expectedCount)
 		}
 	}
 }
