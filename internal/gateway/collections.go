@@ -166,12 +166,14 @@ func (g *Gateway) forkCollection(ctx context.Context, e *exchange) error {
 		return err
 	}
 	owner, err := g.config.Tenants.ReadLatestVersion(ctx, e.owner)
-	if err == nil {
-		err = g.config.Tenants.AdmitWrite(owner)
-	}
 	if err != nil {
 		return err
 	}
+	finishFork, err := g.config.Tenants.AdmitFork(owner)
+	if err != nil {
+		return err
+	}
+	defer finishFork()
 	entry, err := g.config.Catalog.ForkCollection(ctx, owner, e.reference.Database, e.reference.ID, name)
 	if err == nil {
 		g.setCollectionResponse(e, &entry)

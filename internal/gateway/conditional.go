@@ -30,14 +30,17 @@ func (g *Gateway) patchRecords(ctx context.Context, e *exchange) error {
 }
 
 func (g *Gateway) applyPatch(ctx context.Context, e *exchange) (patchedCount int, _ error) {
-	if err := g.config.Tenants.AdmitWrite(e.owner); err != nil {
-		return 0, err
-	}
 	patch, err := decodeBody(ctx, g, e, e.parser.ParsePatch)
+	if err == nil && (len(patch.Increments) > 0 || !patch.Metadata.HasOnlyNulls()) {
+		err = g.config.Tenants.AdmitWrite(e.owner)
+	}
 	if err != nil {
 		return 0, err
 	}
 	patchedCount, err = g.config.Queries.GetMutations().PatchMatches(ctx, g.createTarget(e), &patch)
+	if err == nil && len(patch.Filter) == 0 {
+		e.writtenRecordCount = uint64(len(patch.IDs)) // The batch omits the absent ones.
+	}
 	if errcode.GetCode(err) == errcode.InvalidArgument {
 		// The stored values of a repetition differ from those that the first request incremented.
 		err = cmp.Or(g.requireUnusedKey(ctx, e), err)
@@ -94,7 +97,7 @@ func (g *Gateway) applyCommit(ctx context.Context, e *exchange) (offsets collect
 	commit, err := decodeBody(ctx, g, e, func(body []byte) (payload.Commit, error) {
 		return e.parser.ParseCommit(body, e.getAppendOverhead())
 	})
-	if err == nil && commit.AddsData {
+	if err == nil && !e.parser.OnlyRemovesKeys() {
 		err = g.config.Tenants.AdmitWrite(e.owner)
 	}
 	if e.writeKey != nil {

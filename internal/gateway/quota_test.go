@@ -147,6 +147,11 @@ func TestQuotasCoverConditionalWritesAndForks(t *testing.T) {
 			{"patch", `{"ids":["secret-acme"],"increment":{"k":1}}`, 422},
 			{"upsert", `{"ids":["new"],"embeddings":[[1]],"if_versions":[0]}`, 422},
 			{"conditional/commit", `{"operations":[{"operation":"add","payload":{"ids":["new"],"embeddings":[[1]]}}]}`, 422},
+			{"patch", `{"ids":["secret-acme"],"metadata":{"k":null,"j":1}}`, 422},
+			{"patch", `{"ids":["secret-acme"],"metadata":{"k":null},"increment":{"j":1}}`, 422},
+			{"conditional/commit", `{"operations":[{"operation":"update","payload":{"ids":["a"],"metadatas":[{"k":1}]}}]}`, 422},
+			{"patch", `{"ids":["secret-acme"],"metadata":{"k":null}}`, 200},
+			{"conditional/commit", `{"operations":[{"operation":"update","payload":{"ids":["a"],"metadatas":[{"k":null}]}}]}`, 200},
 			{"conditional/get", `{}`, 200},
 			{"changes", `{}`, 200},
 			{"delete", `{"ids":["new"],"if_versions":[0]}`, 200},
@@ -154,5 +159,21 @@ func TestQuotasCoverConditionalWritesAndForks(t *testing.T) {
 		} {
 			s.requireResponse(owner.key, "POST", owner.collectionPath+"/"+step.route, step.body, step.expectedStatus)
 		}
+	})
+}
+
+func TestForksExceedTheStorageQuotaByAtMostOne(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		owner := s.createTenant("acme")
+		s.requireResponse(testAdminKey, "PUT", owner.path+"/quota", `{"max_stored_bytes":15000}`, 200)
+		s.requireResponse(owner.key, "POST", owner.collectionPath+"/upsert", formatUpsert(10_000), 200)
+		var forks sync.WaitGroup
+		for index := range 20 {
+			forks.Go(func() {
+				s.sendText(owner.key, "POST", owner.collectionPath+"/fork", fmt.Sprintf(`{"new_name":"fork%d"}`, index))
+			})
+		}
+		forks.Wait()
+		s.requireResponse(owner.key, "GET", owner.path+"/usage", "", 200, `"collection_count":2,`)
 	})
 }

@@ -185,3 +185,13 @@ func mergeMetadata(destination []byte, current, patch Metadata, keepsNulls bool)
 	}
 	return destination
 }
+
+// HasOnlyNulls reports whether a merge of m can only remove keys.
+func (m Metadata) HasOnlyNulls() bool {
+	for _, value := range m.IterateFields() {
+		if value.GetType() != TypeNull {
+			return false
+		}
+	}
+	return true
+}

@@ -43,8 +43,6 @@ func (s *Selection) AppendTokenField(destination []byte) []byte {
 type Commit struct {
 	mutation.Transaction
 	RecordCount int
-	// AddsData is false if all operations are deletes.
-	AddsData bool
 }
 
 // ParseCommit decodes the body of a transaction's commit. Its batch is nil without records, and is otherwise followed
@@ -78,12 +76,13 @@ func (p *Parser) ParseCommit(body []byte, spareCapacity int) (commit Commit, _ e
 	case commit.Token == 0 && sentIDCount > 0:
 		return commit, newInvalidError("read_ids: requires a %s", readTokenName)
 	}
+	hasOnlyDeletes := true
 	for index := range p.records {
 		p.ids = append(p.ids, p.records[index].ID)
-		commit.AddsData = commit.AddsData || p.records[index].Operation != record.OperationDelete
+		hasOnlyDeletes = hasOnlyDeletes && p.records[index].Operation == record.OperationDelete
 	}
 	commit.IDs, commit.RecordCount = p.ids, len(p.records)
-	if commit.AddsData {
+	if !hasOnlyDeletes {
 		getRecord := func(index int) record.Record { return p.records[index] }
 		commit.Batch, err = p.encodeBatch(record.OperationTransaction, len(p.records), spareCapacity, getRecord)
 	} else { // Deletes have higher limits in admission.

@@ -159,17 +159,12 @@ func (p *Parser) encodeBatch(operation record.Operation, recordCount, spareCapac
 	return p.batch, nil
 }
 
-// OnlyRemovesKeys reports whether the records of the last ParseWrite have only IDs and metadata values that are null.
+// OnlyRemovesKeys reports whether the records of the last ParseWrite or ParseCommit have only IDs and metadata values that are null.
 func (p *Parser) OnlyRemovesKeys() bool {
 	for index := range p.records {
 		operand := &p.records[index]
-		if operand.Vector != nil || operand.Document != nil || operand.URI != nil {
+		if operand.Vector != nil || operand.Document != nil || operand.URI != nil || !operand.Metadata.HasOnlyNulls() {
 			return false
-		}
-		for _, value := range operand.Metadata.IterateFields() {
-			if value.GetType() != record.TypeNull {
-				return false
-			}
 		}
 	}
 	return true

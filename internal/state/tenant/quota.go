@@ -31,6 +31,8 @@ type usage struct {
 	storage             atomic.Pointer[storageUsage]
 	nextMeasurementTime atomic.Int64
 	isRepeatScheduled   atomic.Bool
+	// forkSlot has an element while a fork runs. It is created by the first one.
+	forkSlot atomic.Pointer[chan struct{}]
 }
 
 // Measurement has a tenant's stored bytes in each part of the cluster that can fail separately.
@@ -49,7 +51,7 @@ func (m Measurement) SumKnownBytes() (storedBytes int64) {
 
 // storageUsage is the immutable result of a measurement.
 type storageUsage struct {
-	finishTime time.Time
+	startTime, finishTime time.Time
 	// parts has the last known value of each part, and storedBytes is their sum.
 	parts       Measurement
 	storedBytes int64
@@ -91,6 +93,36 @@ func (c *Client) AdmitWrite(tenant *Tenant) error {
 	}
 }
 
+// AdmitFork is AdmitWrite for a fork, which can add a whole collection. It waits for the tenant's previous fork on this node, and
+// then for a new measurement. Both waits have a timeout, because a shard may be unavailable. The caller calls finish after the fork.
+func (c *Client) AdmitFork(tenant *Tenant) (finish func(), err error) {
+	finish = func() {}
+	if tenant.Quota.MaxStoredBytes == 0 || c.config.GetStoredBytes == nil {
+		return finish, nil
+	}
+	tenant.usage.forkSlot.CompareAndSwap(nil, new(make(chan struct{}, 1)))
+	slot := *tenant.usage.forkSlot.Load()
+	select {
+	case slot <- struct{}{}:
+		finish = func() { <-slot }
+	case <-time.After(measurementInterval):
+	}
+	startTime, timeout := time.Now(), time.After(firstMeasurementTimeout)
+	for isDone := false; !isDone; {
+		select {
+		case result := <-c.startMeasurement(tenant):
+			storage, _ := result.Val.(*storageUsage)
+			isDone = !storage.startTime.Before(startTime)
+		case <-timeout:
+			isDone = true
+		}
+	}
+	if err = c.AdmitWrite(tenant); err != nil {
+		finish()
+	}
+	return finish, err
+}
+
 // waitForFirstMeasurement returns at the latest firstMeasurementTimeout after the write that made the measurement due.
 func (c *Client) waitForFirstMeasurement(tenant *Tenant) {
 	dueTime := tenant.usage.creationTime.Add(time.Duration(tenant.usage.nextMeasurementTime.Load()) - measurementInterval)
@@ -104,8 +136,9 @@ func (c *Client) waitForFirstMeasurement(tenant *Tenant) {
 // A measurement never waits for that of another tenant.
 func (c *Client) startMeasurement(tenant *Tenant) <-chan singleflight.Result {
 	return c.measurements.DoChan(strconv.FormatUint(tenant.Incarnation, 10), func() (any, error) {
+		startTime := time.Now()
 		parts := c.config.GetStoredBytes(c.lifetime, tenant)
-		storage := &storageUsage{finishTime: time.Now(), parts: parts, confirmedBytes: parts.SumKnownBytes()}
+		storage := &storageUsage{startTime: startTime, finishTime: time.Now(), parts: parts, confirmedBytes: parts.SumKnownBytes()}
 		if previous := tenant.usage.storage.Load(); previous != nil {
 			for index := range min(len(parts), len(previous.parts)) {
 				if parts[index] == UnknownBytes {

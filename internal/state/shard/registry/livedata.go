@@ -28,21 +28,24 @@ func (r *Registry) readLiveData(request shardproto.LiveDataRequest, _ *statemach
 	return page, nil
 }
 
-// measureLiveData gives the live rows their share of the indexed bytes.
+// measureLiveData gives the live rows their share of the indexed bytes. Delta segments count in full, because no
+// reader has resolved their operations.
 func (c *Collection) measureLiveData() shardproto.LiveData {
 	entries := c.GetEntries()
 	measured := shardproto.LiveData{
 		LiveRowCount: uint64(max(0, manifest.EstimateRowCount(entries))), UnmergedOperationCount: c.GetBacklog().Records,
 	}
-	var storedRowCount, storedBytes uint64
+	var storedRowCount, storedBytes, deltaBytes uint64
 	for index := range entries {
 		if entry := &entries[index]; entry.Kind == collection.SegmentIndexed {
 			storedRowCount, storedBytes = storedRowCount+entry.GetShare(uint64(entry.RowCount)), storedBytes+entry.GetByteShare()
 			if entry.Offsets.Start > 0 { // The manifest does not say whether these shadow an older row.
 				measured.UnmergedOperationCount += entry.GetShare(uint64(entry.RowCount-entry.OverwriteCount) + uint64(entry.TombstoneCount))
 			}
+		} else {
+			deltaBytes += entry.GetByteShare()
 		}
 	}
-	measured.LiveBytes = uint64(float64(storedBytes) * (float64(measured.LiveRowCount) / float64(max(1, storedRowCount))))
+	measured.LiveBytes = deltaBytes + uint64(float64(storedBytes)*(float64(measured.LiveRowCount)/float64(max(1, storedRowCount))))
 	return measured
 }
