@@ -359,6 +359,8 @@ Each file records one design decision, bug or measurement, with the options that
 
 ## Tenants and overload
 
+- Bug: [R5: the usage for billing omitted flushed records and absent IDs](bugs/r5-usage-omits-records.md)
+- Bug: [R9: forks exceeded the storage quota, and removals were refused](bugs/r9-storage-quota.md)
 - Decision: [Limits that span nodes: keys, request rate and connections](decisions/tenant-limits.md)
 - Decision: [Scopes of API keys](decisions/key-scopes.md)
 - Decision: [Usage for billing](decisions/usage.md)

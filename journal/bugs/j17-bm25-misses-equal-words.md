@@ -26,5 +26,7 @@ The switch needs `StateValidation`, because a query's terms are hashed at the ga
 Tokenizing ASCII costs the same. Russian, Chinese and Korean take three to four times as long, and German with many umlauts and `ß` eight times: 40 to 80 ns per byte, in one run on a busy machine.
 One new command, and one flag each in a collection and in a manifest entry.
 
-**Open after the fix.** An independent test of this fix, by a model, found two more. J23: the analyzer segments before it normalizes, so `CO2` misses `CO₂`. Changing that after a release needs a third analyzer.
+**J23,** found by an independent test of this fix, by a model. The analyzer segmented before it normalized, so `CO2` missed `CO₂`, and U+200B split a word. It now normalizes the text between two spaces first, in chunks of about 4 KiB.
+That alone would make `acme` miss `Acme™`, which `7af6b8b` found, so the words that the normalization joins keep their own tokens too (`TestCompatibilityCharacterContinuesItsWord`). They count in the document's length.
+
 Q21, a regression: on 600,000 documents, almost every search got 429 for 15 to 30 s after the finalization, until the index was rewritten. Keeping the earlier analyzer for a collection until then was not tried.

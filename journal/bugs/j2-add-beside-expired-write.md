@@ -5,11 +5,13 @@ Found by an independent test of the journal's recorded suspicions, by a model. T
 Admission looked only at applied batches, so the `add` was logged between the expired record and its expiry. `Apply` refused that only for a time over 10 s past.
 
 Admission now also knows the first expiry of the appends in flight ([J1](record-returned-after-expiry.md)). A later append waits for them and for their expiry. In the other order, a batch with an expired record could overtake
-a paced append, so it is refused while one is in flight, and its sender [replaces those records](j3-read-beside-expired-write.md).
+a paced append, so its sender [replaces those records](j3-read-beside-expired-write.md).
 
 The leader keeps one minimum per collection, until no append with an expiry time is in flight. Under continuous writes of expiring records, those appends therefore drain once per lifetime.
 The first fix kept it until no append at all was in flight. An independent test of that fix, by a model, showed that 32 clients' deletes, which never wait, then blocked every `upsert` until its deadline, with 5 ms between the nodes.
 
-**Still open:** a query node of `7af6b8b` does not replace the records, and repeats its batch. Beside continuous writes to the collection, its write of a past time gets 503 until that node is upgraded.
+**Q20, a regression,** found by an independent test of upgrades, by a model. The shard also refused a checked batch with an expired record while another append was in flight. A query node of `7af6b8b` repeats its batch unchanged, so beside
+32 writers it got 503. Such a batch now waits for the appends in flight other than deletes, and those that arrived after it wait for it. The order of arrival keeps a stream of such batches from starving the others.
+The script's slowest write took 0.14 s in three runs (`TestExpiredRecordIsAdmittedBesideContinuousAppends`). The cost is one drain of the collection's appends per such write.
 
 Tests: `shard` `TestCheckedAppendFollowsTheExpiryOfAConcurrentWrite`, `TestAppendWaitsForAnAppendInFlightWhoseRecordsHaveExpired`, `TestAppendDoesNotWaitForAppendsInFlightWithoutExpiry` and `TestExpiredRecordDoesNotOvertakeAnAppendInFlight`.

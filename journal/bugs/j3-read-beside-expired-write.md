@@ -11,7 +11,13 @@ an `upsert` or `update` by a delete. The result is a transaction's batch with th
 Such a write takes two more round trips, and saves the expiry's entry. It still sets the dimension, and counts as written records. With a TTL, the first fix lost both for an `add`, as an independent test by a model showed.
 
 A record can still expire between its check and its commit, or come from a query node of `7af6b8b`. An unpartitioned view therefore also stops at its barrier's head.
-**One window remains, by reading:** a request that has its barrier's result, and has not begun to read, can see such a record while the next barrier folds it and its expiry. The write must have been committed over 2 s after the record's time.
-Repeating such reads was rejected, because it would restart slow searches in collections with a short TTL.
+One window remained, by reading: a request that had its barrier's result, and had not begun to read, could see such a record while the next barrier folded it and its expiry.
+Every barrier reply now has the shard's time. If a page has a record that had expired by then, the table's versions up to the barrier's head are hidden, and a read that starts on one takes a new barrier
+(`TestReadBesideTheNextBarrierSeesNoExpiredRecord`). A running read keeps its version, so slow searches do not restart. Hiding every page with an expiry time was rejected, because reads beside a bulk load with a TTL would
+use up their five attempts. The cost is 8 bytes per reply of a shard with expiring records.
+
+**J24, a regression,** found by an independent test of the replacement, by a model. A transaction that added a record with a past time and then removed that time stored nothing, because each operand was replaced alone.
+An operand now stays if a later one has its ID (`TestLaterOperationOfATransactionReplacesAPastTime`). Computing the net effect was rejected: an update of a past time and then an `add` would need "delete if present, else insert".
+Such a batch is logged with its past time, which costs an expiry.
 
 Tests: `view` `TestViewTakesNoRecordBeyondItsBarrierFromAFollower`; `gateway` `TestWriteOfAPastTimeTakesEffectWithoutAnExpiry` and `TestAddOfAPastTimeIsCountedAndSetsTheDimensionBesideATTL`; `shard` `TestBarrierIncludesTheExpiryOfAConcurrentWrite`. The script had 0 wrong gets in 15,658.
