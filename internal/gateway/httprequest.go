@@ -43,10 +43,14 @@ func (c *connection) readRequestHeader() (request, error) {
 	if err := header.Read(c.input.reader); err != nil {
 		return request{}, err
 	}
+	isLast, err := checkFraming(header.RawHeaders(), header.IsHTTP11())
+	if err != nil {
+		return request{}, err
+	}
 	incoming := request{
 		method: aliasString(header.Method()), chromaToken: aliasString(header.Peek("X-Chroma-Token")),
 		contentLength: header.ContentLength(), bodyReader: c.input.reader, connection: c,
-		isHead: header.IsHead(), isHTTP11: header.IsHTTP11(), isLast: header.ConnectionClose(),
+		isHead: header.IsHead(), isHTTP11: header.IsHTTP11(), isLast: isLast || header.ConnectionClose(),
 	}
 	if incoming.chromaToken == "" {
 		incoming.authorization = aliasString(header.Peek(fasthttp.HeaderAuthorization))
@@ -84,6 +88,9 @@ func classifyHeaderError(err error) (status int, message string) {
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return http.StatusRequestTimeout, fmt.Sprintf("no complete request arrived within timeout=%v", transferTimeout)
+	}
+	if cause, isFraming := errors.AsType[framingError](err); isFraming {
+		return http.StatusBadRequest, "malformed HTTP request: " + cause.Error()
 	}
 	return http.StatusBadRequest, "malformed HTTP request"
 }
