@@ -132,3 +132,26 @@ func TestDumpSkipsLongRowsOfOtherTables(t *testing.T) {
 		t.Errorf("error = %v, records:\n%s", err, actual)
 	}
 }
+
+func TestDumpIgnoresStatementsInLiteralsAndReadsTypedTables(t *testing.T) {
+	dump := string(readSample(t, "dump-statements.sql"))
+	const expected = `{"id":"1","embedding":[1.0],"metadata":{"it's":1,"label":"x'","stars":3}}` + "\n" +
+		`{"id":"2","embedding":[2.0],"metadata":{"label":"$$"}}` + "\n"
+	// The quote of this comment is in a line that exceeds the reader's buffer.
+	longComment := strings.Replace(dump, "'Example", "'"+strings.Repeat("x", 2<<20), 1)
+	for _, text := range []string{dump, longComment} {
+		if actual, err := importText(t, text, ImportOptions{}); err != nil || actual != expected {
+			t.Errorf("error = %v, records:\n%s", err, actual)
+		}
+	}
+	dump = strings.ReplaceAll(dump, "vector", "embedding")
+	for _, table := range []string{"typed", "typed_with_options"} {
+		if actual, err := importText(t, dump, ImportOptions{Table: table}); err != nil || !strings.Contains(actual, `{"rank":5}`) {
+			t.Errorf("table=%s: error = %v, records:\n%s", table, err, actual)
+		}
+	}
+	const ambiguity = `set --table to one of ["public.notes" "public.typed" "public.typed_with_options"]`
+	if actual, err := importText(t, dump, ImportOptions{}); fmt.Sprint(err) != ambiguity || actual != "" {
+		t.Errorf("without a table: error = %v, records:\n%s", err, actual)
+	}
+}

@@ -56,6 +56,8 @@ type dumpReader struct {
 	// isComplete is set by dumpTrailer, and reset by what continues the dump.
 	isComplete bool
 	hasRow     bool
+	// openQuote is the delimiter of the literal in which the last line of SQL ended, or empty.
+	openQuote string
 	// descendantName names a table with rows that inherits from the table, or is empty.
 	descendantName string
 }
@@ -63,7 +65,7 @@ type dumpReader struct {
 // OpenPostgresDump reads one table from the plain format of pg_dump. size is -1 if unknown.
 func OpenPostgresDump(input io.Reader, size int64, options *ImportOptions) (*Source, error) {
 	r := &dumpReader{lineReader: newLineReader(input, size), options: options}
-	r.schema = dumpSchema{tables: map[string]*dumpTable{}, baseTypesByDomain: map[string]string{}}
+	r.schema = dumpSchema{tables: map[string]*dumpTable{}, compositeTypes: map[string]*dumpTable{}, baseTypesByDomain: map[string]string{}}
 	for expected, formatName := range archiveFormatsByPrefix {
 		if prefix, _ := r.text.Peek(len(expected)); string(prefix) == expected {
 			return nil, fmt.Errorf("the dump has the %s format; use pg_restore -f - FILE | logvec import - --format pgdump", formatName)
@@ -93,7 +95,7 @@ func OpenPostgresDump(input io.Reader, size int64, options *ImportOptions) (*Sou
 	return source, err
 }
 
-// readShortLine returns the next line without its line break, valid until the next read. It skips the lines that exceed
+// readShortLine returns the next row without its line break, valid until the next read. It skips the rows that exceed
 // the buffer, which other tables may have at any length.
 func (r *dumpReader) readShortLine() ([]byte, error) {
 	for isLong := false; ; {
@@ -108,18 +110,27 @@ func (r *dumpReader) readShortLine() ([]byte, error) {
 	}
 }
 
+// readStatementLine returns the next line that does not start inside a literal, such as a comment or a function's body.
+func (r *dumpReader) readStatementLine() (string, error) {
+	for {
+		text, err := r.appendLine(nil)
+		line, isQuoted := string(text), r.openQuote != ""
+		if r.openQuote = findOpenQuote(line, r.openQuote); err != nil || !isQuoted {
+			return line, err
+		}
+	}
+}
+
 // readCopyStatement reads through the next COPY line of any table.
 func (r *dumpReader) readCopyStatement() (copyStatement, error) {
 	for {
-		text, err := r.readShortLine()
+		line, err := r.readStatementLine()
 		if errors.Is(err, io.EOF) && !r.isComplete {
 			return copyStatement{}, errMissingTrailer
 		} else if err != nil {
 			return copyStatement{}, err
 		}
-		line := string(text)
-		// Before the first COPY FROM stdin, a COPY from a file is in the body of a function.
-		if match := copyLine.FindStringSubmatch(line); match != nil && (match[3] == "stdin" || r.tableName != "") {
+		if match := copyLine.FindStringSubmatch(line); match != nil {
 			r.isComplete = false
 			return copyStatement{tableName: match[1], columnList: match[2], origin: match[3]}, nil
 		}

@@ -19,8 +19,9 @@ const (
 )
 
 var (
-	createTableLine  = regexp.MustCompile(`^CREATE (?:UNLOGGED )?TABLE (.+) \($`)
-	columnLine       = regexp.MustCompile(`^    (` + identifierPattern + `) ` + typePattern + `,?$`)
+	createTableLine  = regexp.MustCompile(`^CREATE (?:UNLOGGED )?TABLE (` + qualifiedNamePattern + `)(?: \($| OF (` + qualifiedNamePattern + `?)(?: \(|;)?$)`)
+	createTypeLine   = regexp.MustCompile(`^CREATE TYPE (` + qualifiedNamePattern + `) AS \($`)
+	columnLine       = regexp.MustCompile(`^(?:    |\t)(` + identifierPattern + `) ` + typePattern + `,?$`)
 	createDomainLine = regexp.MustCompile(`^CREATE DOMAIN (` + qualifiedNamePattern + `) AS ` + typePattern + `;?$`)
 	inheritsLine     = regexp.MustCompile(`^INHERITS \((.*)\)`)
 	attachLine       = regexp.MustCompile(`^ALTER TABLE ONLY (` + qualifiedNamePattern + `) ATTACH PARTITION (` + qualifiedNamePattern + `) `)
@@ -40,7 +41,7 @@ type dumpTable struct {
 	isPartitioned bool
 	// generatedColumns are computed by PostgreSQL, and absent from the COPY.
 	generatedColumns []string
-	// parents are the tables that it inherits from, or is a partition of.
+	// parents are the tables that it inherits from, or is a partition of, or its composite type.
 	parents []*dumpTable
 }
 
@@ -48,15 +49,25 @@ type dumpTable struct {
 type dumpSchema struct {
 	tables            map[string]*dumpTable
 	baseTypesByDomain map[string]string
-	// lastTable is that of the last CREATE TABLE.
+	// compositeTypes have the columns of typed tables.
+	compositeTypes map[string]*dumpTable
+	// lastTable is that of the last CREATE, or nil if that defines neither a table nor a composite type.
 	lastTable      *dumpTable
 	isInColumnList bool
 }
 
 func (s *dumpSchema) addLine(line string) {
+	if strings.HasPrefix(line, "CREATE ") {
+		s.lastTable, s.isInColumnList = nil, false
+	}
 	if match := createTableLine.FindStringSubmatch(line); match != nil {
-		s.lastTable, s.isInColumnList = &dumpTable{types: map[string]string{}}, true
+		// The list of a typed table has only options.
+		s.lastTable, s.isInColumnList = &dumpTable{types: map[string]string{}}, match[2] == ""
 		s.tables[match[1]] = s.lastTable
+		s.lastTable.addParent(s.compositeTypes[match[2]])
+	} else if match := createTypeLine.FindStringSubmatch(line); match != nil {
+		s.lastTable, s.isInColumnList = &dumpTable{types: map[string]string{}}, true
+		s.compositeTypes[match[1]] = s.lastTable
 	} else if match := columnLine.FindStringSubmatch(line); match != nil && s.isInColumnList {
 		s.lastTable.types[unquoteIdentifiers(match[1])] = s.resolveType(match[2])
 		if strings.Contains(line, " GENERATED ALWAYS AS (") {
