@@ -1121,6 +1121,7 @@ components:
       required: [deleted_ids, next_cursor, has_more]
       properties:
         deleted_ids: {$ref: "#/components/schemas/IDs"}
+        literal_expiry_ids: {type: array, items: {type: string}, description: "The records whose logvec:expires_at is ordinary metadata. Absent if there are none"}
         next_cursor: {type: string}
         has_more: {type: boolean}
     QueryResult:

@@ -33,12 +33,13 @@ func (g *Gateway) readChanges(ctx context.Context, e *exchange) error {
 		return err
 	}
 	encodeCollectionVersions(e.result.Lists, request.Include, codec)
-	format, fieldBytes := resultFormat{render: payload.AppendGetResponse, include: request.Include}, payload.EstimateFeedFieldBytes(&page)
+	literalExpiryIDs := payload.ListLiteralExpiryIDs(e.result.Lists)
+	format, fieldBytes := resultFormat{render: payload.AppendGetResponse, include: request.Include}, payload.EstimateFeedFieldBytes(&page, literalExpiryIDs)
 	if err := e.admitted.ReserveMemory(ctx, fieldBytes); err != nil {
 		return err
 	}
 	if err := overload.RunStep(ctx, time.Duration(fieldBytes)*responseByteCost, func() {
-		format.extraFields = payload.EncodeFeedFields(e.reference.ID, &page)
+		format.extraFields = payload.EncodeFeedFields(e.reference.ID, &page, literalExpiryIDs)
 	}); err != nil {
 		return err
 	}

@@ -278,6 +278,24 @@ def test_copy_keeps_every_field_and_the_exemption_from_the_ttl(client: Any) -> N
         source.copy_changes(create_collection(client, "no-ttl"), embed_as_seven)
 
 
+def test_copy_keeps_literal_keys_without_effect(client: Any) -> None:
+    settings = {"metadata": {"logvec:ttl_seconds": 3600}}
+    source, target = (create_collection(client, n, **settings) for n in ("old", "new"))
+    source.add_records(
+        ids=["past", "text", "other", "expiring"],
+        embeddings=[[7.0]] * 4,
+        metadatas=[
+            {"logvec:literal:expires_at": 1},
+            {"logvec:literal:expires_at": "never"},
+            {"logvec:literal:other": 1, "logvec:literal:literal:expires_at": 2},
+            {"logvec:expires_at": 4e9},
+        ],
+    )
+    source.copy_changes(target, embed_as_seven)
+    assert read_fields(target) == read_fields(source)
+    assert target.get_changes().literal_expiry_ids == {"past", "text"}
+
+
 def test_copy_applies_the_sparse_function_of_the_target(client: Any) -> None:
     source, target = (
         create_collection(client, name, schema=create_sparse_schema("#document", index))

@@ -62,6 +62,8 @@ class ChangePage:
     deleted_ids: list[str]
     next_cursor: str
     has_more: bool
+    # The records whose logvec:expires_at is ordinary metadata, and expires nothing.
+    literal_expiry_ids: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True)
@@ -73,6 +75,21 @@ class Page:
 
 RECORD_COLUMNS = ["versions", "documents", "metadatas"]
 EXPIRY_KEY, TTL_KEY = "logvec:expires_at", "logvec:ttl_seconds"
+RESERVED_PREFIX, LITERAL_PREFIX = "logvec:", "logvec:literal:"
+
+
+def escape_metadata(metadata: Json, has_literal_expiry: bool) -> Json:
+    """Return what a write must send to store metadata with the effect that it has in its source."""
+    # Without the null value, the target would apply its TTL. The literal key implies that value.
+    escaped: Json = {} if has_literal_expiry else {EXPIRY_KEY: None}
+    for key, value in metadata.items():
+        if key.startswith(RESERVED_PREFIX) and (
+            key != EXPIRY_KEY or has_literal_expiry
+        ):
+            escaped[LITERAL_PREFIX + key.removeprefix(RESERVED_PREFIX)] = value
+        else:
+            escaped[key] = value
+    return escaped
 
 
 def parse_records(result: Json) -> list[Record]:
@@ -164,6 +181,7 @@ class Collection:
             page["deleted_ids"],
             page["next_cursor"],
             page["has_more"],
+            frozenset(page.get("literal_expiry_ids", ())),
         )
 
     def copy_changes(
@@ -196,10 +214,11 @@ class Collection:
             "embeddings": embed_records(page.records) if ids else [],
             "documents": [record.document for record in page.records],
             "uris": [record.uri for record in page.records],
-            # Without the null value, the target would apply its TTL.
             "metadatas": [
-                {EXPIRY_KEY: None}
-                | {k: v for k, v in record.metadata.items() if k not in stale_keys}
+                escape_metadata(
+                    {k: v for k, v in record.metadata.items() if k not in stale_keys},
+                    record.id in page.literal_expiry_ids,
+                )
                 for record in page.records
             ],
         }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
 	"github.com/nerola/logvec/internal/model/collection"
@@ -81,20 +82,40 @@ func DecodeFeedCursor(id collection.ID, text []byte) (query.FeedCursor, error) {
 	return cursor, nil
 }
 
+// ListLiteralExpiryIDs returns the IDs of the rows whose record.ExpiresAtKey is ordinary metadata.
+func ListLiteralExpiryIDs(lists [][]query.Row) (ids [][]byte) {
+	for _, rows := range lists {
+		for index := range rows {
+			if metadata := rows[index].Metadata; metadata.GetExpiry() == 0 && metadata.FindValue([]byte(record.ExpiresAtKey)).GetType() != record.TypeNull {
+				ids = append(ids, rows[index].ID)
+			}
+		}
+	}
+	return ids
+}
+
 // EstimateFeedFieldBytes returns the approximate length of the result of EncodeFeedFields.
-func EstimateFeedFieldBytes(page *query.FeedPage) (sizeBytes int) {
-	for _, id := range page.DeletedIDs {
+func EstimateFeedFieldBytes(page *query.FeedPage, literalExpiryIDs [][]byte) (sizeBytes int) {
+	for _, id := range slices.Concat(page.DeletedIDs, literalExpiryIDs) {
 		sizeBytes += len(`"",`) + len(id) + jsoncodec.CountEscapeBytes(id)
 	}
 	return sizeBytes
 }
 
 // EncodeFeedFields returns the RenderOptions.ExtraFields of a page of the collection id.
-func EncodeFeedFields(id collection.ID, page *query.FeedPage) []byte {
-	fields := []byte(`,"deleted_ids":[`)
-	for _, deletedID := range page.DeletedIDs {
-		fields = append(jsoncodec.AppendString(fields, deletedID), ',')
+func EncodeFeedFields(id collection.ID, page *query.FeedPage, literalExpiryIDs [][]byte) []byte {
+	fields := appendIDArray([]byte(`,"deleted_ids":`), page.DeletedIDs)
+	if len(literalExpiryIDs) > 0 {
+		fields = appendIDArray(append(fields, `,"literal_expiry_ids":`...), literalExpiryIDs)
 	}
-	fields = appendFeedCursor(append(closeArray(fields), `,"next_cursor":"`...), id, &page.NextCursor)
+	fields = appendFeedCursor(append(fields, `,"next_cursor":"`...), id, &page.NextCursor)
 	return strconv.AppendBool(append(fields, `","has_more":`...), page.HasMore)
+}
+
+func appendIDArray(destination []byte, ids [][]byte) []byte {
+	destination = append(destination, '[')
+	for _, id := range ids {
+		destination = append(jsoncodec.AppendString(destination, id), ',')
+	}
+	return closeArray(destination)
 }
