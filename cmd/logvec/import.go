@@ -150,6 +150,8 @@ func newImportCommand() *cobra.Command {
 			destination, verb = &client, "Imported"
 			if client.SkipsExisting = options.SkipsExisting; options.SkipsExisting {
 				verb = "Added or skipped"
+			} else if !merges {
+				destination = &transfer.ExclusiveWriter{Client: &client}
 			}
 		}
 		recordCount, err := transfer.Import(ctx, source, destination, &options)

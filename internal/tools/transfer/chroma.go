@@ -114,6 +114,11 @@ type Migration struct {
 	extraRecordErr error
 	// copiedName is empty, or names a collection whose records in Destination show that this is a repetition.
 	copiedName string
+	// writer is Destination, or without Merges an ExclusiveWriter for it.
+	writer interface {
+		Destination
+		sendWrite(ctx context.Context, route string, body []byte) error
+	}
 }
 
 // DetectRepetition precedes the copy of collections. If one of them has had records in Destination, a client may have deleted
@@ -170,9 +175,13 @@ func (m *Migration) CopyCollection(ctx context.Context, source *ChromaCollection
 	if err != nil {
 		return result, err
 	}
-	for range maxPassCount {
+	exclusiveWriter := &ExclusiveWriter{Client: m.Destination}
+	if m.writer = exclusiveWriter; m.Merges || m.DeletesMissing {
+		m.writer = m.Destination
+	}
+	for passIndex := range maxPassCount {
 		previous := result
-		m.extraRecordErr = nil
+		m.extraRecordErr, exclusiveWriter.expectsRewrites = nil, passIndex > 0
 		if err := m.runPass(ctx, &result); err != nil {
 			return result, err
 		}
@@ -307,7 +316,7 @@ func (m *Migration) upsertRecords(ctx context.Context, ids []string, linesByID m
 	}
 	// A TTL would add an expiry time that the record does not have in Source.
 	options := &ImportOptions{Fields: payload.DefaultLineFields, IgnoresTTL: bytes.Contains(m.Destination.collection.Metadata, []byte(`"`+catalog.TTLKey+`":`))}
-	writtenCount, err := Import(ctx, OpenJSONLines(bytes.NewReader(lines), -1), m.Destination, options)
+	writtenCount, err := Import(ctx, OpenJSONLines(bytes.NewReader(lines), -1), m.writer, options)
 	return int(writtenCount), err
 }
 
@@ -316,7 +325,7 @@ func (m *Migration) deleteRecords(ctx context.Context, ids []string, result *Mig
 		return nil
 	}
 	body, _ := json.Marshal(map[string][]string{"ids": ids}) // Strings always encode.
-	if err := m.Destination.sendWrite(ctx, "delete", body); err != nil {
+	if err := m.writer.sendWrite(ctx, "delete", body); err != nil {
 		return fmt.Errorf("delete record_count=%d: %w", len(ids), err)
 	}
 	result.DeletedCount += len(ids)

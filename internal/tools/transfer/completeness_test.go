@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -154,4 +155,33 @@ func TestDumpIgnoresStatementsInLiteralsAndReadsTypedTables(t *testing.T) {
 	if actual, err := importText(t, dump, ImportOptions{}); fmt.Sprint(err) != ambiguity || actual != "" {
 		t.Errorf("without a table: error = %v, records:\n%s", err, actual)
 	}
+}
+
+type writeRecorder struct{ writes [][]byte }
+
+func (r *writeRecorder) Write(data []byte) (int, error) {
+	r.writes = append(r.writes, bytes.Clone(data))
+	return len(data), nil
+}
+
+// An export to a pipe can fail or be killed after any write.
+func TestInterruptedExportIsNotAValidFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		var lines []byte
+		for index := range 40 {
+			lines = fmt.Appendf(lines, `{"id":"%d","embedding":[1],"document":"%s"}`+"\n", index, strings.Repeat("x", maxMergedBytes/16))
+		}
+		var recorder writeRecorder
+		c.exportCollectionTo(&recorder, c.fillCollection("notes", "l2", string(lines)), FormatJSONLines, 0)
+		if len(recorder.writes) < 2 {
+			t.Fatalf("write_count=%d, expected several", len(recorder.writes))
+		}
+		for index := range recorder.writes {
+			_, err := importStream(t, "notes.jsonl", bytes.Join(recorder.writes[:index+1], nil))
+			if isComplete := index == len(recorder.writes)-1; isComplete != (err == nil) {
+				t.Errorf("after %d of %d writes: error = %v", index+1, len(recorder.writes), err)
+			}
+		}
+	})
 }

@@ -14,6 +14,9 @@ import (
 // pagesPerRowGroup makes a row group about 64 MiB, which the writer holds in memory.
 const pagesPerRowGroup = 64 << 20 / maxMergedBytes
 
+// lineEnd ends a record of JSON Lines.
+const lineEnd = "}\n"
+
 // parquetRow stores the metadata as JSON text, because the types of a key can differ between records.
 type parquetRow struct {
 	ID        string    `parquet:"id,snappy"`
@@ -34,14 +37,7 @@ type rowPage struct {
 // Export writes every record. progress may be nil.
 func (s *Snapshot) Export(ctx context.Context, output io.Writer, format Format, progress Progress) error {
 	if format == FormatJSONLines {
-		if fields := s.formatCollectionFields(true); s.RowCount == 0 && len(fields) > 0 {
-			_, err := fmt.Fprintf(output, "{%s}\n", fields[1:])
-			return err
-		}
-		return exportPages(ctx, s, progress, s.encodeLines, func(text []byte) error {
-			_, err := output.Write(text)
-			return err
-		})
+		return s.exportLines(ctx, output, progress)
 	}
 	options := []parquet.WriterOption{parquet.KeyValueMetadata(spaceKey, spaceNames[s.Space]), parquet.WriteBufferSize(1 << 20)}
 	if s.SettingsText != "" {
@@ -63,6 +59,25 @@ func (s *Snapshot) Export(ctx context.Context, output io.Writer, format Format, 
 		return err
 	}
 	return writer.Close()
+}
+
+// exportLines withholds each page's last lineEnd until more is known, so that the output of an export that fails or is
+// killed is not a valid file of fewer records.
+func (s *Snapshot) exportLines(ctx context.Context, output io.Writer, progress Progress) error {
+	if fields := s.formatCollectionFields(true); s.RowCount == 0 && len(fields) > 0 {
+		_, err := fmt.Fprintf(output, "{%s}\n", fields[1:])
+		return err
+	}
+	hasLine := false
+	err := exportPages(ctx, s, progress, s.encodeLines, func(text []byte) error {
+		hasLine = hasLine || len(text) > 0
+		_, err := output.Write(text)
+		return err
+	})
+	if err == nil && hasLine {
+		_, err = io.WriteString(output, lineEnd)
+	}
+	return err
 }
 
 func exportPages[Page any](
@@ -94,12 +109,15 @@ func exportPages[Page any](
 	})
 }
 
+// encodeLines starts with the lineEnd of the previous page, and omits its own.
 func (s *Snapshot) encodeLines(page rowPage) (text []byte) {
-	const lineEnd = "}\n"
 	rows, fields := page.rows, s.formatCollectionFields(page.isFirst)
 	for index := range rows {
+		if index > 0 || !page.isFirst {
+			text = append(text, lineEnd...)
+		}
 		text = payload.AppendLine(text, &rows[index].Record)
-		text = append(append(text[:len(text)-len(lineEnd)], fields...), lineEnd...)
+		text = append(text[:len(text)-len(lineEnd)], fields...)
 		if index == 0 {
 			fields = s.formatCollectionFields(false)
 			text = append(make([]byte, 0, min(len(text)*len(rows)*9/8, 4*maxMergedBytes)), text...)

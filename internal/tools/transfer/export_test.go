@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -73,6 +74,13 @@ func (f delayedFetcher) ReadRange(ctx context.Context, object collection.ObjectI
 
 func (c *testCluster) exportCollection(client *Client, format Format, fetchDelay time.Duration) ([]byte, *Snapshot) {
 	c.t.Helper()
+	var output bytes.Buffer
+	snapshot := c.exportCollectionTo(&output, client, format, fetchDelay)
+	return output.Bytes(), snapshot
+}
+
+func (c *testCluster) exportCollectionTo(output io.Writer, client *Client, format Format, fetchDelay time.Duration) *Snapshot {
+	c.t.Helper()
 	cache, err := blobcache.Open(blobcache.Config{Store: c.Store})
 	requireNoError(c.t, err)
 	defer func() { _ = cache.Close() }()
@@ -80,9 +88,8 @@ func (c *testCluster) exportCollection(client *Client, format Format, fetchDelay
 	snapshot, err := OpenSnapshot(c.t.Context(), c.backups, delayedFetcher{table.CacheFetcher{Cache: cache}, fetchDelay}, reference, time.Hour)
 	requireNoError(c.t, err)
 	defer snapshot.Close()
-	var output bytes.Buffer
-	requireNoError(c.t, snapshot.Export(c.t.Context(), &output, format, nil))
-	return output.Bytes(), snapshot
+	requireNoError(c.t, snapshot.Export(c.t.Context(), output, format, nil))
+	return snapshot
 }
 
 func TestRoundTripKeepsBitsTypesAndOrder(t *testing.T) {
