@@ -11,8 +11,6 @@ Without that flag or `--delete-missing`, a copy from Chroma only compares such a
 
 **Rejected.** The record count is 0 after the application has deleted every record. Resuming without a flag would need to tell a record that was never imported from a deleted one, and the cluster keeps no deleted IDs.
 
-**What remains.** A running import still overwrites the application's concurrent writes of the same IDs, and two imports that start together into a new collection both pass.
-
 **Tests.** `TestRepeatedImportRestoresDeletedRecordsOnlyWithMerge`, `TestRepeatedMigrationUndoesLaterWritesOnlyWithMerges`, `test_copy_resumes_and_catches_up`.
 
 **Cost.** Scripts that resume an import, or load several files into one collection, need `--merge` or `LOGVEC_MERGE=true`.
@@ -24,3 +22,18 @@ and the changelog recommends that repetition as a check. The evidence was only e
 
 If any selected collection has had records in logvec, a copy without `--merge` now only compares all of them (`test_copy_resumes_and_catches_up`). `--collection` copies a missing one without touching the others.
 That costs two listings of the destination's collections. There is no evidence if every copied collection was deleted, or if the command names the deleted one, as the import of a file does.
+
+## Writes beside a running import
+
+An import without `--merge` still overwrote an ID that the application wrote before its line was sent, and the later passes of a first copy from Chroma undid writes and deletes.
+
+**Fix.** Each upsert has `if_versions` of 0 (`exclusive.go`). A conflict can also be an ID that the file repeats. The import then waits for its other requests, reads the versions, and compares `total_ops` with its own count of operations.
+If they are equal, it is the only writer, and sends the batch with those versions. Otherwise it stops. The later passes of a copy always make that comparison.
+
+**Rejected.** An `add` costs the server less, but drops the file's record without a report, and needs the set of all sent IDs to merge repeated ones. Stopping at any foreign write would stop at an expiry, which is one.
+
+**Limits.** A delete of an ID that is absent or not yet sent does not keep the import from adding it, as with any later `add`. A cluster without conditional writes gets plain upserts.
+
+**Tests.** `TestImportWithoutMergeKeepsConcurrentWrites`, `TestFirstMigrationKeepsConcurrentWrites`, `TestConcurrentBatchesWithRepeatedIDsAreNoConflict`, `running_import_overwrites_later_write.py`.
+
+**Cost.** A query node now looks up each ID. A million records of 96 dimensions took 20.2 s instead of 18.6 s, and 20.9 s instead of 13.4 s with `--concurrency 4`, in one run each on four shared cores. `--merge` has the earlier speed.

@@ -11,7 +11,8 @@ It embeds a page before it changes the target. The steps now create the target's
 
 **Rejected.** A swap that moves the keys' scope would break the promise that a key follows its collection, and would give a key records that it never covered.
 
-**What remains.** M22: a number that `52382ff` stored under `logvec:expires_at`, or that a client sent as `logvec:literal:expires_at`, has no effect in the source, but reads like an expiry time, so the copy applies it. Other keys with that prefix stop the copy with 400.
+**M22.** A number that `52382ff` stored under `logvec:expires_at`, or that a client sent as `logvec:literal:expires_at`, has no effect, but read like an expiry time, so the copy applied it. Other keys with that prefix stopped the copy with 400.
+No response showed the difference, so a page of the feed now has `literal_expiry_ids`, and the copy escapes every key without an effect (`test_copy_keeps_literal_keys_without_effect`). Escaping the keys in the feed itself would have changed what its consumers read.
 
 **Tests.** `test_copy_keeps_every_field_and_the_exemption_from_the_ttl`, `test_copy_applies_the_sparse_function_of_the_target`, and the example.
 

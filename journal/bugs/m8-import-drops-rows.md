@@ -21,4 +21,15 @@ The decoder of UTF-16 and UTF-32 is unchanged: `unicode.BOMOverride` would be on
 
 **Cost.** A dump whose comments were removed now fails after its rows were written. `pg_dumpall` is refused even with one database, and a table with children needs `--table`.
 
-**M23, an open regression.** An independent test of this fix, by a model, found rare dumps that `7af6b8b` imported and that now fail with an error: `INHERITS` in a function, an inheriting foreign table, a typed table, and `CREATE TABLE` in a comment.
+## M23, a regression
+
+An independent test of this fix, by a model, found dumps that `7af6b8b` imported and that failed with an error: `INHERITS` in a function, an inheriting foreign table, a typed table, and `CREATE TABLE` in a comment.
+The reader matched lines inside literals, and gave each `INHERITS` to the last ordinary table. It now tracks quotes and dollar quotes (`pgdump_quotes.go`), ends a definition at the next `CREATE`, and takes a typed table's columns from its type.
+So a second table with embeddings is reported before any write. `TestDumpIgnoresStatementsInLiteralsAndReadsTypedTables` reads a dump of PostgreSQL 15.
+
+## Files that end with a whole line
+
+An export wrote whole pages of lines, so `logvec export - | logvec import -` imported a part with exit status 0 if the export failed. Each write now ends before a record's closing brace (`TestInterruptedExportIsNotAValidFile`).
+
+No fix exists for a file that another tool cuts at a line's end, or that is empty. It has the same bytes as a complete file of fewer records, which must be imported.
+A count, a trailer or an index in logvec's own exports does not help: the guide promises that a filtered export is imported, and a filter that selects the first records gives the same bytes as the cut.

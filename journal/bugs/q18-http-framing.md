@@ -1,0 +1,13 @@
+# Q18: a request's body was answered as the next request
+
+**Found by** an independent comparison of the code with the standards that it assumes, by a model.
+
+**Symptom.** One request with `Content-Length : 12` or `Transfer-Encoding: identity` got two responses. The connection also stayed open after both length headers, chunks in HTTP/1.0 and `Connection: Close`, and a missing or repeated `Host` got 200.
+
+**Cause.** The gateway took the framing from fasthttp's header parser, which is more tolerant than RFC 9112.
+
+**Fix.** `checkFraming` reads the raw header lines. It refuses those requests and folded lines with 400, which closes the connection, and finds `close` in any list of options.
+
+**Test.** `TestAmbiguousOrLastRequestEndsTheConnection`.
+
+**Cost.** One more pass over the header. A client that omits `Host` in HTTP/1.1 gets 400.
