@@ -65,6 +65,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [M9: an import misread values, and exited with 0](bugs/m9-import-misreads-values.md)
 - Bug: [M10: a cosine collection of Chroma 0.x was copied as `l2`](bugs/m10-chroma-space.md)
 - Bug: [M11: a repeated import undid later writes and deletes](bugs/m11-repeated-import.md)
+- Bug: [Q18: a request's body was answered as the next request](bugs/q18-http-framing.md)
 - Bug: [M16: copies from Chroma never finished, and some exports could not be imported](bugs/m16-unfinished-copies.md)
 - Bug: [M17: ordinary files were refused, and `--dry-run` passed a file that failed](bugs/m17-refused-files.md)
 - Bug: [K2: the restore of a tenant reported success without a collection's records](bugs/k2-tenant-restore-omits-collection.md)
