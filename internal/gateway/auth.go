@@ -83,7 +83,10 @@ func (g *Gateway) resolveTenant(ctx context.Context, e *exchange) (*tenant.Tenan
 	}
 	owner, err := getTenant(ctx, e.reference.Tenant)
 	if errcode.GetCode(err) == errcode.NotFound && e.route.isWrite() {
-		return g.config.Tenants.ReadAfterEarlierWrites(ctx, e.reference.Tenant)
+		owner, err = g.config.Tenants.ReadAfterEarlierWrites(ctx, e.reference.Tenant)
+	}
+	if err != nil && e.route.name == "delete_tenant" {
+		return nil, g.config.Tenants.ConfirmAccessChange(ctx, err)
 	}
 	return owner, err
 }

@@ -99,9 +99,12 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 	restored := &backup.InitialLoader{Store: config.Store, ShardCount: initialCluster.ShardCount, Logger: config.Logger}
 	config.Policy.ClusterID = string(node.clusterID)
 	recycleAge := config.Policy.GetRecycleAge()
-	tenants := tenant.AddRevocationList(catalog.NewTenantService(recycleAge), func(log statemachine.Client) tenant.ListStore {
-		return backup.KeyListStore{Cluster: backup.Cluster{Log: log, Network: config.Network, Store: config.Store}}
-	}, config.Logger)
+	tenants := tenant.AddRevocationList(catalog.NewTenantService(recycleAge), tenant.RevocationConfig{
+		GetStore: func(log statemachine.Client) tenant.ListStore {
+			return backup.KeyListStore{Cluster: backup.Cluster{Log: log, Network: config.Network, Store: config.Store}}
+		},
+		RepeatFinalization: membership.RepeatFinalization, Logger: config.Logger,
+	})
 	logNode, err := lognode.Start(lognode.Config{
 		Name: config.Name, Zone: config.Zone, Machine: config.Machine, Address: config.Address, ListenAddress: config.ListenAddress,
 		InitialCluster: config.InitialCluster, Seeds: config.Seeds,

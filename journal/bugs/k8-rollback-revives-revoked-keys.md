@@ -36,14 +36,20 @@ From `StateValidation`, the object `api-keys/revoked` lists what is disabled, so
 - After a restart of a majority, tenants and keys wait for one GET. After `cluster resume` they wait until it has failed, for up to 10 s. A damaged object stops them until it is deleted.
 - `api-keys/valid` is still written, for the backups from before the finalization.
 
+## Deletions and resumptions
+
+At first a tenant's deletion did not wait for the upload, and the list had no resumptions. So a rollback could return a tenant with its keys, or suspend it again.
+
+- A deletion and a reset now wait as a revocation does, and so does the 404 of a repeated deletion. In an outage of the store they take effect and get 504. Delaying the deletion's last step instead would have blocked the undelete and the name.
+- The list keeps each resumption, in 12 bytes for the tenant and for each key. A restart applies it only if the list's restart term and version follow the state's last change, so the list of a rolled-back bucket ends no later suspension.
+- Two attempts failed `TestAcknowledgedRevocationsSurviveRandomRollbacks`, which now requires the resumptions too. Versions alone do not order two histories, because their skip follows the restart.
+  And a key that a rollback had removed before the resumption was still listed as suspended, so the tenant's own entry now decides.
+
+`TestTenantDeletionIsAcknowledgedOnlyOnceTheStoreHasIt` and `TestRollbackRepeatsAResumptionUnlessTheListPrecedesTheSuspension` fail without these fixes.
+Rollbacks across the finalization are [K32](k32-rollback-across-the-finalization.md).
+
 ## What remains
 
-- A tenant's deletion does not wait for the upload. A rollback before it returns the tenant with its keys.
-- A lost resumption is not repeated.
 - Below `StateValidation`, only revoked and rotated keys are listed, from the replicas' memory, and each new leader revokes them again with the old command (`TestRevocationBeforeTheFinalizationIsRepeatedAfterARollback`).
   No request waits, so a key can work for a moment after a rollback, and one that was revoked in an outage of the store can return. A suspension is not listed, because a leader of `7af6b8b` would not remove it at the resumption.
-- A rollback to disks from before the finalization ends the listed suspensions and tenant deletions. The next finalization applies them again, also if the tenant was resumed or undeleted in between.
 - K9 remains for a backup from before the finalization. Only `api-keys/valid` has the revocations that `7af6b8b` made.
-
-**K32, open.** An independent test of this fix, by a model, rolled the disks back to before the finalization. At version 22 only revocations are repeated, so suspended and deleted tenants read records again.
-No resumption or undelete reaches the list at that version, so the next finalization applies the stale entries. That second half is new with the fix.

@@ -37,6 +37,32 @@ func (c *Client) Finalize(ctx context.Context) (version.Version, error) {
 	return target, nil
 }
 
+// RepeatFinalization raises the system shard to target, which it had before a rollback. Every node supported target then, so
+// one that is down does not count. It returns errcode.VersionNotActive if a node has reported an older binary.
+func RepeatFinalization(ctx context.Context, client statemachine.Client, target version.Version) error {
+	for {
+		status, err := NewClient(client).GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		isReportDue := false
+		for _, node := range status.Nodes {
+			if isReported := node.IsLive || node.Build != (version.Build{}); isReported && node.BinaryVersion < target {
+				return errcode.Errorf(errcode.VersionNotActive, "a rollback has lost cluster_version=%d, and with it the suspensions and "+
+					"deletions of tenants, but node=%q has binary_version=%d; start it with a newer release", target, node.Name, node.BinaryVersion)
+			} else if !isReported && node.HeartbeatAge < LivenessTimeout {
+				isReportDue = true
+			}
+		}
+		if !isReportDue {
+			return statemachine.RaiseVersion(ctx, client, statemachine.SystemShard, target)
+		}
+		if !clock.SleepFor(ctx, planInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
 // waitForEqualBinaries gives a new leader time to receive heartbeats, and to remove stopped query nodes and compactors.
 // Once all reports are equal, it waits for another heartbeat of each node, which may have stopped for a downgrade.
 func (c *Client) waitForEqualBinaries(ctx context.Context) (version.Version, error) {

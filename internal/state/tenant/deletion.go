@@ -101,6 +101,7 @@ func (r *jobRunner) runDeletion(ctx context.Context, tenant *Tenant) {
 
 // DeleteTenant deletes a tenant with its keys and all its data, permanently. If that is committed and outlasts the
 // request timeout, it returns errcode.UnknownOutcome, and the deletion continues while the locks refuse all writes.
+// It also returns that code until the RevocationList has the deletion.
 func (c *Client) DeleteTenant(ctx context.Context, target *Tenant, lockData LockFunc) error {
 	return c.deleteTenant(ctx, target, lockData, 0)
 }
@@ -116,7 +117,7 @@ func (c *Client) deleteTenant(ctx context.Context, target *Tenant, lockData Lock
 	}
 	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
-	if err := c.commitDeletion(ctx, target, lockData, deletedAt); err != nil {
+	if err := c.ConfirmAccessChange(ctx, c.commitDeletion(ctx, target, lockData, deletedAt)); err != nil {
 		return err
 	}
 	return c.finishDeletion(ctx, target.Name)
@@ -143,7 +144,7 @@ func (c *Client) DeleteAllTenants(ctx context.Context, lockData LockFunc) error 
 	if err := group.Wait(); err != nil {
 		return errcode.Errorf(errcode.UnknownOutcome, "some tenants may have been deleted: %v", err)
 	}
-	return c.finishDeletion(ctx, "")
+	return c.ConfirmAccessChange(ctx, c.finishDeletion(ctx, ""))
 }
 
 func (c *Client) commitDeletion(ctx context.Context, target *Tenant, lockData LockFunc, deletedAt int64) error {

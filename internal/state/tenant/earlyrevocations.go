@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -46,9 +47,9 @@ func (p *revocationPublisher) storeEarlyRevocations(ctx context.Context, client 
 	}
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	list, err := ReadRevocationList(ctx, p.getStore(client))
+	list, err := ReadRevocationList(ctx, p.GetStore(client))
 	if err == nil {
-		err = list.storeChanges(ctx, p.getStore(client), statuses)
+		err = list.storeChanges(ctx, p.GetStore(client), statuses)
 	}
 	if err != nil {
 		p.early.addKeys(slices.Collect(maps.Keys(statuses)))
@@ -56,13 +57,17 @@ func (p *revocationPublisher) storeEarlyRevocations(ctx context.Context, client 
 	return err
 }
 
-// repeatEarlyRevocations replaces commandApplyRevocations below version.StateValidation.
-func (p *revocationPublisher) repeatEarlyRevocations(ctx context.Context, client statemachine.Client) error {
+// repeatEarlyRevocations replaces commandApplyRevocations below version.StateValidation. It also reports whether the list
+// is from after a finalization, which a rollback has then lost.
+func (p *revocationPublisher) repeatEarlyRevocations(ctx context.Context, client statemachine.Client) (isFinalizationLost bool, _ error) {
 	storeContext, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	list, err := ReadRevocationList(storeContext, p.getStore(client))
-	if err != nil || len(list.statuses) == 0 {
-		return err
+	list, err := ReadRevocationList(storeContext, p.GetStore(client))
+	if err != nil || len(list.statuses) == 0 && list.origin == nil {
+		return false, err
+	}
+	if p.isRepeatingFinalization.Store(list.origin != nil); list.origin != nil && p.repeatFinalization(ctx, client) == nil {
+		return false, nil
 	}
 	owners, _, err := ReadAllTenants(ctx, client)
 	for _, owner := range owners {
@@ -74,6 +79,16 @@ func (p *revocationPublisher) repeatEarlyRevocations(ctx context.Context, client
 				}
 			}
 		}
+	}
+	return list.origin != nil, err
+}
+
+// repeatFinalization lets commandApplyRevocations apply the listed suspensions and deletions. Repeating those with the earlier
+// commands would not do, because their end could not reach the list.
+func (p *revocationPublisher) repeatFinalization(ctx context.Context, client statemachine.Client) error {
+	err := p.RepeatFinalization(ctx, client, version.StateValidation)
+	if err != nil {
+		p.isRepeatingFinalization.Store(false)
 	}
 	return err
 }

@@ -100,6 +100,8 @@ type request struct {
 	ListID      [16]byte       `cbor:"22,keyasint,omitzero"`
 	Statuses    accessStatuses `cbor:"23,keyasint,omitempty"`
 	ListOrigin  *listOrigin    `cbor:"24,keyasint,omitempty"`
+	// IsStoreUnreachable makes commandApplyRevocations only record that the list could not be read.
+	IsStoreUnreachable bool `cbor:"25,keyasint,omitempty"`
 }
 
 // changeSet brings a cache from the requested version to Version.

@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"sync"
@@ -28,17 +29,25 @@ const (
 
 // revocationPublisher runs steps 2 and 3 of revocations.go while its node leads the system shard.
 type revocationPublisher struct {
-	getStore func(statemachine.Client) ListStore
-	logger   *slog.Logger
-	demand   chan struct{}
-	// isStoreUnreachable describes the last read of the list.
-	isStoreUnreachable atomic.Bool
-	early              earlyRevocations
+	RevocationConfig
+	demand chan struct{}
+	// isRepeatingFinalization stops the keys from the read of a list that shows a lost finalization until step 3.
+	isRepeatingFinalization atomic.Bool
+	early                   earlyRevocations
 }
 
-// AddRevocationList returns service, a result of NewService, with a RevocationList in the store that getStore returns for the leader's client.
-func AddRevocationList(service statemachine.Service, getStore func(statemachine.Client) ListStore, logger *slog.Logger) statemachine.Service {
-	publisher, extended := &revocationPublisher{getStore: getStore, logger: logger, demand: make(chan struct{}, 1)}, service
+// RevocationConfig holds the dependencies of a RevocationList. Its functions get the leader's client.
+type RevocationConfig struct {
+	GetStore func(statemachine.Client) ListStore
+	// RepeatFinalization raises the system shard to a version that a rollback has lost. It returns errcode.VersionNotActive
+	// while a node runs an older binary.
+	RepeatFinalization func(context.Context, statemachine.Client, version.Version) error
+	Logger             *slog.Logger
+}
+
+// AddRevocationList returns service, a result of NewService, with a RevocationList.
+func AddRevocationList(service statemachine.Service, config RevocationConfig) statemachine.Service {
+	publisher, extended := &revocationPublisher{RevocationConfig: config, demand: make(chan struct{}, 1)}, service
 	extended.NewMachine = func(shardID statemachine.ShardID) statemachine.Machine {
 		m, _ := service.NewMachine(shardID).(*machine)
 		m.publisher = publisher
@@ -61,9 +70,9 @@ func (p *revocationPublisher) requestPublication() {
 }
 
 func (p *revocationPublisher) runPublications(ctx context.Context, client statemachine.Client) {
-	defer p.isStoreUnreachable.Store(false)
+	defer p.isRepeatingFinalization.Store(false)
 	warning := rate.Sometimes{Interval: time.Minute}
-	for hasRepeated := false; ctx.Err() == nil; {
+	for hasRepeated, isFinalizationLost := false, false; ctx.Err() == nil; {
 		work, readErr := readMessage[revocationWork](ctx, client.ReadBulkHint, readRevocationWork, request{})
 		var err error
 		switch {
@@ -73,16 +82,22 @@ func (p *revocationPublisher) runPublications(ctx context.Context, client statem
 				continue
 			}
 		case work.IsEarly && !hasRepeated:
-			if err = p.repeatEarlyRevocations(ctx, client); err == nil {
+			if isFinalizationLost, err = p.repeatEarlyRevocations(ctx, client); err == nil {
 				hasRepeated = true
 				continue
 			}
+		case work.IsEarly && isFinalizationLost:
+			if err = p.repeatFinalization(ctx, client); err == nil {
+				isFinalizationLost = false
+				continue
+			}
+			err = errors.Join(err, p.storeEarlyRevocations(ctx, client))
 		default:
 			err = p.storeEarlyRevocations(ctx, client)
 		}
 		if err != nil && ctx.Err() == nil {
 			warning.Do(func() {
-				p.logger.Warn("reading or storing the list of revoked API keys failed; retrying", "refuses_keys", work.NeedsCheck, "error", err)
+				p.Logger.Warn("reading or storing the list of revoked API keys failed; retrying", "refuses_keys", work.NeedsCheck, "error", err)
 			})
 		}
 		select {
@@ -101,8 +116,13 @@ func (p *revocationPublisher) synchronizeList(ctx context.Context, client statem
 	}
 	storeContext, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	list, err := ReadRevocationList(storeContext, p.getStore(client))
-	if p.isStoreUnreachable.Store(err != nil && errcode.GetCode(err) != errcode.Corruption); err != nil {
+	list, err := ReadRevocationList(storeContext, p.GetStore(client))
+	if err != nil {
+		if earlier.NeedsCheck && !earlier.IsListUnreachable && errcode.GetCode(err) != errcode.Corruption {
+			// Later leaders of this restart term then need not wait for a timeout of their own.
+			failure := request{RestartTerm: earlier.RestartTerm, IsStoreUnreachable: true}
+			_, _ = client.Propose(ctx, getAddress(commandApplyRevocations), wire.Marshal(failure)) // The next attempt repeats it.
+		}
 		return err
 	}
 	if earlier.NeedsCheck {
@@ -113,7 +133,7 @@ func (p *revocationPublisher) synchronizeList(ctx context.Context, client statem
 		return err
 	}
 	list.origin = &listOrigin{RestartTerm: work.RestartTerm, Version: work.Version}
-	if err := list.storeChanges(storeContext, p.getStore(client), work.Statuses); err != nil {
+	if err := list.storeChanges(storeContext, p.GetStore(client), work.Statuses); err != nil {
 		return err
 	}
 	finish := request{RestartTerm: work.RestartTerm, ListID: list.id, Version: work.Version}
@@ -148,18 +168,26 @@ func readMessage[Message any](ctx context.Context, read statemachine.ReadFunc, k
 	return message, err
 }
 
-// proposeAccessChange is proposeAndRefresh that also waits until the RevocationList has the change. So does
-// errcode.NotFound, which may answer the repetition of a revocation.
+// proposeAccessChange is proposeAndRefresh with ConfirmAccessChange.
 func (c *Client) proposeAccessChange(ctx context.Context, kind statemachine.Kind, arguments request) ([]byte, error) {
 	result, err := c.proposeAndRefresh(ctx, kind, arguments)
-	if err != nil && errcode.GetCode(err) != errcode.NotFound {
+	if err = c.ConfirmAccessChange(ctx, err); err != nil {
 		return nil, err
 	}
+	return result, nil
+}
+
+// ConfirmAccessChange returns err, the outcome of a change. If that is nil, it first waits until the RevocationList has the
+// change. So it does for errcode.NotFound, which may answer the repetition of a revocation or a deletion.
+func (c *Client) ConfirmAccessChange(ctx context.Context, err error) error {
+	if err != nil && errcode.GetCode(err) != errcode.NotFound {
+		return err
+	}
 	if waitErr := c.waitForRevocationList(ctx); waitErr != nil {
-		return nil, errcode.Errorf(errcode.UnknownOutcome,
+		return errcode.Errorf(errcode.UnknownOutcome,
 			"the change is in effect, but a rollback or a restore could undo it until the object store has it; repeat the request: %v", waitErr)
 	}
-	return result, err
+	return err
 }
 
 func (c *Client) waitForRevocationList(ctx context.Context) error {

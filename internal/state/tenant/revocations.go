@@ -5,13 +5,14 @@ package tenant
 //
 //  1. A command that disables or enables a key or a tenant adds it to revocationState.Pending.
 //  2. The leader merges those into the list, and commandFinishRevocations removes them. A revocation, a rotation, a
-//     suspension and a resumption take effect at step 1, and are acknowledged after this one.
+//     suspension, a resumption and a deletion take effect at step 1, and are acknowledged after this one.
 //  3. After each restart of a majority, commandApplyRevocations applies the list. Until then the machine serves no key,
 //     and step 2 waits, so a rolled-back state never overwrites the list.
 //
 // A key that the list lacks is valid, so the list never removes one whose creation a rollback has lost.
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -46,13 +47,20 @@ const (
 	statusDeleted
 	// statusRevoked is final.
 	statusRevoked
+	// statusResumed ends the suspension of a state that precedes the list.
+	statusResumed
 )
 
 type accessStatuses map[subjectID]accessStatus
 
+func (statuses accessStatuses) hasStatus(current *Tenant, status accessStatus) bool {
+	return slices.ContainsFunc(current.listSubjectIDs(), func(id subjectID) bool { return statuses[id] == status })
+}
+
 // restrictTenant returns current itself if statuses disable nothing of it.
 func (statuses accessStatuses) restrictTenant(current *Tenant, isInBin bool) *Tenant {
-	isSuspended := slices.ContainsFunc(current.listSubjectIDs(), func(id subjectID) bool { return statuses[id] == statusSuspended })
+	// A key keeps statusSuspended if a rollback had removed it before the resumption.
+	isSuspended := statuses[subjectID(current.Incarnation)] != statusResumed && statuses.hasStatus(current, statusSuspended)
 	isRemoved := func(key Key) bool {
 		status := statuses[key.getSubjectID()]
 		return status == statusRevoked || !isInBin && (status == statusDeleted || statuses[subjectID(current.Incarnation)] == statusDeleted)
@@ -72,6 +80,10 @@ type revocationState struct {
 	// ListID is that of the latest RevocationList that the tenants are known to include.
 	ListID  [16]byte                    `cbor:"2,keyasint,omitzero"`
 	Pending map[subjectID]pendingStatus `cbor:"3,keyasint,omitempty"`
+	// UnreachableTerm is the last restart term in which a leader failed to reach the list, or nil.
+	UnreachableTerm *uint64 `cbor:"4,keyasint,omitempty"`
+	// LatestVersion is that of the last change that entered Pending.
+	LatestVersion uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 type pendingStatus struct {
@@ -82,6 +94,17 @@ type pendingStatus struct {
 
 func (s *revocationState) isChecked(restartTerm uint64) bool {
 	return s.CheckedTerm != nil && *s.CheckedTerm == restartTerm
+}
+
+func (s *revocationState) isListUnreachable(restartTerm uint64) bool {
+	return s.UnreachableTerm != nil && *s.UnreachableTerm == restartTerm
+}
+
+// precedesList reports whether the list was stored after every suspension of this state, unlike one of a rolled-back
+// bucket. Suspensions from before the first commandApplyRevocations have no version.
+func (s *revocationState) precedesList(origin *listOrigin) bool {
+	return origin != nil && s.CheckedTerm != nil &&
+		cmp.Or(cmp.Compare(origin.RestartTerm, *s.CheckedTerm), cmp.Compare(origin.Version, s.LatestVersion)) > 0
 }
 
 // omitSupersededStatuses returns a list's statuses without those that a pending change follows, such as an undelete.
@@ -106,6 +129,8 @@ type revocationWork struct {
 	// Statuses has the changes up to Version that the list may lack.
 	Statuses accessStatuses `cbor:"4,keyasint,omitempty"`
 	Version  uint64         `cbor:"5,keyasint,omitempty"`
+	// IsListUnreachable is revocationState.isListUnreachable.
+	IsListUnreachable bool `cbor:"7,keyasint,omitempty"`
 }
 
 // errUncheckedKeys is not errcode.Unavailable, so that a client can tell it from a shard without a leader, and repeats the read.
@@ -114,8 +139,14 @@ var errUncheckedKeys = errcode.Errorf(errcode.Fenced,
 
 // mayHaveRevokedKeys reports whether step 3 is due. It is false if the operator has resumed the shard without the object store.
 func (m *machine) mayHaveRevokedKeys(log statemachine.LogStatus) bool {
-	return m.publisher != nil && m.revocations.CheckedTerm != nil && !m.revocations.isChecked(log.RestartTerm) &&
-		(!log.HasRollback || !m.publisher.isStoreUnreachable.Load())
+	switch {
+	case m.publisher == nil:
+		return false
+	case m.revocations.CheckedTerm == nil:
+		return m.publisher.isRepeatingFinalization.Load()
+	default:
+		return !m.revocations.isChecked(log.RestartTerm) && (!log.HasRollback || !m.revocations.isListUnreachable(log.RestartTerm))
+	}
 }
 
 func (m *machine) setPendingStatus(status accessStatus, ids ...subjectID) {
@@ -125,13 +156,14 @@ func (m *machine) setPendingStatus(status accessStatus, ids ...subjectID) {
 	for _, id := range ids {
 		m.revocations.Pending[id] = pendingStatus{Status: status, Version: m.version}
 	}
+	m.revocations.LatestVersion = m.version
 	if m.areRevocationsDirty = true; m.publisher != nil {
 		m.publisher.requestPublication()
 	}
 }
 
 func (m *machine) recordSuspension(current *Tenant) {
-	status := statusEnabled
+	status := statusResumed
 	if current.IsSuspended {
 		status = statusSuspended
 	}
@@ -187,16 +219,26 @@ func (m *machine) applyRevocations(arguments *request) {
 	if m.revocations.isChecked(arguments.RestartTerm) {
 		return
 	}
+	if arguments.IsStoreUnreachable {
+		m.revocations.UnreachableTerm, m.areRevocationsDirty = &arguments.RestartTerm, true
+		return
+	}
 	if m.revocations.CheckedTerm == nil || arguments.ListID != m.revocations.ListID {
 		// The list may describe a lost history, so it gets the state of each tenant that differs from it.
 		statuses := m.revocations.omitSupersededStatuses(arguments.Statuses, arguments.ListOrigin)
+		precedesList := m.revocations.precedesList(arguments.ListOrigin)
 		for _, previous := range m.live.Values() {
-			current := statuses.restrictTenant(previous, false)
+			current := previous
+			if precedesList && previous.IsSuspended && statuses.hasStatus(previous, statusResumed) {
+				resumed := *previous
+				resumed.IsSuspended, current = false, &resumed
+			}
+			current = statuses.restrictTenant(current, false)
 			if current != previous {
 				m.storeTenant(current)
 				m.recordRemovedKeys(previous, current)
 			}
-			if current.IsSuspended || statuses[subjectID(current.Incarnation)] == statusDeleted {
+			if previous.IsSuspended || current.IsSuspended || statuses[subjectID(current.Incarnation)] == statusDeleted {
 				m.recordSuspension(current)
 			}
 		}
@@ -227,6 +269,7 @@ func (m *machine) collectRevocationWork(query *statemachine.Query) (work revocat
 		return revocationWork{IsEarly: true}
 	}
 	work = revocationWork{RestartTerm: query.Log.RestartTerm, ListID: m.revocations.ListID, Version: m.version, Statuses: accessStatuses{}}
+	work.IsListUnreachable = m.revocations.isListUnreachable(work.RestartTerm)
 	if work.NeedsCheck = !m.revocations.isChecked(work.RestartTerm); !work.NeedsCheck {
 		for id, pending := range m.revocations.Pending {
 			work.Statuses[id] = pending.Status

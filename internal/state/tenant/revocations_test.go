@@ -30,7 +30,9 @@ func skipBinJob(context.Context, statemachine.Client, *BinEntry) error { return 
 func (f *listFixture) createService() statemachine.Service {
 	deleteNothing := func(context.Context, statemachine.Client, *Tenant) error { return nil }
 	service := NewService(DataOperations{Delete: deleteNothing, Purge: skipBinJob, Restore: skipBinJob}, time.Hour)
-	return AddRevocationList(service, func(statemachine.Client) ListStore { return f.store }, slog.New(slog.DiscardHandler))
+	return AddRevocationList(service, RevocationConfig{
+		GetStore: func(statemachine.Client) ListStore { return f.store }, Logger: slog.New(slog.DiscardHandler),
+	})
 }
 
 func runWithList(t *testing.T, clusterVersion version.Version, test func(t *testing.T, f *listFixture)) {
@@ -221,7 +223,7 @@ func TestAcknowledgedRevocationsSurviveRandomRollbacks(t *testing.T) {
 						f.restartMajority(selected.disks)
 						for _, key := range selected.keys {
 							_, err := f.local.Authenticate(ctx, secrets[key.ID])
-							if (errcode.GetCode(err) == errcode.Unauthenticated) != isRevoked[key.ID] || err == nil && isSuspended {
+							if (errcode.GetCode(err) == errcode.Unauthenticated) != isRevoked[key.ID] || !isRevoked[key.ID] && (err != nil) != isSuspended {
 								t.Fatalf("key=%s: error=%v, expected is_revoked=%t is_suspended=%t", key.ID, err, isRevoked[key.ID], isSuspended)
 							}
 						}
@@ -271,7 +273,7 @@ func TestUndeletedKeySurvivesARestartBeforeTheListHasIt(t *testing.T) {
 			}
 			return errcode.Errorf(errcode.Unavailable, "the store is down")
 		})
-		requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
+		requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.UnknownOutcome)
 		synctest.Wait()
 		f.undeleteTenant(owner.Name)
 		disks := f.cluster.CopyDisks()
@@ -292,7 +294,7 @@ func TestPendingUndeleteDoesNotOverrideALaterDeletion(t *testing.T) {
 		ctx, owner := t.Context(), &Tenant{Name: "acme"}
 		_, secret := f.createTenantWithKey(t, owner.Name, false)
 		f.setStoreOutage(true)
-		requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
+		requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.UnknownOutcome)
 		f.undeleteTenant(owner.Name)
 		disks := f.cluster.CopyDisks()
 		f.setStoreOutage(false)

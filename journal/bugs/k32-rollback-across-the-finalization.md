@@ -1,0 +1,23 @@
+# K32: a rollback to before the finalization ended suspensions and deletions
+
+**Found by** an independent test of [the fix of K8](k8-rollback-revives-revoked-keys.md), by a model.
+
+**Symptom.** The disks returned to a copy from before the finalization. Tenants that had been suspended or deleted after it read records again. A day later, the next finalization applied those entries, also to tenants that had been resumed.
+
+**Cause.** At version 22 a leader repeats only the listed revocations, and no resumption reaches the list.
+
+**Fix.** Only a finalized cluster stores a list with an origin. A leader below version 23 that reads one repeats the finalization at once, whatever `--finalize-delay` says, and serves no key until it has applied the list.
+A node that is down does not delay that, because every node had the new binary before the rollback. A node that reports an older binary does, and the leader logs its name.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| Repeat the suspensions with the earlier command | Each new leader would repeat them, also after a resumption |
+| List resumptions from the replicas' memory too | The replay of a rolled-back log would end a later suspension |
+| Move the entries from the list into the log | A second rollback to the same copy would lose them |
+| Let every unfinalized leader wait for the list | Query nodes of `7af6b8b` would get errors during a rolling upgrade |
+
+**Test.** `TestRollbackToBeforeTheFinalizationKeepsSuspensionsAndDeletions` fails without the fix. The script on real processes passed 3 of 3 runs.
+
+**Cost.** After such a rollback, tenants and keys wait for one heartbeat of each node, or 5 s if one is down. Disks from before the finalization allow a downgrade only if the earlier binary is the first to start on them.
+
+**Limits.** Until the leader's first GET of the list returns, it serves the keys of the copy, as every unfinalized cluster does. While `7af6b8b` runs on those disks, nothing reads the list, and the next upgrade applies all of it.
