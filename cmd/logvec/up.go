@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -16,7 +15,6 @@ import (
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/process"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/storage/objectstore/server"
 	"github.com/nerola/logvec/internal/tools/localcluster"
 )
@@ -96,14 +94,8 @@ func finalizeLocalUpgrade(ctx context.Context, description localcluster.Descript
 		return err
 	}
 	defer log.Close()
-	// Until a new leader has received a heartbeat, Finalize knows of no newer binary, and keeps the version.
-	const pollInterval = 100 * time.Millisecond
-	for deadline := time.Now().Add(2 * membership.LivenessTimeout); ; time.Sleep(pollInterval) {
-		active, err := membership.NewClient(log).Finalize(ctx)
-		if err != nil || active >= version.Binary || time.Now().After(deadline) {
-			return err
-		}
-	}
+	_, err = membership.NewClient(log).Finalize(ctx)
+	return err
 }
 
 func addServerFlags(flags *pflag.FlagSet, options *localcluster.Options) {

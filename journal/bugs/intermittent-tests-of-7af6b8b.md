@@ -21,4 +21,4 @@ A crashed node of the simulation also stayed down for up to 10 s beyond its draw
 
 The mutation `4_answer_with_data` went undetected after K22's fix, because a confirmed replica now reports the reason `data` too. `TestEmptyAnswersDoNotConfirmARestart` also requires that the replica stays unconfirmed.
 
-`TestFixturesOfEarlierReleasesOpen` once found `logvec up` ready at version 22. By reading, `Finalize` takes its target from the reported binaries, and a new leader has no report yet. `up` now repeats it until its own version is active. `logvec cluster finalize` can still print the old version just after an election. No test forces that order.
+`TestFixturesOfEarlierReleasesOpen` once found [a bug of the finalization](finalization-after-an-election.md).

@@ -98,6 +98,21 @@ func TestFinalizeNeedsEveryRegisteredNodeAndThenRefusesOlderBinaries(t *testing.
 	})
 }
 
+func TestFinalizeAfterAnElectionWaitsForTheReportsOfBinaries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startUpgradeCluster(t, ManualFinalization)
+		c.restartNodes(newBuild, 0, 1, 2, 3)
+		if err := statemachine.RaiseVersion(t.Context(), c, statemachine.SystemShard, version.CreationFences); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(HeartbeatInterval / 4)
+		c.Restart() // The leader loses its heartbeats.
+		if active, err := NewClient(c).Finalize(t.Context()); err != nil || active != version.Binary {
+			t.Fatalf("version=%d error=%v, expected version=%d", active, err, version.Binary)
+		}
+	})
+}
+
 func TestFinalizeReportsItsTimeoutAndNoRunningNodeAsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startUpgradeCluster(t, ManualFinalization)

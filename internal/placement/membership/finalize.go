@@ -84,7 +84,10 @@ func (c *Client) waitForEqualBinaries(ctx context.Context) (version.Version, err
 			maxHeartbeatAge = requestTime.Sub(equalSince)
 		}
 		awaitedNodes := status.formatAwaitedNodes(target, maxHeartbeatAge)
-		if awaitedNodes == "" || status.Version >= target {
+		// A node without a report may have a newer binary than target.
+		isTargetKnown := status.Version >= version.Binary || time.Now().After(deadline) ||
+			!slices.ContainsFunc(status.Nodes, func(node NodeStatus) bool { return node.Release == "" })
+		if awaitedNodes == "" || status.Version >= target && isTargetKnown {
 			return max(target, status.Version), nil
 		}
 		if time.Now().After(deadline) {
