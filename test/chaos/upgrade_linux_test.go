@@ -7,6 +7,9 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func startPreviousCluster(t *testing.T, compactorCount int, logFlags ...string) *cluster {
@@ -30,6 +33,11 @@ func startPreviousRelease(t *testing.T) (clients *load, probePaths []string) {
 	probePaths = c.createProbeCollections()[:8]
 	c.splitCollection(probePaths[0])
 	clients = c.startLoad()
+	previousVersion, err := statemachine.ReadVersion(t.Context(), c.log, statemachine.SystemShard)
+	requireNoError(t, err)
+	if previousVersion < version.Expiry {
+		clients.recorder.EnableExpiry()
+	}
 	clients.waitForSuccesses(5000)
 	// An attempt that overlaps a fork consumes an ID, so the first backup need not have the ID 1.
 	output := c.runCommand("backup", "create", c.formatSeedsFlag(), "--s3-endpoints="+c.getStoreEndpoint())

@@ -189,15 +189,15 @@ func (f *family) planIncrement() {
 
 // planExpiringRecord adds a record. With exact clocks it may add that ID again once it has expired, without a read in between.
 func (f *family) planExpiringRecord() {
-	if !f.sendsExpiry() {
-		return
-	}
 	recentAge := time.Duration(f.random.Int64N(int64(maxRecentExpiryAge)))
 	lifetimes := [...]time.Duration{-recentAge, 0, time.Second, 3 * time.Second, 30 * time.Minute}
 	id, lifetime := f.generateName(), lifetimes[f.random.IntN(len(lifetimes))]
+	if !f.sendsExpiry() {
+		lifetime = max(lifetime, time.Second)
+	}
 	expiryTime := time.Now().Add(lifetime).Round(time.Second)
 	f.planExpiringAdd(id, expiryTime)
-	if f.config.HasExactClocks && lifetime <= time.Second && f.random.IntN(2) == 0 {
+	if f.config.HasExactClocks && f.sendsExpiry() && lifetime <= time.Second && f.random.IntN(2) == 0 {
 		f.planStep(func() bool { return time.Since(expiryTime) > maxExpiryDelay })
 		f.planExpiringAdd(id, expiryTime.Add(time.Hour))
 	}

@@ -42,8 +42,8 @@ type Config struct {
 	RecreateInterval time.Duration
 	// HasExactClocks says that the client's wall clock and all of the cluster's agree. Recent expiry times need that.
 	HasExactClocks bool
-	// HasEarlierRelease says that a node may lack a route. The clients then send no expiry time before Recorder.EnableExpiry,
-	// because 7af6b8b loses writes beside one.
+	// HasEarlierRelease says that a node may lack a route. Before Recorder.EnableExpiry, the clients then send only future
+	// expiry times, and write no expired ID again, because 7af6b8b loses such writes.
 	HasEarlierRelease bool
 	// CheckTimeout bounds the check of one group; the default is 5 minutes.
 	CheckTimeout time.Duration
@@ -67,7 +67,7 @@ type Recorder struct {
 	slowestRecent SlowAnswer
 }
 
-// EnableExpiry follows the last node's upgrade.
+// EnableExpiry follows the upgrade of the last node that can lose a write beside an expiry.
 func (r *Recorder) EnableExpiry() { r.isExpiryEnabled.Store(true) }
 
 func (r *Recorder) sendsExpiry() bool { return !r.config.HasEarlierRelease || r.isExpiryEnabled.Load() }
