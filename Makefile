@@ -26,7 +26,7 @@ RACE ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 RACE_TOOLCHAIN ?= go1.27.3
 # The real-time stages have wall-clock timeouts, so they run after the stages that saturate every core. In each
 # list, the longest stages come first.
-CPU_BOUND_STAGES := test-go lint-go test-simulation lint-python
+CPU_BOUND_STAGES := test-go lint-go test-simulation lint-python build-releases
 REAL_TIME_STAGES := test-real-time test-clients test-examples test-s3
 # These start many clusters at once, on fixed ports.
 FINAL_STAGES := test-reproductions test-upgrades
@@ -79,6 +79,8 @@ test-real-time:
 
 test-upgrades: $(addprefix test-upgrade-,$(RELEASES))
 	$(if $(word 4,$(RELEASES)),,@echo "Upgrade tests are skipped: the Git history lacks a released commit.")
+
+build-releases: $(addprefix $(RELEASE_PREFIX),$(RELEASES))
 
 .PRECIOUS: $(RELEASE_PREFIX)%
 test-upgrade-%: $(RELEASE_PREFIX)%

@@ -11,7 +11,7 @@
 | `TestRollingUpgradeCanBeUndoneUntilItIsFinalized` | **Not found.** Four requests got 429 at a load average of 200. The refusals of an overloaded node would explain that, but the logs were not kept | It did not recur at a load average of 60. `make test` now keeps the logs |
 | `TestDeleteWhereIsEvaluatedAtItsOffset`, 2 of 612 runs | The test's hook runs writes after the next barrier. A delete's background feed sometimes sent that barrier, so the writes ran concurrently with the comparison | The hook runs only for the request's context, and the test requires that it ran. 1,610 runs passed |
 | The upgrade test from `52382ff`, once | A swap got 404. By reading, it reached the query node of that release which the test starts after the finalization, and which has no such route | The checker counts a 404 for an unknown route as a refusal. Any other 404 is still a violation |
-| The upgrade tests from `7af6b8b` | That release loses writes beside an expiry (J2), which two of three histories showed while it ran | The clients send expiry times once every node is upgraded. So no test covers expiry with mixed binaries |
+| The upgrade tests from `7af6b8b` | That release loses writes beside an expiry (J2), which two of three histories showed while it ran | While that release runs, the clients send only future expiry times, and write no expired ID again. Upgrades from earlier releases send all kinds |
 
 The delete test first looked like a wrong answer: other records than the expected ones were gone. The log showed the hook's writes after the delete, and a stack showed their sender.
 
@@ -22,3 +22,16 @@ A crashed node of the simulation also stayed down for up to 10 s beyond its draw
 The mutation `4_answer_with_data` went undetected after K22's fix, because a confirmed replica now reports the reason `data` too. `TestEmptyAnswersDoNotConfirmARestart` also requires that the replica stays unconfirmed.
 
 `TestFixturesOfEarlierReleasesOpen` once found [a bug of the finalization](finalization-after-an-election.md).
+
+## Six failures in one run
+
+A later `.ci/run` from a fresh clone failed six tests. Only the output of the first was kept.
+
+| Test | Cause | Fix and check |
+|---|---|---|
+| `TestQueryNodesRelayAroundALogNode` | The checker. The clients stopped between the two acknowledgments of an add of an expired ID, and the audit took the new expiry time for a violation. Any test with the recorder could fail so | The model knows the pending add. `TestFamilyAcceptsExactlyTheAppliedAddAfterEachStep` fails without that |
+| `TestUpgradeAfterACrashLosesNoWrite`, `TestRollingUpgradeFailsNoRequest` | They verified backup 1, but `7af6b8b` repeats a backup that overlaps a fork with the next ID. Three of nine runs of the upgrade tests from that release failed so | They take the ID from `backup create`. 12 of 12 runs passed, some with the ID 2 |
+| `TestObjectStoreOutage` | **Not found** | 171 runs passed: with up to eight at once on two cores, with a stalling store, and with the store killed after a random delay |
+| `slow_link_keeps_indexed_flush.py`, `deletes_by_filter_fail_beside_paced_load.py` | **Not found.** Both ran in the same first minute of their stage, beside the builds of four releases, and both fail after one refused write | They passed every repetition, at a load average of 100. The releases are now built in an earlier stage |
+
+`.ci/run` now ends with the output of the failed tests, so that a truncated log keeps it.
