@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/log/multiraft"
+	"github.com/nerola/logvec/internal/log/raftgroup"
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
@@ -45,10 +46,10 @@ func findLostShards(ctx context.Context, network rpc.Network, addresses []string
 // because that may still have the replica. disks has the answer of each of addresses.
 func selectLostShards(points rollback.Points, addresses []string, disks []multiraft.DiskContent) membership.ShardFounders {
 	// The first disks of all nodes have the same incarnation.
-	points, incarnationsByAddress := maps.Clone(points), map[string]uint64{}
+	points, incarnationsByAddress := maps.Clone(points), map[string]raftgroup.Incarnation{}
 	delete(points, statemachine.SystemShard)
 	for index, disk := range disks {
-		incarnationsByAddress[addresses[index]] = disk.Incarnation
+		incarnationsByAddress[addresses[index]] = raftgroup.Incarnation(disk.Incarnation)
 		for _, shard := range disk.Groups {
 			delete(points, shard)
 		}
@@ -57,7 +58,7 @@ func selectLostShards(points rollback.Points, addresses []string, disks []multir
 	for shard, point := range points {
 		for _, member := range point.GetLastConfig().Members {
 			process := placement.Process{Incarnation: uint64(member.Incarnation), BootID: unknownBootID}
-			if incarnationsByAddress[member.Address] != process.Incarnation {
+			if current, exists := incarnationsByAddress[member.Address]; !exists || !current.IsSameDisk(member.Incarnation) {
 				delete(lostShards, shard)
 				break
 			}

@@ -39,10 +39,10 @@ func (n *Node) restoreLostVersions() {
 	}
 }
 
-// mayStoreNotice is multiraft.Config.MayStoreNotice. A version in any shard shows that all binaries support it.
-func (n *Node) mayStoreNotice() bool {
+// hasVersion reports whether any local replica has minVersion, which shows that all binaries support it.
+func (n *Node) hasVersion(minVersion version.Version) bool {
 	for _, replica := range n.getReplicas() {
-		if replica.versions.GetVersion() >= version.Histories {
+		if replica.versions.GetVersion() >= minVersion {
 			return true
 		}
 	}

@@ -107,6 +107,9 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 			c.state.SkipRecords, isChanged = maps.Clone(s.poller.skipRecords), true
 		}
 	})
+	if current := s.getIncarnation(); current > c.state.Incarnation {
+		c.state.Incarnation, isChanged = current, true
+	}
 	if isRejoining := s.host.isRejoining.Load(); isRejoining != c.state.IsRejoining {
 		c.state.IsRejoining, isChanged = isRejoining, true
 	}

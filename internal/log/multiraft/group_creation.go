@@ -22,7 +22,7 @@ func (h *Host) GetProcess() Process {
 	if !s.isRunning.Load() {
 		return Process{}
 	}
-	return Process{Incarnation: uint64(s.incarnation), BootID: s.bootID} // Both are constant from isRunning on.
+	return Process{Incarnation: s.incarnation.Load(), BootID: s.bootID}
 }
 
 // Founder is an initial voter of a group that is added to a running cluster.
@@ -49,7 +49,7 @@ func (h *Host) CreateGroup(group statemachine.ShardID, founders []Founder, write
 	}
 	state := s.newInitialState(members)
 	own := state.Config.FindMember(state.ReplicaID)
-	if own == nil || own.Incarnation != s.incarnation {
+	if own == nil || !own.Incarnation.IsSameDisk(s.getIncarnation()) {
 		return nil
 	}
 	s.checkpointer.storageLock.acquire()
@@ -117,7 +117,7 @@ func FetchDiskContent(ctx context.Context, client *rpc.Client, address string) (
 func (s *session) handleDiskContentRequest([]byte) (reply []byte, _ error) {
 	if s.isRunning.Load() {
 		s.runLocked(func() {
-			reply = wire.Marshal(DiskContent{Incarnation: uint64(s.incarnation), Groups: slices.Collect(maps.Keys(s.replicas))})
+			reply = wire.Marshal(DiskContent{Incarnation: s.incarnation.Load(), Groups: slices.Collect(maps.Keys(s.replicas))})
 		})
 	}
 	if reply == nil {

@@ -15,7 +15,7 @@ import (
 const initialIncarnation incarnation = 1 << 32
 
 func generateSuccessor(i incarnation) incarnation {
-	return (i>>32+1)<<32 | incarnation(uint32(generateRandomID()))
+	return incarnation(generateRandomID()).RaiseAbove(i)
 }
 
 // peerRecord is what this node stores about another node.
@@ -41,14 +41,17 @@ func (p *peer) acceptIdentity(identity nodeIdentity) bool {
 // A replica ID belongs to one disk, so the voter has merely restarted, and the restart rule covers it.
 func (r *Replica) acceptReturnedDisk(name string, answer replicaSummary) {
 	p, m := r.session.transport.peers[name], r.getNewestConfig().FindMember(answer.ReplicaID)
-	if m != nil && m.Name == name && !m.IsLearner && m.Incarnation < p.Incarnation && !r.hasLiveLeader() {
+	if m == nil || m.Name != name || m.IsLearner || r.hasLiveLeader() {
+		return
+	}
+	if isHeard := m.Incarnation.IsSameDisk(p.Incarnation) && r.session.isRecent(p.lastHeardTick); m.Incarnation < p.Incarnation && !isHeard {
 		r.session.logger.Warn("a voter has returned on an earlier disk; accepting it", "group", r.group, "peer", name)
 		p.Incarnation = m.Incarnation
 	}
 }
 
 func (s *session) getIdentity() nodeIdentity {
-	return nodeIdentity{Incarnation: s.incarnation, BootID: s.bootID}
+	return nodeIdentity{Incarnation: s.getIncarnation(), BootID: s.bootID}
 }
 
 // MayHaveLostDisk is true until the replicas have started, and from the loss of a disk or a voter until FinishRejoin, also across restarts.
@@ -108,14 +111,13 @@ func (t *transport) sendRejection(name, address string, seen incarnation, bootID
 func (s *session) handleRejection(body []byte) {
 	var message rejection
 	// A delayed frame of an earlier process is rejected too, which says nothing about this one.
-	if wire.Unmarshal(body, &message) == nil && message.BootID == s.bootID {
-		s.rejectionSignal.send()
-		s.rejectionOnce.Do(func() {
-			s.startTask(func() error {
-				s.waitUntilDiskIsReplaceable()
-				return newSupersededDiskError("node "+message.Sender, message.Seen.Incarnation)
-			})
-		})
+	if wire.Unmarshal(body, &message) != nil || message.BootID != s.bootID {
+		return
+	}
+	s.lastRejection.Store(&message)
+	s.rejectionSignal.send()
+	if !s.isSuperseded.Swap(true) {
+		s.startTask(s.resolveSupersededDisk)
 	}
 }
 
@@ -133,6 +135,23 @@ func (s *session) waitForNextRejection() bool {
 		return false
 	}
 }
+
+// raiseIncarnation makes this disk the node's latest one, later than seen and the marker. It makes one attempt. Groups
+// keep their members on this disk, and replace those on any other. A crash before the next checkpoint only repeats it.
+func (s *session) raiseIncarnation(seen incarnation) error {
+	raised, err := s.updateMarker(func(stored incarnation) incarnation { return s.getIncarnation().RaiseAbove(max(stored, seen)) })
+	if err != nil {
+		return err
+	}
+	s.logger.Warn("this disk was superseded, but is still a voter; it supersedes the later disk", "incarnation", raised>>32)
+	s.host.isRejoining.Store(true)
+	s.incarnation.Store(uint64(raised))
+	s.checkpointer.wakeSignal.send()
+	return nil
+}
+
+// getIncarnation returns 0 until the node has one.
+func (s *session) getIncarnation() incarnation { return incarnation(s.incarnation.Load()) }
 
 // establishIdentity returns once this disk has an incarnation with a marker. Only the first start of a disk needs
 // the object store. It runs before any other user of s.checkpointer.state.
@@ -166,7 +185,7 @@ func (s *session) createIncarnation() error {
 	}
 	s.checkpointer.state.IsRejoining = s.checkpointer.state.Incarnation != initialIncarnation
 	s.host.isRejoining.Store(s.checkpointer.state.IsRejoining)
-	s.runLocked(func() { s.incarnation = s.checkpointer.state.Incarnation })
+	s.incarnation.Store(uint64(s.checkpointer.state.Incarnation))
 	return s.checkpointer.commitBatch(s.store.NewBatch())
 }
 

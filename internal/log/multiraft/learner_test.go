@@ -17,7 +17,7 @@ func TestOnlyTheProcessThatALearnerNamesCreatesItsReplica(t *testing.T) {
 		c.waitUntil("the spare node runs", time.Second, s.isRunning.Load)
 		s.runLocked(func() {
 			for _, bootID := range []uint64{s.bootID, s.bootID + 1} {
-				learner := member{Node: c.nodes[3].Node, Incarnation: s.incarnation, BootID: bootID, IsLearner: true}
+				learner := member{Node: c.nodes[3].Node, Incarnation: s.getIncarnation(), BootID: bootID, IsLearner: true}
 				header.State = replicaState{ReplicaID: config.NextReplicaID, Config: config.AddMember(learner)}
 				if err := s.snapshots.checkSnapshot(&header); (err == nil) != (bootID == s.bootID) {
 					t.Errorf("a snapshot for boot_id=%d has error=%v in the process with boot_id=%d", bootID, err, s.bootID)

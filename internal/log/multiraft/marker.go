@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -18,7 +19,7 @@ const (
 	storeRetryDelay     = 250 * time.Millisecond
 )
 
-// marker is a node's object in the store, as CBOR. It changes once per disk, before that disk's first Raft
+// marker is a node's object in the store, as CBOR. It changes once per incarnation, before its first Raft
 // message, so an empty disk without a marker has never taken part in a cluster.
 type marker struct {
 	Version     int
@@ -103,16 +104,20 @@ func (s *session) publishMarker(own incarnation) error {
 
 // rewriteMarker makes one attempt at the requests that a rejoin needs. An existing marker keeps its content.
 func (s *session) rewriteMarker() error {
+	_, err := s.updateMarker(func(stored incarnation) incarnation { return cmp.Or(stored, s.getIncarnation()) })
+	return err
+}
+
+// updateMarker makes one attempt to store the result of update, which gets 0 without a marker.
+func (s *session) updateMarker(update func(stored incarnation) incarnation) (incarnation, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, storeRequestTimeout)
 	defer cancel()
 	key := markerKeyPrefix + s.config.Node.Name
 	stored, tag, err := readMarker(ctx, s.config.Store, key)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if stored == (marker{}) {
-		stored = marker{Version: markerVersion, Incarnation: s.incarnation}
-	}
+	stored.Version, stored.Incarnation = markerVersion, update(stored.Incarnation)
 	_, err = s.config.Store.PutObjectIfMatch(ctx, key, wire.Marshal(stored), tag)
-	return err
+	return stored.Incarnation, err
 }

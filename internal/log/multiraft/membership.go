@@ -61,7 +61,8 @@ func (r *Replica) isLost(m member) bool {
 	}
 	remote := r.remotes[m.ReplicaID]
 	hasRestarted := r.session.isRecent(remote.peer.lastHeardTick) && remote.peer.bootID != m.BootID
-	return remote.peer.Incarnation > m.Incarnation || remote.isMissing || (m.IsLearner && hasRestarted) ||
+	hasLaterDisk := remote.peer.Incarnation > m.Incarnation && !remote.peer.Incarnation.IsSameDisk(m.Incarnation)
+	return hasLaterDisk || remote.isMissing || (m.IsLearner && hasRestarted) ||
 		r.config.HasSuccessor(m.Name, m.ReplicaID)
 }
 

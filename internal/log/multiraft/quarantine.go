@@ -11,6 +11,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // State leaves the state directory only by a rename into the quarantine, which only runQuarantineDeletion deletes.
@@ -92,27 +93,53 @@ func (h *Host) checkStateIsReplaceable(reason error) (err error) {
 	return nil
 }
 
-// waitUntilDiskIsReplaceable returns once a superseded disk may be discarded, or the session has ended. Its replicas run
-// meanwhile (acceptReturnedDisk). A disk that no peer rejects any more stays, because its replicas are intact voters.
+// resolveSupersededDisk ends the session once a superseded disk may be discarded. Its replicas run meanwhile
+// (acceptReturnedDisk). A disk that no peer rejects any more stays, and one that still has a voter raises its incarnation.
 // As in claimRepair, the intent precedes the deciding check.
-func (s *session) waitUntilDiskIsReplaceable() {
+func (s *session) resolveSupersededDisk() error {
 	h := s.host
+	var result redundancy
 	isRedundant := func() bool {
-		result := h.checkRedundancy(s.ctx, []string{h.getPath(stateDirectoryName)}, false)
+		result = h.checkRedundancy(s.ctx, []string{h.getPath(stateDirectoryName)}, false)
 		s.runLocked(func() { s.poller.supersededGroups = result.missingVoters })
 		return result.getError() == nil
 	}
-	for s.ctx.Err() == nil {
-		s.waitUntilDiscardIsSafe()
-		if isRedundant() && s.waitForNextRejection() && s.checkMarkerIsWritable() {
-			h.repairEndTime.Store(new(time.Now().Add(repairIntentDuration)))
-			if isRedundant() && s.isDiscardSafe(time.Time{}) {
-				return
-			}
-			h.repairEndTime.Store(nil)
+	for ; s.ctx.Err() == nil; clock.SleepFor(s.ctx, discoveryInterval+rand.N(maxRepairDelay)) {
+		if s.lastRejection.Load().Seen.Incarnation <= s.getIncarnation() { // A frame from before raiseIncarnation was rejected.
+			s.isSuperseded.Store(false)
+			return nil
 		}
-		clock.SleepFor(s.ctx, discoveryInterval+rand.N(maxRepairDelay))
+		s.waitUntilDiscardIsSafe()
+		if !isRedundant() || !s.waitForNextRejection() || !s.checkMarkerIsWritable() {
+			continue
+		}
+		last := s.lastRejection.Load()
+		if last.Seen.Incarnation <= s.getIncarnation() {
+			continue
+		}
+		if s.config.MayRaiseIncarnation != nil && s.config.MayRaiseIncarnation() && s.hasVoter(result.servingConfigs) {
+			if err := s.raiseIncarnation(last.Seen.Incarnation); err != nil {
+				s.logger.Warn("raising the incarnation in the node marker failed; retrying", "error", err)
+			}
+			continue
+		}
+		h.repairEndTime.Store(new(time.Now().Add(repairIntentDuration)))
+		if isRedundant() && s.isDiscardSafe(time.Time{}) {
+			return newSupersededDiskError("node "+last.Sender, last.Seen.Incarnation)
+		}
+		h.repairEndTime.Store(nil)
 	}
+	return nil
+}
+
+// hasVoter reports whether a replica of this disk is a voter in configs, and its group has not begun to replace it.
+func (s *session) hasVoter(configs map[statemachine.ShardID]groupConfig) (hasVoter bool) {
+	s.runLocked(func() {
+		for group, r := range s.replicas {
+			hasVoter = hasVoter || configs[group].IsVoter(r.id) && !configs[group].HasSuccessor(s.config.Node.Name, r.id)
+		}
+	})
+	return hasVoter
 }
 
 // runQuarantineDeletion ends once there is no quarantine, because only the start of a session adds to it.

@@ -96,6 +96,41 @@ func TestAcceptedDiskStaysAVoterUntilTheSecondDiskReturns(t *testing.T) {
 	})
 }
 
+// Group 1 promotes the first node's empty disk. Group 0 resumes with its returned disk, and promotes the second node's empty one.
+func TestReturnedDiskKeepsItsVotersWhileAnotherGroupReplacesItsLaterDisk(t *testing.T) {
+	for _, delay := range []time.Duration{0, 100 * time.Millisecond, 300 * time.Millisecond, time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runCluster(t, 4, 3, 2, func(t *testing.T, c *testCluster) {
+				first, second := c.nodes[0], c.nodes[1]
+				c.setPlacement(0, c.nodes[:3]...)
+				c.setPlacement(1, first, c.nodes[2], c.nodes[3])
+				c.checkConvergence()
+				voterID := first.getApplication(0).replica.id
+				restoreFirstDisk, restoreSecondDisk := c.stopAndCopyDisks(first), c.stopAndCopyDisks(second)
+				c.restartOnEmptyDisks(first, second)
+				c.waitUntil("group 1 has replaced its replica", time.Minute, func() bool { return c.isConverged(1) })
+				emptyDiskIncarnation := first.host.GetProcess().Incarnation
+				c.restartOnDisks(restoreFirstDisk, first)
+				c.waitUntil("the first node supersedes its empty disk", time.Minute, func() bool {
+					return first.host.GetProcess().Incarnation > emptyDiskIncarnation
+				})
+				time.Sleep(delay)
+				c.restartOnDisks(restoreSecondDisk, second)
+				c.writeToAllGroups(1, 64)
+				c.checkConvergence()
+				c.checkDiscardCount(first, 0)
+				raisedIncarnation := first.host.GetProcess().Incarnation
+				c.restartOnDisks(func() {}, first)
+				c.writeToAllGroups(1, 64)
+				c.checkConvergence()
+				if id, actual := first.getApplication(0).replica.id, first.host.GetProcess().Incarnation; id != voterID || actual != raisedIncarnation {
+					t.Errorf("replica_id=%d incarnation=%#x, expected %d and %#x", id, actual, voterID, raisedIncarnation)
+				}
+			})
+		})
+	}
+}
+
 // Group 1 replaces the replica of node 0 while that runs on the empty disk, so its members know the later disk for good.
 func TestLatestDisksReturnAfterAnotherGroupHasReplacedOne(t *testing.T) {
 	runCluster(t, 4, 3, 2, func(_ *testing.T, c *testCluster) {

@@ -55,7 +55,7 @@ func (s *session) recoverState() (err error) {
 				own.Name, s.config.Node.Name)
 		}
 	}
-	s.incarnation = s.checkpointer.state.Incarnation
+	s.incarnation.Store(uint64(s.checkpointer.state.Incarnation))
 	s.host.isRejoining.Store(s.checkpointer.state.IsRejoining)
 	s.setHistory(s.checkpointer.state.History, s.checkpointer.state.RecordID)
 	maps.Copy(s.destroyedReplicas, s.checkpointer.state.DestroyedReplicas)

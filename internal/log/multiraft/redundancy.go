@@ -19,6 +19,8 @@ import (
 type redundancy struct {
 	// missingVoters has the groups whose state may be the last copy, each with the other voters that do not count.
 	missingVoters map[statemachine.ShardID][]Node
+	// servingConfigs has the newest configuration of each group that a replica with a leader has reported.
+	servingConfigs map[statemachine.ShardID]groupConfig
 	// addresses has the nodes that have answered.
 	addresses []string
 }
@@ -35,8 +37,8 @@ func (r redundancy) getError() error {
 // The node's running replicas count only with countsOwnReplicas.
 func (h *Host) checkRedundancy(ctx context.Context, directories []string, countsOwnReplicas bool) redundancy {
 	configs, addresses, isComplete := h.readGroups(directories)
-	result, replies := redundancy{missingVoters: map[statemachine.ShardID][]Node{}}, map[string]pollReply{}
-	isPolled := map[string]bool{}
+	result := redundancy{missingVoters: map[statemachine.ShardID][]Node{}, servingConfigs: map[statemachine.ShardID]groupConfig{}}
+	replies, isPolled := map[string]pollReply{}, map[string]bool{}
 	for len(addresses) > 0 {
 		for _, address := range addresses {
 			isPolled[address] = true
@@ -74,7 +76,7 @@ func (h *Host) checkRedundancy(ctx context.Context, directories []string, counts
 				servingConfig = raftgroup.SelectNewerConfig(servingConfig, reply.Replicas[group].Config)
 			}
 		}
-		if servingConfig.HasMajority(isHolder) {
+		if result.servingConfigs[group] = servingConfig; servingConfig.HasMajority(isHolder) {
 			continue
 		}
 		var nodes []Node

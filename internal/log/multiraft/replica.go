@@ -170,7 +170,9 @@ func (r *Replica) updateMembers() {
 	for i, m := range r.config.Members {
 		if m.ReplicaID != r.id {
 			p := r.session.transport.getPeer(m.Node)
-			p.Incarnation = max(p.Incarnation, m.Incarnation)
+			if !r.session.isRecent(p.lastHeardTick) { // Otherwise its frames show the disk, which may be a returned one.
+				p.Incarnation = max(p.Incarnation, m.Incarnation)
+			}
 			r.getRemote(m.ReplicaID, p).peer = p
 		}
 		r.members[i] = Member{Node: r.getNode(m.ReplicaID), ReplicaID: m.ReplicaID, IsLearner: m.IsLearner}

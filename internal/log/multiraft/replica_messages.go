@@ -60,8 +60,8 @@ func (r *Replica) getRemote(id uint64, p *peer) *remoteReplica {
 func (r *Replica) receiveMessage(p *peer, m *receivedMessage) {
 	s := r.session
 	sender := r.config.FindMember(m.from)
-	if sender != nil && (sender.Name != p.name || sender.Incarnation != p.Incarnation) {
-		// After acceptReturnedDisk, p answers for a member that is on its later disk. Only a rejoin replaces that member.
+	if sender != nil && (sender.Name != p.name || !sender.Incarnation.IsSameDisk(p.Incarnation)) {
+		// After acceptReturnedDisk, p answers for a member that is on its later disk. Only a later incarnation replaces that member.
 		if sender.Name == p.name && sender.Incarnation > p.Incarnation {
 			s.transport.sendRejection(p.name, p.Address, sender.Incarnation, p.bootID)
 		}

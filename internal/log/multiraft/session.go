@@ -60,7 +60,10 @@ type session struct {
 	snapshotSendSlots                             semaphore
 	// lostIncarnation is the highest incarnation of this node that a previous session found to be lost.
 	lostIncarnation incarnation
-	rejectionOnce   sync.Once
+	incarnation     atomic.Uint64
+	// isSuperseded is set while resolveSupersededDisk runs.
+	isSuperseded  atomic.Bool
+	lastRejection atomic.Pointer[rejection]
 	// bootID distinguishes this session from all others of the node.
 	bootID       uint64
 	isRunning    atomic.Bool // from establishIdentity until the shutdown
@@ -85,7 +88,6 @@ type session struct {
 	// snapshotFlushProgressTime is when a flush last released entries for which a snapshot waits.
 	snapshotFlushProgressTime time.Time
 
-	incarnation       incarnation // 0 until the node has one
 	replicas          map[statemachine.ShardID]*Replica
 	destroyedReplicas map[statemachine.ShardID]uint64 // the highest replica ID that this node has destroyed
 	// replacedReplicas has the group whose stored replica is being swapped or destroyed, with its stopped Replica or nil.

@@ -202,7 +202,7 @@ func TestUnreachableVoterDelaysASuccessorSnapshotByOneElectionTimeout(t *testing
 	runScriptedGroup(t, func(t *testing.T, g *scriptedGroup) {
 		s := g.nodes[0].host.session.Load()
 		g.waitUntil("the node runs", time.Second, s.isRunning.Load)
-		successor := member{Node: g.nodes[0].Node, Incarnation: s.incarnation, BootID: s.bootID, IsLearner: true}
+		successor := member{Node: g.nodes[0].Node, Incarnation: s.getIncarnation(), BootID: s.bootID, IsLearner: true}
 		config := g.configs[3].AddMember(successor).RemoveMember(1)
 		header := snapshotHeader{
 			Sender: g.nodes[3].Node, Identity: nodeIdentity{Incarnation: initialIncarnation},

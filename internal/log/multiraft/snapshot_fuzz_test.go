@@ -60,8 +60,8 @@ func receiveSnapshot(t *testing.T, input snapshotInput) (err error) {
 			Instance: raftstore.InstanceID(generateRandomID()), ReplicaID: input.replicaID, Term: input.term,
 			AppliedIndex: input.appliedIndex, AppliedTerm: input.appliedTerm, RetainedIndex: input.retainedIndex,
 			Config: groupConfig{NextReplicaID: max(input.replicaID, input.leaderID) + 1, Members: []member{
-				{Node: receiver.Node, ReplicaID: input.replicaID, Incarnation: s.incarnation, BootID: s.bootID},
-				{Node: sender, ReplicaID: input.leaderID, Incarnation: s.incarnation},
+				{Node: receiver.Node, ReplicaID: input.replicaID, Incarnation: s.getIncarnation(), BootID: s.bootID},
+				{Node: sender, ReplicaID: input.leaderID, Incarnation: s.getIncarnation()},
 			}},
 		}}
 		for number, items := range [][]byte{input.firstItems, input.lastItems} {

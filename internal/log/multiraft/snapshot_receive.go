@@ -113,7 +113,7 @@ func (receiver *snapshotReceiver) checkSnapshot(header *snapshotHeader) error {
 		reason = "the node is not running"
 	case staged != nil && staged.pin.isCanceled:
 		reason = "the WAL needed its space, or the checkpoint store was rebuilt"
-	case own == nil || own.Name != s.config.Node.Name || own.Incarnation != s.incarnation:
+	case own == nil || own.Name != s.config.Node.Name || !own.Incarnation.IsSameDisk(s.getIncarnation()):
 		reason = "the replica belongs to another node or incarnation"
 	case state.ReplicaID <= s.destroyedReplicas[header.Group] || (current != nil && state.ReplicaID < current.id):
 		reason = "the replica was removed"

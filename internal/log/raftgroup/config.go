@@ -11,9 +11,17 @@ import (
 // Node is a log node. Address is where its rpc.Server listens.
 type Node struct{ Name, Address string }
 
-// Incarnation numbers the disks of a node. The high half counts them, and the low half is random, so that
+// Incarnation numbers the disks of a node. The high half orders them, and the low half is random, so that
 // two disks that succeed the same marker do not share a number.
 type Incarnation uint64
+
+// IsSameDisk ignores the high half, which RaiseAbove changes.
+func (i Incarnation) IsSameDisk(other Incarnation) bool { return uint32(i) == uint32(other) }
+
+// RaiseAbove returns an incarnation of the same disk that is later than previous.
+func (i Incarnation) RaiseAbove(previous Incarnation) Incarnation {
+	return (previous>>32+1)<<32 | Incarnation(uint32(i))
+}
 
 // Member is a replica in a stored configuration.
 type Member struct {
