@@ -7,7 +7,7 @@ package backup
 //     every tenant of a catalog is either in it or was deleted.
 //  3. The shards seal their holds, and one replica of each uploads its checkpoint. The sweep removes the holds and the
 //     uploads of a dropped ID.
-//  4. commandCommit makes it a backup, unless it was dropped.
+//  4. commandCommit makes it a backup, unless it was dropped. It and the seals wait for commit records.
 //  5. The manifest is published. The sweep publishes a missing one, and deletes one that arrives late.
 
 import (
@@ -216,7 +216,10 @@ func (c Cluster) takeCheckpoints(ctx context.Context, manifest *Manifest, take t
 func (c Cluster) sealHolds(ctx context.Context, manifest *Manifest) error {
 	shards := shardclient.NewClient(c.Log)
 	return manifest.visitShards(ctx, statemachine.SystemShard+1, func(ctx context.Context, shardID statemachine.ShardID) error {
-		return shards.SealHold(ctx, shardID, shardproto.HoldID(manifest.ID))
+		if err := shards.SealHold(ctx, shardID, shardproto.HoldID(manifest.ID)); err != nil {
+			return fmt.Errorf("seal the hold, which needs a log node of shard=%d to write its commit record: %w", shardID, err)
+		}
+		return nil
 	})
 }
 

@@ -88,7 +88,8 @@ func NewService(config ServiceConfig) statemachine.Service {
 	}
 	return statemachine.Service{
 		ID: statemachine.ServiceBackups, IsSystem: true,
-		NewMachine: func(statemachine.ShardID) statemachine.Machine { return newRegistryMachine(&s.leases) },
+		NewMachine:        func(statemachine.ShardID) statemachine.Machine { return newRegistryMachine(&s.leases) },
+		NeedsCommitRecord: func(kind statemachine.Kind, _ []byte) bool { return kind == commandCommit },
 		RunLeader: func(ctx context.Context, _ statemachine.ShardID, log statemachine.Client) {
 			ctx = config.Flow.AttachTo(ctx)
 			cluster := Cluster{Log: log, Network: config.Network, Store: config.Store}

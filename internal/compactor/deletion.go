@@ -22,8 +22,11 @@ func (r *jobRun) deleteObjects(ctx context.Context) error {
 	if err := rollback.CheckStoredNotice(ctx, r.config.Store); err != nil {
 		return err
 	}
-	// After an undetected rollback the keys may belong to live blobs, so the job deletes only while its shard confirms it.
-	// Its acquisition may be arbitrarily old.
+	// After an undetected rollback to before this job, the keys could belong to live blobs.
+	if err := r.shards.WaitForCommitRecord(ctx, r.job.Shard); err != nil {
+		return err
+	}
+	// A return to earlier disks can still follow, so the job deletes only while its shard confirms it.
 	if err := r.sendRenewal(ctx); err != nil {
 		return err
 	}

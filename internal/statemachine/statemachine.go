@@ -237,6 +237,9 @@ type Service struct {
 	// RepeatableKinds are commands that reads wait for, and that a shard repeats by itself if a rollback loses them. Their
 	// results do not wait for a commit record, so those reads continue in an outage of the object store.
 	RepeatableKinds []Kind
+	// NeedsCommitRecord, if not nil, selects the commands after which their sender deletes or publishes objects. Their results
+	// wait for a commit record, so that no undetected rollback returns to before them.
+	NeedsCommitRecord func(kind Kind, body []byte) bool
 	// RunLeader, if not nil, runs while this node leads shard, and must return when ctx is canceled. A
 	// deposed leader's call may overlap with its successor's, so it changes state only through client.
 	RunLeader func(ctx context.Context, shard ShardID, client Client)

@@ -71,9 +71,12 @@ type lateUploadStore struct {
 }
 
 func (s *lateUploadStore) PutObject(ctx context.Context, key string, data []byte) error {
+	if !strings.HasPrefix(key, collection.SegmentKeyPrefix) {
+		return s.Store.PutObject(ctx, key, data)
+	}
 	s.once.Do(func() {
 		pauseOwnProcess("paused before the upload of " + key)
-		for s.Store.PutObject(context.Background(), key, data) != nil {
+		for s.Store.PutObject(context.WithoutCancel(ctx), key, data) != nil {
 			time.Sleep(pollInterval)
 		}
 		pauseOwnProcess("uploaded late")

@@ -30,6 +30,8 @@ type proposal struct {
 	envelope    logproto.Envelope
 	command     statemachine.Command
 	arrivalTime statemachine.Time
+	// changesStore is the result of statemachine.Service.NeedsCommitRecord for the command as it was sent.
+	changesStore bool
 	// stagedBody is nil, or command.Body as the followers at the rpc targets holders have it.
 	stagedBody *staging.Body
 	holders    []string
@@ -54,6 +56,7 @@ type proposal struct {
 
 // submitProposal deduplicates an attempt, and starts the admission of a new command.
 func (l *leadership) submitProposal(attempt *proposal) {
+	attempt.changesStore = l.replica.node.changesStore(attempt)
 	// The read lock spans both lookups: Apply records a result before the proposal leaves l.proposals.
 	l.replica.stateMutex.RLock()
 	recorded, isApplied := l.replica.results.findResult(getBucketNumber(attempt.envelope.FirstAttemptTime), attempt.envelope.ID)

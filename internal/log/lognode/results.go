@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/log/logproto"
+	"github.com/nerola/logvec/internal/log/raftgroup"
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -12,6 +13,15 @@ import (
 
 func (l *leadership) createReceipt(index statemachine.RaftIndex) logproto.Receipt {
 	return logproto.Receipt{Term: l.term, Index: uint64(index), RecordID: l.replica.handle.GetRecordID()}
+}
+
+func (n *Node) changesStore(p *proposal) bool {
+	for index := range n.config.Services {
+		if service := &n.config.Services[index]; service.ID == p.service {
+			return service.NeedsCommitRecord != nil && service.NeedsCommitRecord(p.command.Kind, p.command.Body)
+		}
+	}
+	return false
 }
 
 // needsCommitRecord applies Config.SyncsCommitRecords, and covers the time after a start in which no voter uploads.
@@ -30,20 +40,25 @@ func (l *leadership) answerProposal(p *proposal, call *rpc.ServerCall, header lo
 	receipt, needsReceipt := p.receipt, p.envelope.NeedsReceipt
 	isOutcome := header.Status == logproto.StatusSucceeded || header.Status == logproto.StatusFailed ||
 		header.Status == logproto.StatusRejected && receipt.Term != 0
-	if !isOutcome || !l.needsCommitRecord(p) {
+	var waitForRecord func(raftgroup.Position) bool
+	switch {
+	case isOutcome && p.changesStore:
+		waitForRecord = l.replica.handle.WaitUntilRecordedByAnyMember
+	case !isOutcome || !l.needsCommitRecord(p):
 		sendResult(call, header, receipt, needsReceipt, payload)
 		return
+	case l.replica.node.config.SyncsCommitRecords:
+		waitForRecord = l.replica.handle.WaitUntilRecorded
+	default:
+		waitForRecord = l.replica.handle.WaitForFirstRecord
 	}
-	go l.sendRecordedResult(call, header, receipt, needsReceipt, bytes.Clone(payload))
+	go l.sendRecordedResult(waitForRecord, call, header, receipt, needsReceipt, bytes.Clone(payload))
 }
 
 func (l *leadership) sendRecordedResult(
+	waitForRecord func(raftgroup.Position) bool,
 	call *rpc.ServerCall, header logproto.ReplyHeader, receipt logproto.Receipt, needsReceipt bool, payload []byte,
 ) {
-	waitForRecord := l.replica.handle.WaitForFirstRecord
-	if l.replica.node.config.SyncsCommitRecords {
-		waitForRecord = l.replica.handle.WaitUntilRecorded
-	}
 	if receipt.Term != 0 && waitForRecord(rollback.Receipt(receipt).GetEntry()) {
 		sendResult(call, header, receipt, needsReceipt, payload)
 	} else {

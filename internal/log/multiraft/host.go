@@ -58,6 +58,7 @@ const (
 	methodAnnounceHistory
 	methodResumeWithoutRecords
 	methodDiskContent
+	methodRecordEntry
 )
 
 const (
@@ -148,6 +149,7 @@ func Open(config Config) (*Host, error) {
 	h.handleInSession(methodProbeSync, func(s *session, _ []byte) ([]byte, error) { return wire.Marshal(s.probeSync()), nil })
 	config.Server.Handle(methodAnnounce, h.announced.handleAnnouncement)
 	h.registerRollbackHandlers()
+	h.handleInSession(methodRecordEntry, (*session).handleRecordRequest)
 	h.handleInSession(methodWaiting, (*session).handleWaitingRequest)
 	h.handleInSession(methodSnapshot, func(s *session, body []byte) ([]byte, error) { return s.snapshots.handleSnapshotChunk(body) })
 	h.handleInSession(methodReadValue, (*session).handleValueRequest)

@@ -62,8 +62,9 @@ func NewService(config Config) statemachine.Service {
 			m.expiries.Requests = leaders.getExpiryRequests(shardID)
 			return m
 		},
-		RepeatableKinds: []statemachine.Kind{shardproto.CommandExpireRecords, shardproto.CommandSetWallClock},
-		RunLeader:       leaders.runLeader,
+		RepeatableKinds:   []statemachine.Kind{shardproto.CommandExpireRecords, shardproto.CommandSetWallClock},
+		NeedsCommitRecord: shardproto.NeedsCommitRecord,
+		RunLeader:         leaders.runLeader,
 	}
 }
 

@@ -2,6 +2,7 @@ package shardclient
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -14,6 +15,15 @@ func (c *Client) StartHistory(
 	_, err := shardproto.CallControl[shardproto.Empty](
 		ctx, c.log.Propose, shardID, shardproto.CommandStartHistory, history)
 	return err
+}
+
+// WaitForCommitRecord returns nil once a rollback of any earlier command of the shard would be detected.
+func (c *Client) WaitForCommitRecord(ctx context.Context, shardID statemachine.ShardID) error {
+	address := shardproto.GetAddress(shardID, shardproto.CommandNoOperation)
+	if _, err := c.log.Propose(statemachine.AllowReordering(ctx), address, []byte(shardproto.CommitRecordBody)); err != nil {
+		return fmt.Errorf("wait for a commit record, which needs a log node of shard=%d to write to the object store: %w", shardID, err)
+	}
+	return nil
 }
 
 // FinishReconciliation lets the shard execute permanent deletions again, unless it has started a later history.

@@ -1,0 +1,78 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/storage/objectstore"
+)
+
+// recordRefusingStore fails the uploads of commit records while refusedNodes has nodeName.
+type recordRefusingStore struct {
+	objectstore.Store
+	nodeName     string
+	refusedNodes *sync.Map
+}
+
+func (s recordRefusingStore) checkUpload(key string) error {
+	if _, isRefused := s.refusedNodes.Load(s.nodeName); isRefused && strings.HasPrefix(key, "commits/") {
+		return errors.New("the upload of a commit record is refused")
+	}
+	return nil
+}
+
+func (s recordRefusingStore) PutObject(ctx context.Context, key string, data []byte) error {
+	if err := s.checkUpload(key); err != nil {
+		return err
+	}
+	return s.Store.PutObject(ctx, key, data)
+}
+
+func (s recordRefusingStore) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected objectstore.ETag) (objectstore.ETag, error) {
+	if err := s.checkUpload(key); err != nil {
+		return "", err
+	}
+	return s.Store.PutObjectIfMatch(ctx, key, data, expected)
+}
+
+// An undetected rollback would reuse the keys of such a backup, or need the deleted segments.
+func TestBackupsAndDeletionsWaitForTheCommitRecordOfAnyMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var refusedNodes sync.Map
+		c := startCluster(t, nil, backup.Policy{}, func(config *node.LogConfig) {
+			config.Store = recordRefusingStore{config.Store, config.Name, &refusedNodes}
+		})
+		c.writeRecords("notes", 0, 10, "first")
+		time.Sleep(10 * time.Second)
+		initialKeys := c.listKeys(collection.SegmentKeyPrefix)
+		isDeleted := func(key string) bool { return !slices.Contains(c.listKeys(collection.SegmentKeyPrefix), key) }
+		for _, name := range c.Names[:3] {
+			refusedNodes.Store(name, true)
+		}
+		c.api.SkipsRecycleBin = true
+		c.deleteCollection("notes")
+		time.Sleep(30 * time.Second)
+		if slices.ContainsFunc(initialKeys, isDeleted) {
+			t.Errorf("one of keys=%v was deleted, although no commit record covers the deletion", initialKeys)
+		}
+		if manifest, err := c.backups.CreateBackup(t.Context(), time.Second); err == nil {
+			t.Errorf("backup_id=%d was created, although no commit record covers it", manifest.ID)
+		}
+
+		refusedNodes.Delete("log-0") // It leads only some of the shards.
+		time.Sleep(time.Minute)
+		if !slices.ContainsFunc(initialKeys, isDeleted) {
+			t.Errorf("none of keys=%v was deleted, although log-0 uploads commit records", initialKeys)
+		}
+		c.createBackup(time.Hour)
+	})
+}
