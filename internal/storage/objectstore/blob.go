@@ -39,7 +39,7 @@ type BlobWriter struct {
 
 // NewBlobWriter starts a blob. The caller must call Close, also after an error. An empty blob has no object.
 func NewBlobWriter(ctx context.Context, store Store, key string) *BlobWriter {
-	uploads, ctx := errgroup.WithContext(ctx)
+	uploads, ctx := errgroup.WithContext(withUploadProof(ctx))
 	uploads.SetLimit(partConcurrency)
 	return &BlobWriter{ctx: ctx, store: store, key: key, uploads: uploads}
 }

@@ -88,6 +88,51 @@ func TestRequestIsRepeatedAfterTheResponseOfAFrontEnd(t *testing.T) {
 	}
 }
 
+// checksumOmittingWriter answers like a store that returns no checksum.
+type checksumOmittingWriter struct{ http.ResponseWriter }
+
+func (w checksumOmittingWriter) WriteHeader(status int) {
+	w.Header().Del("X-Amz-Checksum-Crc32c")
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func TestBlobUploadNeedsItsChecksumOrARead(t *testing.T) {
+	for _, test := range []struct {
+		isImitated, omitsChecksum, hasOtherObject bool
+		expectedCode                              errcode.Code
+		expectedReadCount                         int64
+	}{
+		{expectedCode: errcode.OK},
+		{omitsChecksum: true, expectedCode: errcode.OK, expectedReadCount: 1},
+		{isImitated: true, expectedCode: errcode.Unavailable, expectedReadCount: 1},
+		{isImitated: true, hasOtherObject: true, expectedCode: errcode.Unavailable, expectedReadCount: 1},
+	} {
+		var readCount atomic.Int64
+		handler := openServer(t, server.RateLimit{})
+		store := createStore(t, "secret", startMock(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case request.Method == http.MethodGet:
+				readCount.Add(1)
+			case test.isImitated && request.Header.Get("If-None-Match") != "":
+				writer.Header().Set("ETag", `"0"`)
+				return
+			case test.omitsChecksum:
+				writer = checksumOmittingWriter{writer}
+			}
+			handler.ServeHTTP(writer, request)
+		})))
+		if test.hasOtherObject {
+			requireSuccess(t, store.PutObject(t.Context(), "blob.000000", []byte("else")))
+		}
+		blob := objectstore.NewBlobWriter(objectstore.WithoutOverwrite(t.Context()), store, "blob")
+		_, err := blob.Write([]byte("data"))
+		requireSuccess(t, err)
+		if err := blob.Close(); errcode.GetCode(err) != test.expectedCode || readCount.Load() != test.expectedReadCount {
+			t.Errorf("%+v: error=%v read_count=%d", test, err, readCount.Load())
+		}
+	}
+}
+
 func TestRangeIsCheckedByItsContentRange(t *testing.T) {
 	for contentRange, expectedCode := range map[string]errcode.Code{
 		"bytes 2-5/10": errcode.OK, "bytes 2-5/*": errcode.OK, "bytes 2-4/5": errcode.Corruption,

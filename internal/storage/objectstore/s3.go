@@ -148,6 +148,9 @@ func (s *s3Store) sendUpload(ctx context.Context, key string, data []byte, input
 		return err
 	}
 	err = path.runUpload(ctx, len(data), func() error { return s.runRequest(ctx, getUploadTimeout(len(data)), send) })
+	if err == nil && needsUploadProof(ctx) && aws.ToString(output.ChecksumCRC32C) != *input.ChecksumCRC32C {
+		err = s.readBackUpload(ctx, key, data)
+	}
 	return output, err
 }
 

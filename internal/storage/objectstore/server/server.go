@@ -190,6 +190,8 @@ func (s *Server) getObject(writer http.ResponseWriter, request *http.Request, ke
 
 var errUploadCut = errors.New("injected end of upload")
 
+const checksumHeader = "X-Amz-Checksum-Crc32c"
+
 // checkPreconditions takes the ETag of the object that an upload would replace, or an empty one.
 func checkPreconditions(header http.Header, etag string) error {
 	switch ifMatch, ifNoneMatch := header.Get("If-Match"), header.Get("If-None-Match"); {
@@ -223,7 +225,7 @@ func (s *Server) putObject(writer http.ResponseWriter, request *http.Request, ke
 			destination = io.MultiWriter(destination, digest)
 		}
 		size, err := io.CopyBuffer(destination, request.Body, make([]byte, min(max(request.ContentLength, 1), copyBufferBytes)))
-		expectedChecksum := request.Header.Get("X-Amz-Checksum-Crc32c")
+		expectedChecksum := request.Header.Get(checksumHeader)
 		switch {
 		case errors.Is(err, io.ErrUnexpectedEOF):
 			err = &apiError{http.StatusBadRequest, "IncompleteBody", "the body is shorter than Content-Length"}
@@ -231,7 +233,7 @@ func (s *Server) putObject(writer http.ResponseWriter, request *http.Request, ke
 		case payloadHash != unsignedPayload && payloadHash != hex.EncodeToString(digest.Sum(nil)):
 			err = &apiError{http.StatusBadRequest, "XAmzContentSHA256Mismatch", "the body does not match " + payloadHashHeader}
 		case expectedChecksum != "" && expectedChecksum != objectstore.FormatChecksum(checksum.Sum32()):
-			err = &apiError{http.StatusBadRequest, "BadDigest", "the body does not match X-Amz-Checksum-Crc32c"}
+			err = &apiError{http.StatusBadRequest, "BadDigest", "the body does not match " + checksumHeader}
 		}
 		return size, err
 	})
@@ -239,6 +241,9 @@ func (s *Server) putObject(writer http.ResponseWriter, request *http.Request, ke
 		panic(http.ErrAbortHandler)
 	}
 	if err == nil {
+		if checksum := request.Header.Get(checksumHeader); checksum != "" {
+			writer.Header().Set(checksumHeader, checksum)
+		}
 		writer.Header().Set("ETag", etag)
 		writer.WriteHeader(http.StatusOK)
 	}
