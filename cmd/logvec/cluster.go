@@ -64,7 +64,7 @@ func (c *connectionFlags) connectToLog(ctx context.Context) (*logclient.Client, 
 func newClusterCommand() *cobra.Command {
 	var connection connectionFlags
 	var timeout time.Duration
-	var isJSON bool
+	var isJSON, allowsZoneMajority bool
 	cluster := &cobra.Command{Use: "cluster", Short: "Show and change the membership of a running cluster"}
 	connection.addFlags(cluster.PersistentFlags())
 	cluster.AddCommand(newAcceptLossCommand(&connection), newResumeCommand(&connection))
@@ -89,7 +89,10 @@ func newClusterCommand() *cobra.Command {
 			return writeStatus(ctx, log, connection.network, isJSON, output)
 		}).Flags().BoolVar(&isJSON, "json", false, "print JSON, with each node's statistics")
 	addSubcommand("add NAME", "Wait until a new log node has its replicas, or return a drained one to service", addLogNode)
-	addSubcommand("drain NAME", "Move every replica off a log node, and wait until it can be stopped", drainLogNode)
+	addSubcommand("drain NAME", "Move every replica off a log node, and wait until it can be stopped",
+		func(ctx context.Context, log *logclient.Client, name string, output io.Writer) error {
+			return drainLogNode(ctx, log, name, allowsZoneMajority, output)
+		}).Flags().BoolVar(&allowsZoneMajority, "allow-zone-majority", false, "drain even if the loss of one zone then stops the shards")
 	addSubcommand("remove NAME", "Forget a drained or replaced log node whose process has stopped", removeLogNode)
 	addSubcommand("finalize", "Activate the features of an upgrade, after which no node can be downgraded", finalizeUpgrade)
 	var reshard reshardFlags
@@ -120,8 +123,15 @@ func addLogNode(ctx context.Context, log *logclient.Client, name string, output 
 	})
 }
 
-func drainLogNode(ctx context.Context, log *logclient.Client, name string, output io.Writer) error {
+func drainLogNode(ctx context.Context, log *logclient.Client, name string, allowsZoneMajority bool, output io.Writer) error {
 	client := membership.NewClient(log)
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if err := status.CheckZonesAfterDrain(name); err != nil && !allowsZoneMajority {
+		return fmt.Errorf("%w, or pass --allow-zone-majority", err)
+	}
 	if err := client.DrainNode(ctx, name); err != nil {
 		return err
 	}

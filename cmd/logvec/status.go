@@ -103,7 +103,7 @@ func writeStatusTables(output io.Writer, status *membership.Status) error {
 	for _, move := range status.Resharding.PendingMoves {
 		fmt.Fprintf(&rows, "%d-%d\t%d\t%d\n", move.Slots.Start, move.Slots.End-1, move.Source, move.Target)
 	}
-	fmt.Fprintf(&rows, "\n%s\n", strings.TrimSpace(status.DescribeResharding()+"\n"+status.DescribeVersion()))
+	fmt.Fprintf(&rows, "\n%s\n", strings.TrimSpace(status.DescribeResharding()+"\n"+status.DescribeVersion()+"\n"+status.DescribeZoneMajorities()))
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	_, err := io.WriteString(table, rows.String())
 	return errors.Join(err, table.Flush())

@@ -34,7 +34,9 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[bool, str]:
         if node.name != system_shard["leader"]
     )
     if not options.control:
-        cluster.run_command("cluster", "drain", restarted.name, timeout=8)
+        cluster.run_command(
+            "cluster", "drain", restarted.name, "--allow-zone-majority", timeout=8
+        )
         states = {node["name"]: node["state"] for node in cluster.get_status()["nodes"]}
         require(states[restarted.name] == "draining", f"{restarted.name} drains")
     restarted.stop()
