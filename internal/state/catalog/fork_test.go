@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -9,10 +10,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/tenant"
+	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
 
@@ -63,6 +66,49 @@ func TestAnsweredForksDelayNoLaterWrite(t *testing.T) {
 			if elapsed := time.Since(startTime); elapsed > 100*time.Millisecond {
 				t.Errorf("writes took elapsed=%v after error = %v", elapsed, err)
 			}
+		}
+	})
+}
+
+func TestCopiesOfATailStayWithinTheWALBudget(t *testing.T) {
+	const budgetBytes, tailBytes, forkCount = 1 << 20, 100 << 10, 40
+	synctest.Test(t, func(t *testing.T) {
+		cluster := statemachinetest.NewCluster(3, shard.NewService(shard.Config{}), NewService(recycleAge), NewTenantService(recycleAge))
+		defer cluster.Close()
+		cluster.SetWALBudget(budgetBytes)
+		f := &fixture{Client: NewClient(cluster), t: t, cluster: cluster, tenants: tenant.NewClient(tenant.Config{Client: cluster})}
+		defer f.tenants.Close()
+		_, source := f.fillTenant(1)
+		builder := record.StartBatch(nil, record.OperationDelete, nil)
+		for index := range tailBytes / 100 {
+			builder.AddRecord(&record.Record{ID: fmt.Appendf(nil, "%099d", index)})
+		}
+		_, err := f.data.Append(t.Context(), source, builder.FinishBatch())
+		requireCode(t, err, errcode.OK)
+		owner := f.readTenant("acme")
+		var createdCount atomic.Int64
+		createFork := func(index int) {
+			if _, err := f.ForkCollection(t.Context(), owner, DefaultDatabaseName, source.ID, fmt.Sprint("fork", index)); err == nil {
+				createdCount.Add(1)
+			} else if errcode.GetCode(err) != errcode.Overloaded {
+				t.Errorf("fork=%d: error=%v, expected Overloaded", index, err)
+			}
+		}
+		// All concurrent forks pass the first admission before any has copied the tail.
+		cluster.SetInterceptor(func(_ context.Context, _ statemachine.Address, _ bool, execute func() ([]byte, error)) ([]byte, error) {
+			time.Sleep(time.Millisecond)
+			return execute()
+		})
+		var forks sync.WaitGroup
+		for index := range forkCount {
+			forks.Go(func() { createFork(index) })
+		}
+		forks.Wait()
+		for index := range forkCount {
+			createFork(forkCount + index)
+		}
+		if expectedCount := int64(budgetBytes / tailBytes); createdCount.Load() != expectedCount {
+			t.Errorf("created_count=%d, expected %d", createdCount.Load(), expectedCount)
 		}
 	})
 }

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
@@ -68,22 +70,28 @@ func (m *Machine) forkCollection(spec *shardproto.ForkSpec, now statemachine.Tim
 const logBytesPerBatch, minBatchLimit = 2 << 10, 1024
 
 // admitFork applies the limits of a tenant's tails, because each fork has and flushes its own copy. A fork that the catalog has
-// accepted cannot be refused, so this read precedes it. It counts the batches of the forks that have locked their sources.
-func (m *Machine) admitFork(sourceID collection.ID, _ *statemachine.Query) (shardproto.Empty, error) {
+// accepted cannot be refused, so this read precedes it. It counts the tails of the forks that have locked their sources.
+// The copies retain the WAL until the last one is flushed, so together they may not exceed its budget either.
+func (m *Machine) admitFork(sourceID collection.ID, query *statemachine.Query) (shardproto.Empty, error) {
 	source := m.registry.FindVisible(sourceID)
 	if source == nil || source.Stored.HeadOffset == source.Stored.CompactedOffset {
 		return shardproto.Empty{}, m.slots.CheckOwned(sourceID)
 	}
 	tenant := source.GetDatabase().Tenant
-	if tenant.LogBytes >= uint64(m.config.MaxTenantLogBytes) {
-		return shardproto.Empty{}, errcode.Errorf(errcode.Overloaded,
-			"tenant [%s] has unflushed_bytes=%d in shard=%d, which is its limit", tenant.Name, tenant.LogBytes, m.shardID)
-	}
-	batchCount := tenant.LogBatchCount
+	logBytes, batchCount := tenant.LogBytes, tenant.LogBatchCount
 	for id, lockCount := range m.registry.Locks.IterateForkSources {
 		if locked := m.registry.FindCollection(id); locked != nil && locked.GetDatabase().Tenant == tenant {
 			batchCount += lockCount * len(locked.GetTail())
+			if id == sourceID {
+				lockCount-- // Like a write, the fork itself may cross the limit.
+			}
+			logBytes += uint64(lockCount) * locked.GetTailSize(locked.Stored.CompactedOffset).Bytes
 		}
+	}
+	maxLogBytes := min(m.config.MaxTenantLogBytes, cmp.Or(query.Log.BudgetBytes, m.config.MaxTenantLogBytes))
+	if logBytes >= uint64(maxLogBytes) {
+		return shardproto.Empty{}, errcode.Errorf(errcode.Overloaded,
+			"tenant [%s] has unflushed_bytes=%d in shard=%d, counting each fork's copy, and its limit is %d", tenant.Name, logBytes, m.shardID, maxLogBytes)
 	}
 	if maxBatchCount := max(minBatchLimit, int(m.config.MaxTenantLogBytes/logBytesPerBatch)); batchCount > maxBatchCount {
 		return shardproto.Empty{}, errcode.Errorf(errcode.Overloaded,

@@ -183,6 +183,15 @@ func (c *Cluster) SetDiskPressure(diskUsage float64, shouldReclaim bool) {
 	}
 }
 
+// SetWALBudget reports statemachine.LogStatus.BudgetBytes to the machines.
+func (c *Cluster) SetWALBudget(budgetBytes int64) {
+	for _, shard := range c.shards {
+		shard.mutex.Lock()
+		shard.log.BudgetBytes = budgetBytes
+		shard.mutex.Unlock()
+	}
+}
+
 // SetRollback reports statemachine.LogStatus.HasRollback to the machines.
 func (c *Cluster) SetRollback(hasRollback bool) {
 	for _, shard := range c.shards {
