@@ -104,6 +104,21 @@ func TestClockFollowsOnlyALastingStep(t *testing.T) {
 	})
 }
 
+// This asserts the known issue J19. The uptime omits a pause of the machine, after which both other clocks are right.
+func TestKnownIssueClockLagsAfterAPauseOfTheMachine(t *testing.T) {
+	const pauseDuration = time.Hour
+	runWithMachine(t, func(m *testMachine) {
+		m.restartProcess(-pauseDuration, -pauseDuration)
+		time.Sleep(2 * settlingDuration)
+		m.wallError.Store(0)
+		m.storeError.Store(0)
+		time.Sleep(settlingDuration - time.Minute)
+		m.requireErrors(-pauseDuration, -pauseDuration, statemachine.ClockSettled)
+		time.Sleep(2 * time.Minute)
+		m.requireErrors(0, 0, statemachine.ClockSettled)
+	})
+}
+
 func TestConfirmedBoundsContainTheTrueTimeIfEitherClockIsCorrect(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 300 {
