@@ -16,9 +16,23 @@ Only 307 and 308 are followed, as by the SDK's own client, and the session token
 
 **Wrong guess.** The code `PermanentRedirect` seemed to identify S3's redirect to another region. The SDK also derives it from the status text of an empty 308.
 
-**What remains.** A front end that imitates the answer exactly is not detected: an empty 200 with an `ETag` for a PUT, or 204 for a DELETE. A static page that is not HTML and has an `ETag` passes as an object, and then fails its checksum.
+**Other requests.** An imitated 204 leaves a deleted segment until the next sweep. A static page that is not HTML and has an `ETag` passes as an object, and then fails its checksum.
 
 **Tests.** `TestResponseOfAFrontEndIsUnavailable` runs every method against nine front ends. `TestRequestIsRepeatedAfterTheResponseOfAFrontEnd`, `TestRangeIsCheckedByItsContentRange`,
 `TestRedirectToAnotherHostOmitsTheSessionToken`. The contract tests pass against SeaweedFS.
 
 **Cost.** A page of a listing is buffered before it is decoded. A store that answers a deletion with 200 instead of 204 is now refused at a node's start.
+
+## An imitated upload
+
+**Symptom.** A front end that answered a PUT with an empty 200 and an `ETag` still lost the segment.
+
+**Fix.** The upload of a blob, so of a segment or a backup's checkpoint, needs an answer that depends on its content. S3 returns the CRC-32C that the upload has sent, and the stand-in now does too.
+Without that checksum, the last 64 bytes of the object are read and compared. Mutable objects are not read back, because another writer may have replaced them.
+A front end that copies the checksum header, or serves what it then drops, cannot be told from a store that loses data.
+
+**Rejected.** Comparing the `ETag` with the MD5 of the content: it differs with KMS keys and in several compatible stores. Requiring the checksum would refuse the stores that omit it.
+
+**Test.** `TestBlobUploadNeedsItsChecksumOrARead` fails without the fix. The script passed 3 of 3 runs, and the test has replaced it.
+
+**Cost.** One small GET after each part, on a store that returns no checksum. Amazon S3's answer was taken from its API reference, and not observed.

@@ -14,17 +14,29 @@ A deletion job renews its lease before its first request, and stops once no rene
 
 **Cost.** One log entry per deletion job, and one GET after an upload whose response was lost. No format changes.
 
-**Still open,** by reading. Both need an undetected rollback.
+After a lost reply, an upload fails in the read that compares the object. Its error named only that GET, which failed `TestStaleCompactors`. It now names the upload.
 
-- A backup of the lost period is damaged one `--deletion-delay` later instead of at once, because the failed job's revocation deletes its prefix. The logged error gives the operator that time to restore it.
-- A DELETE that was sent before the rollback and arrives after the key's reuse removes a live blob. The lost period must exceed `--deletion-delay` for that. A paused machine whose monotonic clock stands still can send one too.
+## Backups and late deletions
 
-**Not built.**
+**Found by** reading. After an undetected rollback, the failed job's revocation or the sweep still deleted the segments of a backup from the lost period. A late DELETE could remove the live blob of a reused key.
+A deletion of the lost period could also remove a segment that the earlier disks refer to.
+
+**Cause.** Backups and deletions acted on log entries that no commit record covered, so a rollback could undo those entries unnoticed.
+
+**Fix.** A deletion job begins with a command whose result waits for a commit record. So do the seal of a backup's hold in each shard, and its commit. A rollback to before them is then detected, and `accept-loss` skips the epochs and keeps the backups.
+Epochs are still reused, but no object that matters has such a key. If the leader's upload takes over a second, it asks the other members for theirs, so one node with the store suffices.
+The command is `CommandNoOperation` with a body that earlier releases ignore, so it needs no cluster version. A leader of such a release does not wait.
+
+**Tests.** `TestBackupsAndDeletionsWaitForTheCommitRecordOfAnyMember` fails without the wait, for both the deletion and the backup. The finder's cases `delayed` and `paused` pass, and in its case `backup` the backup is now refused.
+`TestStaleCompactors` paused in the upload of the identity nonce, so it tested no late segment. It now pauses in that of a segment.
+
+**Cost.** One log entry and up to one PUT per deletion job, and per shard of a backup or an export. While no log node of a shard can write its record, its deletions wait, and backups and exports fail. A new RPC serves the other members' uploads.
+
+**Rejected.**
 
 | Option | Why |
 |---|---|
-| A random number in each blob's key | A revoked job's whole prefix is deleted, and the sweep takes the lost period's blobs for orphans, so neither case would close |
-| A deletion job or a backup waits for its leader's commit record | It would close both, but one leader without the store would stop purges and backups |
-| They wait for any replica's record | It would close both. A compactor must then read the records of several nodes for each job |
-
-After a lost reply, an upload fails in the read that compares the object. Its error named only that GET, which failed `TestStaleCompactors`. It now names the upload.
+| A random number in each blob's key | The sweep takes the lost period's blobs for orphans, and the lost holds protect nothing, so the backup would still be damaged |
+| Waiting only for the leader's record | One leader without the store would stop purges and backups |
+| The compactor reads the records | It would read those of several nodes for each job |
+| Each renewal of a deletion job waits | A slow store would let the lease expire |

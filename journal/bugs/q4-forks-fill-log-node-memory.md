@@ -13,4 +13,6 @@ Both checks precede the catalog's commit. The count is derived state, and `Apply
 
 **Cost.** A fork takes one more read while its source is locked. In a burst near the limit, forks refuse each other although some would fit.
 
+[Q8](q8-forks-retain-the-wal.md) extended this to bytes.
+
 **Not covered.** A fork's manifest entries count against no limit but the quota of collections. Undeletes skip the admission. A leader of an earlier release applies only the limit on bytes.
