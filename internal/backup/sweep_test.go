@@ -90,15 +90,20 @@ func TestInaccessibleManifestKeepsOnlyItsBackup(t *testing.T) {
 func TestSweepDeletesNothingDuringARollback(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := objectstore.NewMemory()
+		cluster := startCluster(t, store, backup.Policy{})
+		manifest := cluster.createBackup(time.Minute)
 		store.SetInterceptor(func(_ context.Context, _ objectstore.Method, key string, execute func() error) error {
 			if key == rollback.RecordKeyPrefix {
 				return objectstore.ErrMisconfigured
 			}
 			return execute()
 		})
-		cluster := startCluster(t, store, backup.Policy{})
-		manifest := cluster.createBackup(time.Second)
-		time.Sleep(10 * time.Second)
+		for _, name := range cluster.Names[:3] {
+			cluster.ShutDownNode(name)
+			cluster.StartNode(name)
+			cluster.WaitUntilReady()
+		}
+		time.Sleep(time.Until(manifest.ExpireTime) + 10*time.Second)
 		cluster.requireHolds(1)
 		_, err := backup.Verify(t.Context(), store, &manifest)
 		requireNoError(t, err)
