@@ -123,6 +123,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [Q1: one expired record could stop all reads of a large collection](bugs/q1-expiry-scans-all-metadata.md)
 - Bug: [Q11: expired records kept a tenant at its storage quota for 45 minutes](bugs/q11-expired-records-at-the-quota.md)
 - Bug: [R8: requests to a collection with an expiry time waited for a timer](bugs/r8-expiry-waits-for-timers.md)
+- Bug: [Q8: one tenant's forks retained the WAL, and another tenant's writes got 429](bugs/q8-forks-retain-the-wal.md)
 - Bug: [Q9: a collection with an expiry time could not be read while writes failed](bugs/q9-expiry-stops-reads-without-commits.md)
 - Decision: [The change feed](decisions/change-feed.md)
 - Decision: [Delete by filter](decisions/delete-by-filter.md)
@@ -155,6 +156,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K15: after an accepted loss, keyed writes were dropped, applied twice, or applied after their 412](bugs/k15-key-generations-after-accepted-loss.md)
 - Bug: [K21: `dimension` and `records_written` were wrong after an accepted loss](bugs/k21-dimension-and-usage-after-accepted-loss.md)
 - Bug: [R2: an emptied shard kept the names of deleted tenants and databases](bugs/r2-emptied-shard-keeps-names.md)
+- Bug: [R3: a drain put a majority of every shard into one zone](bugs/r3-drain-concentrates-replicas.md)
 - Bug: [R4: `cluster reshard --automatic` always failed](bugs/r4-reshard-automatic.md)
 - Decision: [Forks and the recycle bin](decisions/recycle-bin.md)
 - Decision: [HTTP server and JSON codec](decisions/http-and-json.md)
