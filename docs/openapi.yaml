@@ -23,7 +23,7 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Readiness probe; 503 during startup and shutdown
+      summary: Readiness probe; 503 during startup, and on open connections during shutdown
       x-access: public
       security: []
       responses:
@@ -819,7 +819,7 @@ components:
       schema: {enum: [index_and_wal, index_only, index_and_bounded_wal]}
   headers:
     CacheTier:
-      description: The slowest storage tier that the answer needed
+      description: The tier from which the read loaded its collection
       schema: {enum: [memory, disk, object-store]}
   responses:
     Error:
@@ -898,7 +898,7 @@ components:
         name: {type: string, maxLength: 128}
         read_only: {type: boolean, default: false}
         expires_at: {type: string, format: date-time}
-        application: {type: boolean, default: false, description: The key cannot delete a database}
+        application: {type: boolean, default: false, description: "The key cannot delete a database, use the recycle bin of databases, or update the tenant"}
         database: {type: string, description: The only database of the key}
         collection: {type: string, description: The name of the only collection of the key; needs database}
     Key:

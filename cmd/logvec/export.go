@@ -26,7 +26,8 @@ func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "export FILE", Short: "Write one consistent snapshot of a collection as JSON Lines or Parquet", Args: cobra.ExactArgs(1),
 		Long: "Writes the collection as it was when the command started, to FILE or to standard output for -. It reads the\n" +
-			"log and the object store directly, and keeps the collection's segments in TMPDIR while it runs.",
+			"log and the object store directly, and keeps the collection's segments in TMPDIR while it runs.\n" +
+			"After a pause of an eighth of --purge-age, it may start again with a newer snapshot.",
 	}
 	var target transferFlags
 	var data dataFlags
@@ -35,7 +36,7 @@ func newExportCommand() *cobra.Command {
 	target.addFlags(command, "jsonl or parquet")
 	command.Flags().BoolVar(&mayOverwrite, "overwrite", false, "replace FILE if it exists")
 	data.addFlags(command.Flags())
-	command.Flags().DurationVar(&timeout, "timeout", 12*time.Hour, "limit on the export, and on keeping its objects if this process is killed")
+	command.Flags().DurationVar(&timeout, "timeout", 12*time.Hour, "limit on the export")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		path, startTime := arguments[0], time.Now()
 		format, err := transfer.SelectFormat(target.format, path)

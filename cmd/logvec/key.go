@@ -17,7 +17,7 @@ func newKeyCommand() *cobra.Command {
 	flags.String("database", "", "limit the key to the collections of this database")
 	flags.String("collection", "", "limit the key to the records of this collection of --database")
 	isReadOnly := flags.Bool("read-only", false, "refuse all changes")
-	isApplication := flags.Bool("application", false, "refuse the deletion, restore and purge of databases; implied by --database")
+	isApplication := flags.Bool("application", false, "refuse the deletion of databases, their recycle bin, and updates of the tenant; implied by --database")
 	lifetime := flags.Duration("expires-in", 0, "lifetime of the key, such as 720h (default unlimited)")
 	api.addSubcommand(group, "create TENANT", "Create a key, and print its secret once", func(ctx context.Context, arguments []string) (any, error) {
 		body := map[string]any{"read_only": *isReadOnly}

@@ -93,7 +93,7 @@ func newLogPolicyFlags(config *node.LogConfig) *pflag.FlagSet {
 	flags.SortFlags = false
 	flags.DurationVar(&policy.FlushAge, "flush-age", time.Minute, "longest time that a record waits for a flush")
 	flags.DurationVar(&policy.DeletionDelay, "deletion-delay", 10*time.Minute, "time for which an unreferenced object is kept")
-	flags.DurationVar(&policy.PurgeAge, "purge-age", 0, "time within which deleted data leaves every disk (default 24h)")
+	flags.DurationVar(&policy.PurgeAge, "purge-age", 0, "time within which deleted data that no backup needs leaves every disk (default 24h)")
 	flags.Var((*recycleAgeValue)(&policy.RecycleAge), "recycle-age",
 		"time for which a deleted collection, database or tenant can be restored; "+
 			"at most half of --purge-age (default: that, up to 12h)")

@@ -33,7 +33,8 @@ func newRestoreCommand() *cobra.Command {
 		Use: "restore", Short: "Restore a tenant or a collection from a backup, or create a new cluster from it", Args: cobra.NoArgs,
 		Long: "With --tenant, copies that tenant or one of its collections into the running cluster, under a new name by default.\n" +
 			"Otherwise copies the whole backup into an empty data directory, bucket or prefix, on which a new cluster starts.\n" +
-			"The result has the state of the recovery point, without any later write or delete. The source is only read.",
+			"The result has the state of the recovery point, without any later write or delete, but with later\n" +
+			"revocations of keys and suspensions of tenants. The source is only read.",
 		Example: "  logvec restore --backup 7 --tenant acme --database main --collection notes\n" +
 			"  logvec restore --from-data-dir logvec-data --backup 7 --data-dir restored && logvec up --data-dir restored",
 	}
