@@ -3,13 +3,16 @@ package shard
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
 
 func (f *fixture) startFeed(spec shardproto.CollectionSpec) shardproto.CursorHold {
@@ -86,4 +89,30 @@ func TestShardIssuesNoCursorWhileAHistoryIsPending(t *testing.T) {
 	expectReadCode(1, errcode.Moved)
 	applyCommand(shardproto.CommandStartHistory, 1)
 	expectReadCode(1, errcode.OK)
+}
+
+func TestCursorIsValidUpToTheDocumentedLagAndNotUntilThePurge(t *testing.T) {
+	for purgeAge, period := range map[time.Duration]time.Duration{2 * time.Minute: 15 * time.Second, 4 * time.Hour: 15 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			service := NewService(Config{PurgeAge: purgeAge})
+			service.RunLeader = nil
+			cluster := statemachinetest.NewCluster(1, service)
+			defer cluster.Close()
+			f := &fixture{T: t, cluster: cluster, client: shardclient.NewClient(cluster)}
+			reference := f.createCollection(1, "tenant")
+			f.startFeed(makeSpec(1, "tenant"))
+			time.Sleep(period - time.Second)
+			f.appendRecords(reference, 1)
+			hold, startTime := f.startFeed(makeSpec(1, "tenant")), time.Now()
+			useCursorUntil := func(lag time.Duration) (err error) {
+				for ; err == nil && time.Since(startTime) <= lag; time.Sleep(period / 15) {
+					f.appendRecords(reference, 1)
+					_, err = f.client.HoldCursor(f.Context(), hold)
+				}
+				return err
+			}
+			f.expectCode(useCursorUntil(purgeAge/8*5), errcode.OK)
+			f.expectCode(useCursorUntil(purgeAge/8*7), errcode.StaleRead)
+		})
+	}
 }

@@ -30,7 +30,7 @@ const (
 	maxCursorAge = time.Hour
 	// A consumer that keeps up logs periodsPerCursorAge commands per CursorAge.
 	periodsPerCursorAge = 4
-	// maxLag bounds the periods of one feed to 192.
+	// maxLag bounds the periods of one feed to 193.
 	maxLag = 48 * time.Hour
 )
 
@@ -81,9 +81,12 @@ func (t *Table) WriteChanges(writer statemachine.ChangeWriter) {
 	clear(t.changedIDs)
 }
 
-// getPolicy leaves an eighth of the purge age between MaxLag and the merge that purges, so that this merge makes progress.
+// getPolicy adds one period to the documented lag, because MaxLag counts from the start of the cursor's period. MaxLag stays
+// below the age at which a merge purges, so that this merge makes progress.
 func (t *Table) getPolicy() shardproto.FeedPolicy {
-	return shardproto.FeedPolicy{CursorAge: min(maxCursorAge, t.config.PurgeAge/2), MaxLag: min(maxLag, t.config.PurgeAge/8*5)}
+	cursorAge := min(maxCursorAge, t.config.PurgeAge/2)
+	lag := min(maxLag, t.config.PurgeAge/8*5) + cursorAge/periodsPerCursorAge
+	return shardproto.FeedPolicy{CursorAge: cursorAge, MaxLag: min(lag, t.config.PurgeAge/4*3-time.Nanosecond)}
 }
 
 // checkHold sets the Offset of a new cursor. It returns errcode.StaleRead if a deletion of another one may be missing.
