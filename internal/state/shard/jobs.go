@@ -183,6 +183,7 @@ func (m *Machine) CommitJob(request shardproto.CommitRequest, now statemachine.T
 		)
 	}
 	var result shardproto.CommitResult
+	deadRowTime := job.GetDeadRowTime(now)
 	for index := range tasks {
 		installed := m.installOutput(&tasks[index], outputs[index], &job.Plan, now)
 		if installed != nil {
@@ -190,10 +191,13 @@ func (m *Machine) CommitJob(request shardproto.CommitRequest, now statemachine.T
 		} else {
 			result.RejectedCount++
 		}
+		if installed == nil && len(outputs[index]) > 0 && job.Plan.DeadRowTime != nil {
+			deadRowTime = min(deadRowTime, *job.Plan.DeadRowTime)
+		}
 		m.endTask(job, index, installed, now)
 	}
 	for _, object := range objects {
-		m.blobs.ReviewObject(object, job.GetDeadRowTime(now), now)
+		m.blobs.ReviewObject(object, deadRowTime, now)
 	}
 	m.blobs.FinishDeletions(job.Plan.DeleteBefore)
 	m.registry.TrimHistory(0, now, 2*len(tasks))

@@ -139,7 +139,33 @@ func (p *Planner) planJob(request shardproto.PlanRequest, query *statemachine.Qu
 			plan.PartitionRows = max(plan.PartitionRows, p.queues.policy.getPartitionRows(c))
 		}
 	}
+	if query.Version >= version.StateValidation && len(plan.Tasks) > 0 {
+		plan.DeadRowTime = new(p.findDeadRowTime(plan.Tasks, query.Time))
+	}
 	return plan, nil
+}
+
+// findDeadRowTime returns shardproto.JobPlan.DeadRowTime. The commit cannot compute it for a collection that is gone by then.
+func (p *Planner) findDeadRowTime(tasks shardproto.TaskList, now statemachine.Time) statemachine.Time {
+	earliest, readsSegments := now, false
+	for index := range tasks {
+		if readsSegments = readsSegments || tasks[index].Kind != shardproto.TaskFlushDelta; !tasks.IsLastOfCollection(index) {
+			continue
+		}
+		c := p.registry.FindVisible(tasks[index].ID)
+		if tail, _ := c.FindBatches(c.Stored.CompactedOffset); len(tail) > 0 {
+			earliest = min(earliest, tail[0].Time)
+		}
+		if readsSegments {
+			for partition := range manifest.IteratePartitions(c.GetEntries()) {
+				if deadRowTime, hasDeadRows := manifest.FindDeadRowTime(partition); hasDeadRows {
+					earliest = min(earliest, deadRowTime)
+				}
+			}
+		}
+		readsSegments = false
+	}
+	return earliest
 }
 
 func (p *Planner) getDueClasses(scope shardproto.JobScope, query *statemachine.Query) (shardproto.DueClasses, error) {

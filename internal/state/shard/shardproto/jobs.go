@@ -6,6 +6,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // JobPlan is the leader's proposal for a job, with the policy that replicas need to apply it.
@@ -18,6 +19,9 @@ type JobPlan struct {
 	DeleteBefore uint64
 	// Retentions is set by the acquisition. It needs version.ChangeFeed.
 	Retentions TombstoneRetentions `cbor:",omitempty"`
+	// DeadRowTime, if not nil, is the earliest time at which a row of the outputs may have been deleted or overwritten.
+	// It needs version.StateValidation.
+	DeadRowTime *statemachine.Time `cbor:",omitempty"`
 }
 
 func (p *JobPlan) IsEmpty() bool { return len(p.Tasks) == 0 && p.DeleteBefore == 0 }
