@@ -183,6 +183,7 @@ func (m *Machine) releaseSlots(run slottable.Run, foundingShardCount int, now st
 
 func (m *Machine) assignSlots(assignment shardproto.Assignment, command *statemachine.Command) (shardproto.Empty, error) {
 	now, wasEmptying := command.Time, m.isBeingEmptied()
+	hasPassedUsage := m.slots.HasLostDecision(assignment.UsageSequence, m.blobs.GetHistory())
 	previous, _ := m.slots.SelectTable(assignment.FoundingShardCount) // AssignSlots returns the same error.
 	activated, lost, err := m.slots.AssignSlots(&assignment, m.blobs.GetHistory(), now)
 	if err != nil {
@@ -195,7 +196,7 @@ func (m *Machine) assignSlots(assignment shardproto.Assignment, command *statema
 	}
 	if command.Version >= version.StateValidation {
 		// The move of its last slots has passed the counts of a shard, also if a loss has made it forget that move.
-		if keptSlotCount == 0 {
+		if keptSlotCount == 0 || hasPassedUsage {
 			m.registry.RetainUsage(nil)
 		}
 		// The copy of a frozen move has the counts exactly if decideMove removes them.
@@ -236,7 +237,9 @@ func (m *Machine) importSlots(installed *slots.Copy, now statemachine.Time, shar
 		}
 	})
 	m.registry.ImportDeletions(transfer, shift)
-	m.registry.ImportRecordsWritten(transfer.RecordsWritten)
+	if m.registry.ImportRecordsWritten(transfer.RecordsWritten); len(transfer.RecordsWritten) > 0 && shardVersion >= version.StateValidation {
+		m.slots.RecordUsageImport(transfer)
+	}
 	m.writeKeys.ImportKeys(&transfer.Keys, transfer.ListCollectionIDs(), shift, shardVersion)
 	if precedesHistory {
 		m.writeKeys.RenewGenerations(transfer.ListCollectionIDs(), m.shardID, m.blobs.GetHistory())

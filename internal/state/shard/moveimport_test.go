@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
@@ -160,13 +161,18 @@ func TestMoveTargetRefusesBlobThatDiffersFromItsUnusedOne(t *testing.T) {
 	})
 }
 
-// acceptLoss continues a manual fixture from disks, in history 1.
-func (f *moveFixture) acceptLoss(disks []statemachinetest.Disk) {
+// restartAfterLoss continues a manual fixture from disks, with history 1 pending.
+func (f *moveFixture) restartAfterLoss(disks []statemachinetest.Disk) {
 	service := NewService(Config{})
 	service.RunLeader = nil
 	f.cluster = statemachinetest.NewClusterAfterLoss(disks, 1, service)
 	f.Cleanup(f.cluster.Close)
 	f.client = shardclient.NewClient(f.cluster)
+}
+
+// acceptLoss is restartAfterLoss that starts the history.
+func (f *moveFixture) acceptLoss(disks []statemachinetest.Disk) {
+	f.restartAfterLoss(disks)
 	for shardID := statemachine.ShardID(1); shardID <= moveShardCount; shardID++ {
 		f.expectCode(f.client.StartHistory(f.Context(), shardID, 1), errcode.OK)
 	}
@@ -278,5 +284,44 @@ func TestMoveThatItsSourceHasLostCountsRecordsOnce(t *testing.T) {
 		f.expectCode(f.client.RecoverMoves(f.Context(), source, target, 1), errcode.OK)
 		f.finishMove(target, f.installSlots(target, f.makeOrder(reference.ID, source)))
 		f.requireRecordsWritten(3)
+	})
+}
+
+func TestLostMoveCountsRecordsOnceIfSlotsHaveReturnedToItsSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newManualMoveFixture(t, version.Binary)
+		reference := f.createCollection(1, "tenant")
+		f.appendRecords(reference, 3)
+		source, target := f.findOwner(reference.ID), f.getNextShard(reference.ID)
+		earlierDisks := f.cluster.CopyDisks()
+		f.finishMove(source, f.installSlots(source, f.makeEmptyingOrder(source, target)))
+		time.Sleep(statemachine.RequestTimeout)
+		f.finishMove(target, f.installSlots(target, f.makeOrder(reference.ID, source)))
+		disks := f.cluster.CopyDisks()
+		disks[source] = earlierDisks[source]
+		f.restartAfterLoss(disks)
+		f.expectCode(f.client.RecoverMoves(f.Context(), source, target, 1), errcode.OK)
+		f.expectCode(f.client.StartHistory(f.Context(), source, 1), errcode.OK)
+		f.requireRecordsWritten(3)
+
+		f.appendRecords(reference, 2)
+		f.expectCode(f.client.RecoverMoves(f.Context(), source, target, 2), errcode.OK)
+		f.requireRecordsWritten(5)
+	})
+}
+
+func TestConditionalAppendDoesNotCrossAnAcceptedLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newManualMoveFixture(t, version.Binary)
+		reference, batch := f.createCollection(1, "tenant"), makeBatch(record.OperationUpdate, 1, 2)
+		disks := f.cluster.CopyDisks()
+		condition := shardproto.AppendCondition{Token: 1, ReadOffset: f.appendRecords(reference, 1).End}
+		f.acceptLoss(disks)
+		f.appendRecords(reference, 1)
+		f.expectCode(f.appendIf(reference, batch, condition), errcode.Conflict)
+		condition.ReadOffset = requireResult(f.client.ReserveAppend(f.Context(), reference, condition.Token, 0))
+		f.expectCode(f.appendIf(reference, batch, condition), errcode.OK)
+		time.Sleep(time.Minute)
+		f.expectCode(f.appendIf(reference, batch, shardproto.AppendCondition{Token: 2, ReadOffset: condition.ReadOffset + 1}), errcode.OK)
 	})
 }

@@ -86,6 +86,7 @@ type Admitter struct {
 	// blockedCount counts the writers with isBlocked.
 	blockedCount int
 	reservations reservationTable
+	historyFence historyFence
 	// expiredAppends has the oldest one of each collection.
 	expiredAppends map[collection.ID]expiredAppend
 }
@@ -457,6 +458,7 @@ func (a *Admitter) ResetLeaderTimes() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	clear(a.reservations)
+	a.historyFence = historyFence{}
 	clear(a.expiredAppends)
 	for id, writer := range a.writers {
 		a.storeWriterLocked(id, writerState{

@@ -36,7 +36,10 @@ func (a *Admitter) admitConditionalAppend(
 	if err != nil {
 		return statemachine.Admission{}, err
 	}
-	admission, err := a.admitAppend(inner, condition, log)
+	var admission statemachine.Admission
+	if err = a.checkHistory(condition, log.History, command.Time); err == nil {
+		admission, err = a.admitAppend(inner, condition, log)
+	}
 	switch {
 	case command.Kind == shardproto.CommandAppendIf:
 	case errcode.GetCode(err) == errcode.Conflict:
@@ -70,7 +73,7 @@ func (a *Admitter) admitPreparation(
 	if admission.Retry {
 		return admission, nil
 	}
-	if request.Reservation <= 0 {
+	if a.recordPreparation(request.Token, log.History, command.Time); request.Reservation <= 0 {
 		return statemachine.Admission{}, nil
 	}
 	a.mutex.Lock()

@@ -194,8 +194,9 @@ func (c *Client) RecoverMoves(ctx context.Context, shardID, other statemachine.S
 	lost := slices.DeleteFunc(own.Table.ListNewerRuns(claims), func(run slottable.Run) bool {
 		return own.Table.FindRun(run.Start).Owner != shardID
 	})
-	if len(lost) > 0 {
-		if err := c.AssignSlots(ctx, shardID, shardproto.Assignment{Runs: lost, FoundingShardCount: c.log.GetShardCount()}); err != nil {
+	assignment := shardproto.Assignment{Runs: lost, FoundingShardCount: c.log.GetShardCount(), UsageSequence: status.UsageSequences[shardID]}
+	if len(lost) > 0 || assignment.UsageSequence != 0 {
+		if err := c.AssignSlots(ctx, shardID, assignment); err != nil {
 			return err
 		}
 	}

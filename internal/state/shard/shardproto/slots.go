@@ -93,6 +93,8 @@ type Assignment struct {
 	// DecidedSequences says, by source, that no move up to that one is frozen. Runs has those that were released.
 	DecidedSequences   map[statemachine.ShardID]MoveSequence `cbor:",omitempty"`
 	FoundingShardCount int
+	// UsageSequence is another shard's element of SlotStatus.UsageSequences for this one. It needs version.StateValidation.
+	UsageSequence MoveSequence `cbor:",omitempty"`
 }
 
 // Ownership is the state of a shard's slots at one point of its log.
@@ -118,6 +120,8 @@ type SlotStatus struct {
 	History statemachine.HistoryNumber `cbor:",omitempty"`
 	// NeedsReconciliation is true from an accepted loss until CommandFinishReconciliation.
 	NeedsReconciliation bool `cbor:",omitempty"`
+	// UsageSequences has each source's last move that has passed its Transfer.RecordsWritten to this shard.
+	UsageSequences map[statemachine.ShardID]MoveSequence `cbor:",omitempty"`
 }
 
 // HasLostMove reports whether a move of an earlier history is not running in its source. s may be nil.

@@ -51,6 +51,8 @@ type storedState struct {
 	DecidedSequences map[statemachine.ShardID]shardproto.MoveSequence `cbor:",omitempty"`
 	// RemovalCount is shardproto.TargetStatus.RemovalCount. It needs version.StateValidation.
 	RemovalCount uint64 `cbor:",omitempty"`
+	// UsageSequences is shardproto.SlotStatus.UsageSequences. It needs version.StateValidation.
+	UsageSequences map[statemachine.ShardID]shardproto.MoveSequence `cbor:",omitempty"`
 }
 
 type timedRange struct {
@@ -98,6 +100,7 @@ func (t *Table) GetStatus(now statemachine.Time) shardproto.SlotStatus {
 		sequences[source] = installed.Transfer.Sequence
 	}
 	status := shardproto.SlotStatus{Ownership: t.GetOwnership(), Move: t.state.Move, InstalledSequences: sequences}
+	status.UsageSequences = t.state.UsageSequences
 	return status
 }
 
@@ -339,6 +342,21 @@ func (t *Table) recordDecision(source statemachine.ShardID, sequence shardproto.
 		t.state.DecidedSequences = map[statemachine.ShardID]shardproto.MoveSequence{}
 	}
 	t.state.DecidedSequences[source] = max(t.state.DecidedSequences[source], sequence)
+}
+
+// RecordUsageImport notes that the shard has added the counts of transfer.
+func (t *Table) RecordUsageImport(transfer *shardproto.Transfer) {
+	if t.state.UsageSequences == nil {
+		t.state.UsageSequences = map[statemachine.ShardID]shardproto.MoveSequence{}
+	}
+	t.state.UsageSequences[transfer.Source], t.isDirty = transfer.Sequence, true
+}
+
+// HasLostDecision reports whether the shard has not decided its move with sequence, which a target has activated.
+// It is false for a move from before history, which an earlier recovery has covered.
+func (t *Table) HasLostDecision(sequence shardproto.MoveSequence, history statemachine.HistoryNumber) bool {
+	isFrozen := t.state.Move != nil && t.state.Move.Sequence == sequence && t.state.Move.Phase == shardproto.PhaseFrozen
+	return slottable.Epoch(sequence).GetHistory() >= history && (sequence > t.state.LastSequence || isFrozen)
 }
 
 // finishMove is step 5.
