@@ -86,7 +86,13 @@ func (m *Machine) readTransfer(query *statemachine.Query) (statemachine.Reply, e
 		transfer.RecordsWritten = m.registry.ExportRecordsWritten()
 	}
 	uploads := m.uploads.GetSnapshot()
+	mayPack := query.Version >= version.StateValidation
 	complete := func(_ []byte, payloads statemachine.PayloadReader) ([]byte, error) {
+		if mayPack {
+			if err := transfer.PackManifests(); err != nil {
+				return nil, err
+			}
+		}
 		return appendPayloads(shardproto.EncodeTransfer(transfer), batches, uploads.WrapReader(payloads))
 	}
 	return statemachine.Reply{Complete: complete, PayloadBytes: targetMoveBytes}, nil
@@ -218,9 +224,8 @@ func (m *Machine) importSlots(installed *slots.Copy, now statemachine.Time, shar
 	m.releaseSlots(slottable.NewRun(transfer.Run.GetRange(), transfer.Source, 0), transfer.FoundingShardCount, now)
 	m.registry.ImportDatabaseMarks(&transfer.Databases, shift)
 	m.blobs.ImportBlobs(transfer, shift, now, func() {
-		for index := range transfer.Collections {
-			moved := &transfer.Collections[index]
-			entries, _ := manifest.DecodeEntries(moved.Entries) // They were validated.
+		_ = transfer.VisitManifests(func(moved *shardproto.MovedCollection, encoded []byte) error { // They were validated.
+			entries, _ := manifest.DecodeEntries(encoded)
 			for position := range entries {
 				entries[position].WriteTime = shift.ConvertTime(entries[position].WriteTime)
 				if entries[position].HasFeedTombstones() {
@@ -234,7 +239,8 @@ func (m *Machine) importSlots(installed *slots.Copy, now statemachine.Time, shar
 			if !precedesHistory {
 				m.changeFeeds.ImportFeed(c.ID, moved.ChangeFeed, shift)
 			}
-		}
+			return nil
+		})
 	})
 	m.registry.ImportDeletions(transfer, shift)
 	if m.registry.ImportRecordsWritten(transfer.RecordsWritten); len(transfer.RecordsWritten) > 0 && shardVersion >= version.StateValidation {

@@ -10,10 +10,12 @@ const (
 	maxAbortCount = 16
 	// minMoveBytes is so small that the latency of its commit does not depend on the bandwidth.
 	minMoveBytes = 32 << 10
+	// A copy above largeSlotBytes has a single slot, and cannot meet minInstallTimeout.
+	largeSlotBytes = 16 << 20
 )
 
 // moveLimits adapts the moves of one source to its links and its targets. An abort first makes the copies smaller. The
-// timeout, and so the wait of the writes, grows only after maxAbortCount consecutive aborts.
+// timeout, and so the wait of the writes, grows only after maxAbortCount consecutive aborts, or for a large slot.
 type moveLimits struct {
 	// maxBytes is shardproto.MovePlanRequest.MaxBytes.
 	maxBytes       int
@@ -29,7 +31,7 @@ func newMoveLimits() moveLimits {
 // recordAbort takes the estimated size of the copy.
 func (l *moveLimits) recordAbort(byteCount int) {
 	l.maxBytes = max(min(l.maxBytes, byteCount)/2, minMoveBytes)
-	if l.abortCount++; l.abortCount >= maxAbortCount {
+	if l.abortCount++; l.abortCount >= maxAbortCount || byteCount > largeSlotBytes {
 		l.installTimeout = min(2*l.installTimeout, maxInstallTimeout)
 	}
 }

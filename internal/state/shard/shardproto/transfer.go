@@ -37,6 +37,9 @@ type Transfer struct {
 	Databases      DatabaseMarks                   `cbor:",omitzero"`
 	Locks          []deletelock.Lock               `cbor:",omitempty"`
 	Keys           MovedKeys                       `cbor:",omitzero"`
+	// PackedManifests, if not empty, replaces MovedCollection.Entries. It is a zstd stream of each one's uint32 length
+	// and bytes. It needs version.StateValidation.
+	PackedManifests []byte `cbor:",omitempty"`
 	// RecordsWritten has the counts of all tenants if the source passes its last slots.
 	RecordsWritten map[string]uint64 `cbor:",omitempty"`
 }
@@ -204,15 +207,20 @@ func (t *Transfer) validateContent(tailBytes int) error {
 	for _, blob := range t.Blobs {
 		hasBlob[blob.ID] = true
 	}
-	for index := range t.Collections {
-		moved := &t.Collections[index]
-		entries, err := manifest.DecodeEntries(moved.Entries)
+	if err := t.VisitManifests(func(moved *MovedCollection, encoded []byte) error {
+		entries, err := manifest.DecodeEntries(encoded)
 		if err = cmp.Or(err, manifest.ValidateEntries(entries, moved.PartitionBits, moved.CompactedOffset)); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return !hasBlob[entry.Object] }) {
 			return fmt.Errorf("collection_id=%s refers to an unlisted blob", moved.ID)
 		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	for index := range t.Collections {
+		moved := &t.Collections[index]
 		if index > 0 && bytes.Compare(t.Collections[index-1].ID[:], moved.ID[:]) >= 0 {
 			return fmt.Errorf("collection_id=%s is out of order", moved.ID)
 		}
