@@ -20,6 +20,7 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
@@ -156,6 +157,9 @@ func (c Cluster) writeCheckpoints(ctx context.Context, manifest *Manifest, pause
 	if manifest.TenantVersion, err = tenant.ReadVersion(ctx, c.Log); err != nil {
 		return err
 	}
+	if manifest.SystemTime, err = c.readSystemTime(ctx); err != nil {
+		return err
+	}
 	pinned, err := c.pinCut(ctx, replicas, manifest, pause)
 	if errors.Is(err, rpc.ErrNoHandler) {
 		return c.writeUnpinnedCheckpoints(ctx, replicas, manifest, pause)
@@ -171,6 +175,15 @@ func (c Cluster) writeCheckpoints(ctx context.Context, manifest *Manifest, pause
 		manifest.Checkpoints[shardID], err = pinned.writeCheckpoint(ctx, manifest.createRequest(shardID, 0))
 		return err
 	})
+}
+
+// readSystemTime returns Manifest.SystemTime.
+func (c Cluster) readSystemTime(ctx context.Context) (statemachine.Time, error) {
+	if active, err := statemachine.ReadVersion(ctx, c.Log, statemachine.SystemShard); err != nil || active < version.StateValidation {
+		return 0, err
+	}
+	state, err := callRegistry(ctx, c.Log.Read, readRegistry, request{})
+	return state.Time, err
 }
 
 func (m *Manifest) createRequest(shardID statemachine.ShardID, minIndex statemachine.RaftIndex) checkpointRequest {

@@ -164,7 +164,7 @@ func (c *clusterImage) reconcileShards(manifest *Manifest) error {
 		return err
 	}
 	c.shards[statemachine.SystemShard].tenants.AbortRestores()
-	c.shards[statemachine.SystemShard].tenants.ResetDeleteTimes(manifest.EndTime)
+	c.shards[statemachine.SystemShard].tenants.ResetDeleteTimes(manifest.SystemTime)
 	tenantNames, owners := map[string]bool{}, map[string]*tenant.Tenant{}
 	for _, owner := range c.shards[statemachine.SystemShard].tenants.ListTenants() {
 		c.incarnations[owner.Incarnation], tenantNames[owner.Name], owners[owner.Name] = true, true, owner

@@ -165,3 +165,24 @@ func TestRestoredClusterPurgesDeletedTenantAfterItsRemainingRecycleAge(t *testin
 		}
 	})
 }
+
+func TestDowntimeOfTheSourceDoesNotAgeADeletedTenantInItsBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		editConfig := func(config *node.LogConfig) { config.Policy.RecycleAge = time.Minute }
+		source := startCluster(t, nil, backup.Policy{}, editConfig)
+		source.createTenantWithRecord("deleted")
+		source.api.RequireSuccess(t, http.MethodDelete, "/tenants/deleted", nil, nil)
+		for _, name := range logNodeNames {
+			source.CrashNode(name)
+		}
+		time.Sleep(time.Minute)
+		source.StartNodes(logNodeNames...)
+		source.WaitUntilReady()
+		restored := source.restoreWithConfig(new(source.createBackup(time.Hour)), editConfig)
+		time.Sleep(10 * time.Second)
+		var entries []object
+		if restored.api.RequireSuccess(t, http.MethodGet, "/deleted_tenants", nil, &entries); len(entries) != 1 {
+			t.Errorf("deleted_tenants=%v, expected the entry of the source", entries)
+		}
+	})
+}

@@ -45,12 +45,11 @@ func (i *Image) AbortRestores() {
 }
 
 // ResetDeleteTimes converts the times of the bin to the clock of a restored system shard, whose time 0 stands for
-// backupEndTime. A backup lacks the source's shard time, so the age of an entry comes from the wall clock.
-func (i *Image) ResetDeleteTimes(backupEndTime time.Time) {
+// backupTime of the source's clock. If that is 0 for unknown, the time since each deletion is not counted.
+func (i *Image) ResetDeleteTimes(backupTime statemachine.Time) {
 	for _, recycled := range i.machine.bin {
 		converted := *recycled
-		// DeletedAt is rounded down, and no entry may expire early.
-		converted.DeleteTime = -statemachine.Time(max(0, backupEndTime.Sub(time.Unix(recycled.DeletedAt+1, 0))))
+		converted.DeleteTime = min(0, recycled.DeleteTime-backupTime)
 		i.machine.storeBinEntry(converted)
 	}
 }
