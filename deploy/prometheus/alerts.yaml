@@ -135,6 +135,12 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the object store requests fail."
           description: "Cold reads fail, and writes continue up to the backlog limit."
+      - alert: LogvecBackupDamaged
+        expr: sum(logvec_backup_damages) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The object store has damaged data, so the scheduled backups cannot be restored whole."
+          description: "'logvec verify' names the collections. Repair them while an intact backup is retained (docs/operations/backup.md)."
       - alert: LogvecBackupFailing
         expr: sum(increase(logvec_backup_failures_total[30m])) >= 2
         labels: {severity: warning}

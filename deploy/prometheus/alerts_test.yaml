@@ -80,6 +80,7 @@ tests:
       - {series: logvec_object_requests_total, values: 0+100x50}
       - {series: logvec_object_errors_total, values: 0+6x50}
       - {series: logvec_backup_failures_total, values: 0x30 1x9 2x10}
+      - {series: logvec_backup_damages, values: 1x50}
     promql_expr_test:
       - expr: *firing
         eval_time: 50m
@@ -99,6 +100,7 @@ tests:
           - {labels: '{alertname="LogvecStateDiscarded"}', value: 1}
           - {labels: '{alertname="LogvecCheckpointDamaged"}', value: 1}
           - {labels: '{alertname="LogvecObjectStoreFailing"}', value: 1}
+          - {labels: '{alertname="LogvecBackupDamaged"}', value: 1}
           - {labels: '{alertname="LogvecBackupFailing"}', value: 1}
   - name: A waiting replica names the silent member and the remedy
     interval: 1m

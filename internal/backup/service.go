@@ -69,9 +69,9 @@ type ServiceConfig struct {
 
 type service struct {
 	ServiceConfig
-	newestTime, heldBytes prometheus.Gauge
-	failures              prometheus.Counter
-	leases                leaseState
+	newestTime, heldBytes, damageCount prometheus.Gauge
+	failures                           prometheus.Counter
+	leases                             leaseState
 }
 
 // NewService returns the system shard's backup service.
@@ -84,6 +84,7 @@ func NewService(config ServiceConfig) statemachine.Service {
 		ServiceConfig: config,
 		newestTime:    factory.NewGauge(prometheus.GaugeOpts{Name: "logvec_backup_newest_timestamp_seconds", Help: "Start of the newest backup; 0 except on the system shard's leader."}),
 		heldBytes:     factory.NewGauge(prometheus.GaugeOpts{Name: "logvec_backup_held_bytes", Help: "Blobs that only backups and exports refer to; 0 except on the system shard's leader."}),
+		damageCount:   factory.NewGauge(prometheus.GaugeOpts{Name: "logvec_backup_damages", Help: "Damaged segments and checkpoint files that the scrub of scheduled backups has found; 0 except on the system shard's leader."}),
 		failures:      factory.NewCounter(prometheus.CounterOpts{Name: "logvec_backup_failures_total", Help: "Scheduled backups that failed."}),
 	}
 	return statemachine.Service{
@@ -96,6 +97,7 @@ func NewService(config ServiceConfig) statemachine.Service {
 			var schedule sync.WaitGroup
 			if config.Interval > 0 {
 				schedule.Go(func() { s.runSchedule(ctx, cluster) })
+				schedule.Go(func() { s.runScrubs(ctx, cluster) })
 			}
 			schedule.Go(func() { s.runKeyPublication(ctx, cluster) })
 			s.runSweeps(ctx, cluster)

@@ -29,7 +29,7 @@ const (
 	// maxRunBytes bounds the neighbours in a pack that share one request.
 	maxRunBytes = objectstore.PartBytes
 	// maxGroupLength bounds the manifests in memory. A pack is read once per group that refers to it.
-	maxGroupLength = 1 << 18
+	maxGroupLength, scrubGroupLength = 1 << 18, 1 << 13
 )
 
 // Damage is a segment that is missing or fails its checksum.
@@ -71,33 +71,50 @@ func (r *Report) GetError() error {
 // CheckCluster checks the collections of a running cluster for which isSelected is true.
 func CheckCluster(ctx context.Context, shards *shardclient.Client, store objectstore.Store, isSelected func(*shardproto.CollectionInfo) bool) (total Report, _ error) {
 	err := shards.VisitShards(ctx, func(shardID statemachine.ShardID, isNew func(collection.ID) bool) error {
-		var group []shardproto.CollectionInfo
-		for after, isLast := (collection.ID{}), false; !isLast; {
-			page, err := shards.ScanCollections(ctx, shardID, after, maxGroupLength)
-			if err != nil {
-				return err
-			}
-			for _, info := range page {
-				if after = info.Reference.ID; isNew(after) && isSelected(&info) {
-					group = append(group, info)
-				}
-			}
-			if isLast = len(page) == 0; isLast || len(group) >= maxGroupLength {
-				report, err := checkLiveCollections(ctx, shards, store, group)
-				if total.AddReport(report); err != nil {
-					return err
-				}
-				group = nil
-			}
-		}
-		return nil
+		isChecked := func(info *shardproto.CollectionInfo) bool { return isNew(info.Reference.ID) && isSelected(info) }
+		return checker{store, readConcurrency, maxGroupLength}.checkShard(ctx, shards, shardID, isChecked, total.AddReport)
 	})
 	return total, err
 }
 
+// ScrubShard checks the collections of a running shard with little memory, and passes addReport one part at a time.
+func ScrubShard(ctx context.Context, shards *shardclient.Client, store objectstore.Store, shardID statemachine.ShardID, addReport func(Report)) error {
+	return checker{store, 1, scrubGroupLength}.checkShard(ctx, shards, shardID, func(*shardproto.CollectionInfo) bool { return true }, addReport)
+}
+
+type checker struct {
+	store                           objectstore.Store
+	readConcurrency, maxGroupLength int
+}
+
+func (c checker) checkShard(
+	ctx context.Context, shards *shardclient.Client, shardID statemachine.ShardID, isSelected func(*shardproto.CollectionInfo) bool, addReport func(Report),
+) error {
+	var group []shardproto.CollectionInfo
+	for after, isLast := (collection.ID{}), false; !isLast; {
+		page, err := shards.ScanCollections(ctx, shardID, after, c.maxGroupLength)
+		if err != nil {
+			return err
+		}
+		for _, info := range page {
+			if after = info.Reference.ID; isSelected(&info) {
+				group = append(group, info)
+			}
+		}
+		if isLast = len(page) == 0; isLast || len(group) >= c.maxGroupLength {
+			report, err := c.checkLiveCollections(ctx, shards, group)
+			if addReport(report); err != nil {
+				return err
+			}
+			group = nil
+		}
+	}
+	return nil
+}
+
 // checkLiveCollections checks again, with its current manifest, each collection whose failed segment was replaced.
-func checkLiveCollections(ctx context.Context, shards *shardclient.Client, store objectstore.Store, infos []shardproto.CollectionInfo) (Report, error) {
-	report, err := CheckCollections(ctx, store, infos)
+func (c checker) checkLiveCollections(ctx context.Context, shards *shardclient.Client, infos []shardproto.CollectionInfo) (Report, error) {
+	report, err := c.checkCollections(ctx, infos)
 	suspects := report.Damages
 	report.Damages = nil
 	for err == nil && len(suspects) > 0 {
@@ -123,7 +140,7 @@ func checkLiveCollections(ctx context.Context, shards *shardclient.Client, store
 			}
 		}
 		var repeated Report
-		repeated, err = CheckCollections(ctx, store, changed)
+		repeated, err = c.checkCollections(ctx, changed)
 		suspects = repeated.Damages
 	}
 	return report, err
@@ -136,6 +153,10 @@ func compareSegments(left, right collection.Segment) int {
 
 // CheckCollections reads every segment of manifests of one shard. An unavailable store is an error, not damage.
 func CheckCollections(ctx context.Context, store objectstore.Store, infos []shardproto.CollectionInfo) (Report, error) {
+	return checker{store: store, readConcurrency: readConcurrency}.checkCollections(ctx, infos)
+}
+
+func (c checker) checkCollections(ctx context.Context, infos []shardproto.CollectionInfo) (Report, error) {
 	// A reference is a Damage without an error. Forks share segments, so only the first reference to each is read.
 	var references []Damage
 	var report Report
@@ -160,7 +181,7 @@ func CheckCollections(ctx context.Context, store objectstore.Store, infos []shar
 
 	var mutex sync.Mutex // guards report
 	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(readConcurrency)
+	reads.SetLimit(c.readConcurrency)
 	for len(candidates) > 0 {
 		first, runLength := &candidates[0].Segment, 1
 		for ; runLength < len(candidates); runLength++ {
@@ -171,10 +192,10 @@ func CheckCollections(ctx context.Context, store objectstore.Store, infos []shar
 		run := candidates[:runLength]
 		candidates = candidates[runLength:]
 		reads.Go(func() (err error) {
-			checkRun(ctx, store, run)
+			checkRun(ctx, c.store, run)
 			// A response can be corrupt although the object is intact.
 			if slices.ContainsFunc(run, func(checked Damage) bool { return IsDamage(checked.Err) }) {
-				checkRun(ctx, store, run)
+				checkRun(ctx, c.store, run)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
