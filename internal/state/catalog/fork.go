@@ -94,7 +94,7 @@ func (m *machine) removeLineage(id collection.ID) {
 }
 
 // addFork inserts arguments.Collection as a fork of arguments.Source.
-func (m *machine) addFork(arguments *request, origin shardproto.Origin, result *reply) error {
+func (m *machine) addFork(arguments *request, origin shardproto.Origin, result *reply, command *statemachine.Command) error {
 	database, err := m.findDatabase(arguments)
 	if err != nil {
 		return err
@@ -108,6 +108,7 @@ func (m *machine) addFork(arguments *request, origin shardproto.Origin, result *
 	}
 	recorded := m.recordIntent(intentForkCollection, database, added)
 	recorded.Source, recorded.Origin = arguments.Source, origin
+	recorded.HasTTL = command.Version >= version.StateValidation && HasTTL(arguments.Collection.Metadata)
 	result.DatabaseID = database.ID
 	return nil
 }
@@ -138,7 +139,7 @@ func (m *machine) forkCollection(arguments *request, result *reply, command *sta
 		return err
 	}
 	sequence := m.nextIntent
-	if err := m.addFork(arguments, shardproto.Origin{}, result); err != nil {
+	if err := m.addFork(arguments, shardproto.Origin{}, result, command); err != nil {
 		return err
 	}
 	tree.ForkCount++
@@ -155,13 +156,13 @@ func (m *machine) forkCollection(arguments *request, result *reply, command *sta
 }
 
 // restoreCollection forks a deleted collection, and purges it.
-func (m *machine) restoreCollection(arguments *request, result *reply, _ *statemachine.Command) error {
+func (m *machine) restoreCollection(arguments *request, result *reply, command *statemachine.Command) error {
 	restored, err := m.findBinEntry(arguments)
 	if err != nil {
 		return err
 	}
 	origin := m.lineages[arguments.Source].Origin.CountUndelete(arguments.Source)
-	if err := m.addFork(arguments, origin, result); err != nil {
+	if err := m.addFork(arguments, origin, result, command); err != nil {
 		return err
 	}
 	m.recordRestore()

@@ -47,7 +47,7 @@ type intent struct {
 	// AssumesCopy marks a deletion that is safe only while another catalog or database has the records: that of an
 	// aborted restore's forks, or the purge of a tenant, which may have been restored. A rollback can remove that copy.
 	AssumesCopy bool `cbor:"16,keyasint,omitempty"`
-	// HasTTL belongs to a creation.
+	// HasTTL belongs to a creation, and from version.StateValidation to a fork, whose source may have lost the flag.
 	HasTTL bool `cbor:"20,keyasint,omitempty"`
 }
 

@@ -79,6 +79,7 @@ func (c *Client) forkPage(ctx context.Context, running *intent, command *request
 		for index := range page {
 			fork := &page[index].Collection
 			spec := c.createSpec(running.Tenant, running.Database, fork.ID, fork.Space, position)
+			spec.HasTTL = HasTTL(fork.Metadata)
 			forks[index] = shardproto.ForkSpec{CollectionSpec: spec, Source: page[index].Source, StaysHidden: job.StaysInBin, Origin: fork.Origin}
 		}
 		return c.data.ForkCollections(ctx, forks)

@@ -16,15 +16,19 @@ import (
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
 
+// dropTTLFlags makes the data shards lose each later CommandEnableTTL, as in a rollback.
+func (f *fixture) dropTTLFlags() {
+	f.cluster.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+		if isCommand && address == shardproto.GetAddress(address.Shard, shardproto.CommandEnableTTL) {
+			return wire.Marshal(shardproto.Empty{}), nil
+		}
+		return execute()
+	})
+}
+
 func TestNewLeaderRepairsTheLostFlagOfATTL(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		// The data shards lose the command, as in a rollback.
-		f.cluster.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
-			if isCommand && address == shardproto.GetAddress(address.Shard, shardproto.CommandEnableTTL) {
-				return wire.Marshal(shardproto.Empty{}), nil
-			}
-			return execute()
-		})
+		f.dropTTLFlags()
 		padding := `"k":"` + strings.Repeat("x", 2*maxSmallAttributeBytes) + `"}`
 		hasTTL := map[collection.ID]bool{}
 		for name, metadata := range map[string]string{
@@ -43,6 +47,21 @@ func TestNewLeaderRepairsTheLostFlagOfATTL(t *testing.T) {
 			if err != nil || isEnabled != expected {
 				t.Errorf("collection_id=%s: is_enabled=%t error=%v, expected %t", id, isEnabled, err, expected)
 			}
+		}
+	})
+}
+
+func TestUndeleteSetsTheLostFlagOfATTL(t *testing.T) {
+	runForEachBinScope(t, func(t *testing.T, f *fixture, scope binScope) {
+		_, first := f.fillTenant(1)
+		f.dropTTLFlags()
+		update := UpdateRequest{Metadata: []byte(` {"logvec:ttl_seconds":1}`)}
+		requireCode(t, f.UpdateCollection(t.Context(), f.readTenant("acme"), DefaultDatabaseName, first.ID, update), errcode.OK)
+		requireCode(t, scope.restoreEntry(t.Context(), f, f.recycleTarget(scope)), errcode.OK)
+		restored, err := f.ListCollections(t.Context(), f.readTenant("acme"), DefaultDatabaseName, 0, -1)
+		requireCode(t, err, errcode.OK)
+		if isEnabled, err := f.data.IsTTLEnabled(t.Context(), getReference(f.readTenant("acme"), restored[0].ID)); !isEnabled {
+			t.Errorf("is_enabled=false error=%v, expected the flag of the undeleted collection", err)
 		}
 	})
 }

@@ -20,6 +20,9 @@ func (m *Machine) ForkCollections(specs []shardproto.ForkSpec, now statemachine.
 // applyForks is ForkCollections for the catalog, which executes a source's creation before a fork, and the fork before
 // the source's deletion. So only a rollback leaves a source missing, and the fork is then lost too.
 func (m *Machine) applyForks(specs []shardproto.ForkSpec, command *statemachine.Command) (deletedCount int, _ error) {
+	for index := range specs {
+		specs[index].HasTTL = specs[index].HasTTL && command.Version >= version.StateValidation
+	}
 	return m.forkCollections(specs, command.Time, command.Version >= version.StateValidation || m.blobs.GetHistory() > 0)
 }
 
@@ -59,6 +62,7 @@ func (m *Machine) forkCollection(spec *shardproto.ForkSpec, now statemachine.Tim
 		m.blobs.ShareRanges(entries)
 	}
 	fork := m.registry.InsertFork(spec, source, now)
+	fork.Stored.HasTTL = fork.Stored.HasTTL || spec.HasTTL // A rollback may have removed the source's flag.
 	m.uploads.CopyFinishedUploads(source.ID, fork.ID)
 	m.replaceEntries(fork, nil, entries, now)
 	m.queues.UpdateQueues(fork, entries)
