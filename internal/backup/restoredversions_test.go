@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 func TestRestoredClusterRefusesTheVersionsAndTokensOfItsSource(t *testing.T) {
@@ -31,5 +33,41 @@ func TestRestoredClusterRefusesTheVersionsAndTokensOfItsSource(t *testing.T) {
 		requireStatus("/delete", object{"ids": []string{"a"}, "if_versions": stale.Versions}, http.StatusConflict)
 		commit := object{"read_token": stale.ReadToken, "operations": []object{{"operation": "upsert", "payload": write}}}
 		requireStatus("/conditional/commit", commit, http.StatusPreconditionFailed)
+	})
+}
+
+func TestHistoriesWithOneNumberRefuseEachOthersVersions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startRollbackCluster(t, nil, version.Binary)
+		notes := c.api.GetOrCreateCollection(t, "notes")
+		time.Sleep(5 * time.Second)
+		earlierDisks, earlierObjects := c.disks.cloneDisks(), map[string][]byte{}
+		for _, key := range c.listKeys("") {
+			earlierObjects[key], _ = c.Store.GetObject(t.Context(), key)
+		}
+		var versions []uint64
+		for range 2 {
+			for _, name := range c.Names {
+				c.CrashNode(name)
+			}
+			requireNoError(t, objectstore.DeletePrefix(t.Context(), c.Store, ""))
+			for key, data := range earlierObjects {
+				requireNoError(t, c.Store.PutObject(t.Context(), key, data))
+			}
+			c.acceptRollback(earlierDisks)
+			c.StartNodes(c.Names[3:]...)
+			c.WaitUntilReady()
+			c.api = c.GetAPI(0)
+			c.api.RequireSuccess(t, http.MethodPost, notes+"/upsert", object{"ids": []string{"a"}, "embeddings": [][]int{{1}}}, nil)
+			var reply struct{ Versions []uint64 }
+			c.api.RequireSuccess(t, http.MethodPost, notes+"/get", object{"include": []string{"versions"}}, &reply)
+			versions = append(versions, reply.Versions...)
+		}
+		for index, expected := range []int{http.StatusConflict, http.StatusOK} {
+			deletion := object{"ids": []string{"a"}, "if_versions": versions[index : index+1]}
+			if status, err := c.api.SendRequest(t.Context(), http.MethodPost, notes+"/delete", deletion, nil); status != expected {
+				t.Errorf("version=%d of versions=%v: status=%d error=%v, expected %d", versions[index], versions, status, err, expected)
+			}
+		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/log/multiraft"
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/log/wallclock"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/overload"
@@ -85,6 +86,9 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 	config.Policy.MoveFlow = backupFlow
 	if cmp.Or(config.Build, version.GetBuild()).BinaryVersion >= version.SlotMoves {
 		config.Policy.PrepareHistory = resharding.PrepareHistory
+	}
+	config.Policy.ReadHistorySalt = func(ctx context.Context, history statemachine.HistoryNumber) (uint64, error) {
+		return rollback.ReadHistorySalt(ctx, config.Store, history)
 	}
 	backups := backup.NewService(backup.ServiceConfig{
 		Policy: config.Backup, Network: config.Network, Store: config.Store, Logger: config.Logger, Registerer: config.Registerer,

@@ -4,7 +4,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -28,10 +32,19 @@ func StartHistory(
 		}
 	}
 	history++
-	if _, err := store.PutObjectIfMatch(ctx, formatHistoryKey(history), encodeRecord(0, points), ""); err != nil {
+	if _, err := store.PutObjectIfMatch(ctx, formatHistoryKey(history), encodeSaltedRecord(0, rand.Uint64(), points), ""); err != nil {
 		return 0, fmt.Errorf("create key=%q: %w", formatHistoryKey(history), err)
 	}
 	return history, nil
+}
+
+// ReadHistorySalt returns a value that differs between two calls of StartHistory with one result, or 0 without the object.
+func ReadHistorySalt(ctx context.Context, store objectstore.Store, history statemachine.HistoryNumber) (uint64, error) {
+	data, err := store.GetObject(ctx, formatHistoryKey(history))
+	if errcode.GetCode(err) == errcode.NotFound {
+		return 0, nil
+	}
+	return xxhash.Sum64(data), err
 }
 
 // ReadPoints returns the latest recorded point of each shard, and the current history.

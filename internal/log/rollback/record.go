@@ -90,14 +90,18 @@ type encodedRecord struct {
 	// ID is random, and passes to the node's later records of one history. Releases before 52382ff omit both fields.
 	ID       uint64
 	Checksum uint32
+	// Salt is random in a history object. It makes the result of ReadHistorySalt unique.
+	Salt uint64 `cbor:",omitempty"`
 }
 
 func (r *encodedRecord) computeChecksum() uint32 {
 	return wire.ComputeChecksum(append(wire.AppendUint64(nil, r.ID), r.Points...))
 }
 
-func encodeRecord(id uint64, points Points) []byte {
-	record := encodedRecord{Version: recordVersion, Points: wire.Marshal(points), ID: id}
+func encodeRecord(id uint64, points Points) []byte { return encodeSaltedRecord(id, 0, points) }
+
+func encodeSaltedRecord(id, salt uint64, points Points) []byte {
+	record := encodedRecord{Version: recordVersion, Points: wire.Marshal(points), ID: id, Salt: salt}
 	record.Checksum = record.computeChecksum()
 	return wire.Marshal(record)
 }

@@ -33,7 +33,7 @@ const historyPollInterval = 20 * time.Millisecond
 // mayPrecedeHistory is true for the commands that change no collection for a client, and release no blob.
 func mayPrecedeHistory(kind statemachine.Kind) bool {
 	switch kind {
-	case shardproto.CommandStartHistory, shardproto.CommandRestoreGrants, shardproto.CommandMaintain,
+	case shardproto.CommandStartHistory, shardproto.CommandStartSaltedHistory, shardproto.CommandRestoreGrants, shardproto.CommandMaintain,
 		shardproto.CommandDecideMove, shardproto.CommandAssignSlots, shardproto.CommandFinishMove:
 		return true
 	}
@@ -49,13 +49,17 @@ func requiresHistory(kind statemachine.Kind) bool {
 	return false
 }
 
+func (m *Machine) startUnsaltedHistory(history statemachine.HistoryNumber, command *statemachine.Command) (shardproto.Empty, error) {
+	return m.startHistory(shardproto.SaltedHistory{Number: history}, command)
+}
+
 // startHistory follows an accepted loss. The lost entries may have committed the running jobs, issued further epochs
 // and opened holds, and a stored backup may depend on all of that. The planner starts no job before this command.
-func (m *Machine) startHistory(history statemachine.HistoryNumber, command *statemachine.Command) (shardproto.Empty, error) {
-	if current, now := m.blobs.GetHistory(), command.Time; history > current {
+func (m *Machine) startHistory(salted shardproto.SaltedHistory, command *statemachine.Command) (shardproto.Empty, error) {
+	if history, current, now := salted.Number, m.blobs.GetHistory(), command.Time; history > current {
 		m.revokeAllJobs(now)
 		m.jobs.SkipToEpoch(m.jobs.GetNextEpoch() + collection.FencingEpoch(history-current)*epochsPerHistory)
-		m.blobs.StartHistory(history, now)
+		m.blobs.StartHistory(history, salted.Salt, now)
 		m.blobs.SetNeedsReconciliation(m.registry.GetCollectionCount() > 0)
 		m.changeFeeds.RemoveAllFeeds()
 		if command.Version >= version.StateValidation {

@@ -13,7 +13,7 @@ import (
 // one is pending.
 func (m *Machine) computeHistoryKey(query *statemachine.Query) (historyKey shardproto.HistoryKey) {
 	if query.Version >= version.StateValidation {
-		digest := sha256.Sum256(wire.AppendUint32([]byte(m.config.ClusterID), uint32(m.blobs.GetHistory())))
+		digest := sha256.Sum256(wire.AppendUint64(wire.AppendUint32([]byte(m.config.ClusterID), uint32(m.blobs.GetHistory())), m.blobs.GetHistorySalt()))
 		copy(historyKey[:], digest[:])
 	}
 	return historyKey

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/expiry"
 	"github.com/nerola/logvec/internal/state/shard/policy"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
@@ -112,7 +113,7 @@ func (r *maintainer) runLeader(ctx context.Context, shardID statemachine.ShardID
 			startExpiry()
 		}
 		if err == nil && reply.PendingHistory != 0 {
-			err = shardclient.NewClient(client).StartHistory(ctx, shardID, reply.PendingHistory)
+			err = r.startHistory(ctx, client, shardID, reply.PendingHistory)
 		}
 		if err == nil && reply.IsDue {
 			if _, err = shardproto.CallControl[shardproto.Empty](
@@ -127,4 +128,21 @@ func (r *maintainer) runLeader(ctx context.Context, shardID statemachine.ShardID
 		}
 		clock.SleepUntilNextPoll(ctx, min(r.config.LeaseDuration/4, 500*time.Millisecond))
 	}
+}
+
+func (r *maintainer) startHistory(ctx context.Context, client statemachine.Client, shardID statemachine.ShardID, history statemachine.HistoryNumber) error {
+	ctx, cancel := statemachine.LimitDeadline(ctx)
+	defer cancel()
+	active, err := statemachine.ReadVersion(ctx, client, shardID)
+	if err != nil {
+		return err
+	}
+	if active < version.StateValidation || r.config.ReadHistorySalt == nil {
+		return shardclient.NewClient(client).StartHistory(ctx, shardID, history)
+	}
+	salt, err := r.config.ReadHistorySalt(ctx, history)
+	if err != nil {
+		return err
+	}
+	return shardclient.NewClient(client).StartSaltedHistory(ctx, shardID, shardproto.SaltedHistory{Number: history, Salt: salt})
 }

@@ -10,10 +10,13 @@ import (
 // GetHistory returns the latest history that the shard has started.
 func (t *Table) GetHistory() statemachine.HistoryNumber { return t.history.Number }
 
+// GetHistorySalt returns checkpoint.History.Salt.
+func (t *Table) GetHistorySalt() uint64 { return t.history.Salt }
+
 // StartHistory holds every existing blob, including the queued ones, until the backup service releases the hold.
 // No job may be running. The orphan sweep finds the queued uploads again after that release.
-func (t *Table) StartHistory(history statemachine.HistoryNumber, now statemachine.Time) {
-	t.history = checkpoint.History{Number: history, FirstEpoch: t.jobs.GetNextEpoch()}
+func (t *Table) StartHistory(history statemachine.HistoryNumber, salt uint64, now statemachine.Time) {
+	t.history = checkpoint.History{Number: history, FirstEpoch: t.jobs.GetNextEpoch(), Salt: salt}
 	hold := holdRecord{ID: shardproto.GetHistoryHoldID(history), OpenTime: now, SealTime: now, IsSealed: true}
 	t.holds = append(t.holds, hold)
 	t.changes.isHeaderDirty, t.changes.areHoldsDirty = true, true

@@ -57,6 +57,8 @@ type History struct {
 	FirstEpoch collection.FencingEpoch
 	// NeedsReconciliation says that the catalogs may not list all collections that the shard had at the start of the history.
 	NeedsReconciliation bool `cbor:",omitempty"`
+	// Salt is that of shardproto.SaltedHistory, or 0.
+	Salt uint64 `cbor:",omitempty"`
 }
 
 func MakeKey(keyType byte, identifier []byte) []byte { return append([]byte{keyType}, identifier...) }

@@ -66,6 +66,8 @@ type Config struct {
 	ClusterID string
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
+	// ReadHistorySalt, if not nil, returns the salt of a shardproto.SaltedHistory.
+	ReadHistorySalt func(context.Context, statemachine.HistoryNumber) (uint64, error)
 	// PrepareHistory, if not nil, must succeed before a shard starts a history, and so before it serves after a loss.
 	PrepareHistory func(context.Context, statemachine.Client, statemachine.ShardID, statemachine.HistoryNumber) error
 	// MoveFlow paces slot moves. It may be nil.

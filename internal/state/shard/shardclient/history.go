@@ -26,6 +26,11 @@ func (c *Client) WaitForCommitRecord(ctx context.Context, shardID statemachine.S
 	return nil
 }
 
+// StartSaltedHistory is StartHistory from version.StateValidation.
+func (c *Client) StartSaltedHistory(ctx context.Context, shardID statemachine.ShardID, history shardproto.SaltedHistory) error {
+	return c.proposeToShard(ctx, shardID, shardproto.CommandStartSaltedHistory, history)
+}
+
 // FinishReconciliation lets the shard execute permanent deletions again, unless it has started a later history.
 func (c *Client) FinishReconciliation(ctx context.Context, shardID statemachine.ShardID, history statemachine.HistoryNumber) error {
 	return c.proposeToShard(ctx, shardID, shardproto.CommandFinishReconciliation, history)

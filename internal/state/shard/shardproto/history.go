@@ -5,6 +5,15 @@ import "github.com/nerola/logvec/internal/statemachine"
 // CommandStartHistory takes a statemachine.HistoryNumber.
 const CommandStartHistory statemachine.Kind = 50
 
+// CommandStartSaltedHistory replaces CommandStartHistory from version.StateValidation, and takes a SaltedHistory.
+const CommandStartSaltedHistory statemachine.Kind = 51
+
+// SaltedHistory distinguishes the histories that get one number, because the bucket has returned to a copy between them.
+type SaltedHistory struct {
+	Number statemachine.HistoryNumber
+	Salt   uint64
+}
+
 // CommandFinishReconciliation takes a statemachine.HistoryNumber. It ends the delay of permanent deletions that follows
 // the start of that history.
 const CommandFinishReconciliation statemachine.Kind = 59
