@@ -19,7 +19,7 @@ A read gets the key before its rows, and a condition gets it after them, so a hi
 | The query node's own cluster ID | It is empty on a node that started before the log nodes were upgraded from `52382ff` |
 
 **What remains.** Below version 23 values stay bare, because a node of `7af6b8b` would accept every encoded version. Only the equality applies there. A cursor from that time stays valid, also after a restore.
-A rollback that nobody accepts starts no history, and a bucket that returns to one copy twice gives two histories the same number. An append that is in flight across an accepted loss is checked only by its offset.
+A rollback that nobody accepts starts no history.
 
 **Tests.** `TestVersionAndTokenOfAnotherCollectionAreRefused`, `TestVersionTokenAndCursorOfAnEarlierHistoryAreRefused`, `TestRestoredClusterRefusesTheVersionsAndTokensOfItsSource`,
 `TestHistoryKeyDependsOnTheClusterAndNotOnTheShard`, `TestEveryRouteReportsTheSameVersion`, `TestVersionsAcrossTheFinalization`.
@@ -29,3 +29,15 @@ With three servers on three shared cores and one client, the medians rose by 0.1
 Every version changes once at the finalization, so the conditional writes and transactions that span it are refused and must be repeated.
 
 **A regression.** An independent test of the fix, by a model, found that a cursor over `#id` got 400 after a restore too. Only an order that depends on offsets is now bound to its history (`TestOnlyACursorOverOffsetsIsBoundToItsHistory`).
+
+## Two histories with one number
+
+A bucket that returned to one copy twice gave both histories the same number, and so the same key. A history's object now has a random value. Each shard stores the object's hash at the start of the history, and that is part of the key.
+It costs one GET per shard, at a step that already needed the store. A salt per shard would have changed all versions at each slot move, and random numbers for histories would have put backup IDs beyond 2^53.
+A history that starts below version 23 has no salt. `TestHistoriesWithOneNumberRefuseEachOthersVersions` fails without the fix, and the script on real processes passed 3 of 3 runs.
+
+## An append in flight across an accepted loss
+
+Its condition was only an offset, which the new history issues again. For 30 s from its first conditional write in a history, a leader now admits only senders that have prepared with it. The others get a conflict, prepare and read again, as after any conflict.
+That covers patches and deletes by filter too, and changes no command. In a cluster that has ever accepted a loss, conditional writes take that further round for 30 s after each election.
+`TestConditionalAppendDoesNotCrossAnAcceptedLoss` fails without the fix. This case was found by reading, and was not shown on real processes.

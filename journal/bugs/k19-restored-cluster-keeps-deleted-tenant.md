@@ -14,3 +14,7 @@ In a cluster that was restored earlier, a deletion time in the future becomes th
 **Tests.** `TestRestoredClusterPurgesDeletedTenantAfterItsRemainingRecycleAge` and `TestBinEntryFromTheFutureExpiresAfterTheRecycleAge` failed before the fix.
 
 **Cost.** None.
+
+**A regression.** An independent test of the operator's tools, by a model, stopped the source for longer than the remaining `--recycle-age`, or set a query node's clock back. The source could still undelete the tenant, and its restored cluster purged it within 3 s.
+The age came from two wall clocks. The manifest now has the system shard's time. A backup from below `StateValidation` lacks it, so its deleted tenants stay for a whole `--recycle-age` after the restore.
+`TestDowntimeOfTheSourceDoesNotAgeADeletedTenantInItsBackup` fails without the fix.

@@ -13,6 +13,11 @@ That function also loads the keys that it has produced, so a state from which no
 
 **Cost.** `verify --backup` and `backup create` need room for one shard's log in `TMPDIR`, and encode the uncompacted records. A restore and a verification load each founding shard's keys a second time.
 
-**Not changed.** A scheduled backup is still not verified. That would take the memory of a restore on a log node, and read all segments every hour.
+**Scheduled backups** read no segment, so one with a damaged segment was listed without any report. Their verification would take the memory of a restore on a log node. Instead, the leader now scrubs after each one:
+it reads the backup's checkpoints and the segments of the current manifests, one request at a time. Damage is logged, and sets `logvec_backup_damages`, which has an alert. The backup stays listed, because its other collections are intact.
+`TestScheduledBackupWithADamagedSegmentIsReported` fails without that, and the script on real processes passed 3 of 3 runs.
+
+The scrub reads at most 16 MiB/s, so up to 56 GiB of data are read every hour, and a terabyte takes 18 hours. An election starts it again, with the shards in another order.
+It does not read a segment that only earlier backups have, and it takes none of the restore's other steps.
 
 The need for `TMPDIR` was a regression ([K34](k34-verification-needs-tmpdir.md)).

@@ -17,4 +17,7 @@ From `StateValidation`, a shard that has no slot left drops its counts, also bef
 **Cost.** One more read of a data shard if a catalog's leader runs `7af6b8b`, or if two creations race.
 
 **Remaining.** Until a catalog's leader has learned of the history, a lookup can still use the cache. `accept-loss` tells every node that answers before it returns.
-A shard that was emptied and got some of its slots back, all within the lost period, still counts its earlier records twice. Only a record of the passed counts in their new shard could show that.
+`TestKnownIssueDimensionIsStaleUntilTheCatalogLearnsOfALoss` shows that. A fix would make every data shard wait for all catalogs, or let each catalog vouch for its history only under a lease from the object store. Both trade availability for a field that no write relies on, and neither was tried.
+
+**Slots that returned.** A shard that was emptied and got some of its slots back, all within the lost period, still counted its earlier records twice. The target of a move that passes counts now stores that move's sequence.
+Before it starts a history, the source learns of it, and drops its counts if it has not decided that move. `TestLostMoveCountsRecordsOnceIfSlotsHaveReturnedToItsSource` counted 6 records for 3 without that.

@@ -13,3 +13,13 @@ A backup that resumes after a move starts again, as it did before.
 
 **Cost and limits.** A manual backup reads the system shard once a second. With the default `--purge-age`, a killed one still holds blobs for 30 minutes, for which the purge has room.
 An election of the system shard restarts the 20 s.
+
+## A large fork tree
+
+All forks of a collection share its slot, and the copy of a slot is one command. With 3,500 forks of a partitioned collection their manifests exceeded 47 MiB, so every attempt was aborted, and `cluster reshard` did not end.
+
+From 4 MiB on, the manifests of a copy are now one zstd stream, in which a fork costs only its difference from the previous one. The target also stores them that way until the move is decided.
+The timeout of a copy above 16 MiB doubles at each abort, instead of after 16. `TestCopyOfAForkTreeIsFarSmallerThanItsManifests` fails without the compression.
+
+On one server, the script's resharding ended after 6 aborted copies, and the slowest write to that collection took 7.7 s. The target still decodes every manifest while it applies the command.
+A copy in several commands was not tried. It would also move a slot whose forks have all been rewritten, and have millions of distinct segments.

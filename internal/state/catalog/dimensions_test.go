@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -11,12 +12,15 @@ import (
 )
 
 // This shows the known issue K21. With its fix, expect dimension 0 and remove the README's row.
-func TestDimensionIsStaleUntilTheCatalogLearnsOfALoss(t *testing.T) {
+func TestKnownIssueDimensionIsStaleUntilTheCatalogLearnsOfALoss(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		reference := getReference(defaultTenant, f.createCollection(defaultTenant, "notes", errcode.OK).ID)
 		time.Sleep(3 * resumeInterval)
 		earlierDisks := f.cluster.CopyDisks()
-		requireCode(t, f.appendRecord(reference), errcode.OK)
+		builder := record.StartBatch(nil, record.OperationAdd, nil)
+		builder.AddRecord(&record.Record{ID: []byte("record"), Vector: []float32{1}})
+		_, err := f.data.Append(t.Context(), reference, builder.FinishBatch())
+		requireCode(t, err, errcode.OK)
 		log := &rolledBackLog{f.cluster, f.cluster}
 		getDimension := func(client *Client) int {
 			found, err := client.GetCollection(t.Context(), defaultTenant, DefaultDatabaseName, "notes")
