@@ -122,6 +122,8 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [R6: a transaction's add could not be exempted from the TTL](bugs/r6-transaction-add-without-ttl.md)
 - Bug: [Q1: one expired record could stop all reads of a large collection](bugs/q1-expiry-scans-all-metadata.md)
 - Bug: [Q11: expired records kept a tenant at its storage quota for 45 minutes](bugs/q11-expired-records-at-the-quota.md)
+- Bug: [R1: a deletion during a pack's rewrite restarted the purge age](bugs/r1-rejected-output-restarts-purge-age.md)
+- Bug: [R7: a change feed's cursor expired before its documented lag](bugs/r7-cursor-expires-early.md)
 - Bug: [R8: requests to a collection with an expiry time waited for a timer](bugs/r8-expiry-waits-for-timers.md)
 - Bug: [Q8: one tenant's forks retained the WAL, and another tenant's writes got 429](bugs/q8-forks-retain-the-wal.md)
 - Bug: [Q9: a collection with an expiry time could not be read while writes failed](bugs/q9-expiry-stops-reads-without-commits.md)

@@ -10,10 +10,7 @@ import pytest
 KNOWN_ISSUES = {
     "E16": "search/uncached_flush_holds_inherited_vectors.py",
     "F1": "operations/damaged_segment_blocks_purge_of_other_collections.py",
-    "R1": "operations/deletion_during_pack_rewrite_restarts_purge_age.py",
     "Q21": "search/finalization_disables_text_search.py",
-    "Q14": "operations/large_fork_tree_blocks_resharding.py",
-    "R7": "query/cursor_expires_below_documented_lag.py",
     "Q23": "query/store_outage_blocks_folds_beside_loaded_views.py",
     "Q10": "search/search_restarts_at_every_flush.py",
     "Q12": "operations/one_missing_server_stops_all_cells.py",
@@ -30,9 +27,7 @@ KNOWN_ISSUES = {
     "R10": "search/many_query_vectors_always_get_429.py",
     "Q17": "writes/grown_record_exceeds_memory_budget.py",
     "E22": "search/large_scans_exceed_half_of_processors.py",
-    "J7": "operations/repeated_bucket_rollback_accepts_stale_version.py",
     "R12": "search/small_result_exceeds_result_limit.py",
-    "K20": "operations/scheduled_backup_has_damaged_segment.py",
     "J10": "operations/unfinalized_fork_key_reads_deleted_records.py",
     "M18": "operations/rollout_ignores_further_log_nodes.py",
     "M20": "clients/python_modify_of_spann_collection_raises.py",
@@ -113,5 +108,9 @@ def test_promise_holds(script_results, command):
 def test_every_known_issue_has_a_script():
     text = (Path(__file__).parents[2] / "README.md").read_text()
     rows = re.findall(r"^\| ([A-Z]\d+)[ ,](.*)", text, re.MULTILINE)
-    tested_ids = [issue_id for issue_id, row in rows if not row.endswith("No test |")]
+    tested_ids = [
+        issue_id
+        for issue_id, row in rows
+        if not row.endswith("No test |") and "`TestKnownIssue" not in row
+    ]
     assert sorted(tested_ids) == sorted(KNOWN_ISSUES)
