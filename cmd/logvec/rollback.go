@@ -211,6 +211,11 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 	}
 	for _, shard := range slices.Sorted(maps.Keys(losses)) {
 		last, recorded := losses[shard].LastEntry, losses[shard].RecordedEntry
+		if last.CompareTo(recorded) >= 0 {
+			a.printLine("A majority of the disks of shard %s were rolled back. It continues from index %d of term %d, and loses any later entries.",
+				formatShard(shard), last.Index, last.Term)
+			continue
+		}
 		a.printLine("Shard %s has lost entries up to index %d of term %d. It continues from index %d of term %d.",
 			formatShard(shard), recorded.Index, recorded.Term, last.Index, last.Term)
 	}

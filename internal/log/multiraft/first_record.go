@@ -33,7 +33,7 @@ func (r *Replica) WaitForFirstRecord(entry raftgroup.Position) bool {
 	if deadline, isPending := guard.recorder.GetFirstUploadDeadline(); isPending {
 		ctx, cancel := context.WithDeadline(guard.ctx, deadline)
 		defer cancel()
-		guard.recorder.WaitUntilRecorded(ctx, r.group, entry)
+		r.recordSyncedEntry(ctx, guard, entry)
 	}
 	return guard.ctx.Err() == nil
 }

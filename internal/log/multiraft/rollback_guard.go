@@ -85,8 +85,8 @@ func (g *rollbackGuard) CapturePoints() rollback.Points {
 	points := rollback.Points{}
 	g.runLocked(func() {
 		for group, r := range g.session.replicas {
-			if receipt := r.captureReceipt(); receipt.Term != 0 {
-				points[group] = rollback.Point{Entry: receipt.GetEntry(), Config: r.config}
+			if entry := r.captureSyncedEntry(); entry.Term != 0 {
+				points[group] = rollback.Point{Entry: entry, Config: r.config}
 			}
 		}
 	})

@@ -113,6 +113,9 @@ func (g rollbackGate) CheckRound(config groupConfig, answers map[string]replicaS
 	if !r.restart.IsUnconfirmed() {
 		return true
 	}
+	if r.session.getDetector().IsMajorityRolledBack(r.group, config, round) {
+		checker.ObserveRolledBackMajority()
+	}
 	nodesToEmpty, isNew := checker.CheckMajorityHistory(round)
 	if isNew {
 		r.session.logger.Error(
@@ -229,6 +232,24 @@ func (r *Replica) WaitUntilRecorded(entry raftgroup.Position) bool {
 	ctx, cancel := context.WithTimeout(guard.ctx, statemachine.RequestTimeout)
 	defer cancel()
 	return guard.recorder.WaitUntilRecorded(ctx, r.group, entry)
+}
+
+// recordSyncedEntry is rollback.Recorder.WaitUntilRecorded after the sync of an applied entry, as captureSyncedEntry requires.
+func (r *Replica) recordSyncedEntry(ctx context.Context, guard *rollbackGuard, entry raftgroup.Position) bool {
+	_, err := r.session.wal.Sync(ctx)
+	return err == nil && guard.recorder.WaitUntilRecorded(ctx, r.group, entry)
+}
+
+// captureSyncedEntry returns the last applied and synced entry if that has the current term, and otherwise zero. A record
+// that its node's log does not reach then proves a rollback of that disk.
+func (r *Replica) captureSyncedEntry() raftgroup.Position {
+	entry := r.captureReceipt().GetEntry()
+	for entry.Term != 0 && entry.Index >= r.log.GetFirstIndex() && !r.session.wal.IsSynced(r.log.GetSlots(entry.Index)[0].Location) {
+		if entry.Index--; r.log.GetTerm(entry.Index) != entry.Term {
+			return raftgroup.Position{}
+		}
+	}
+	return entry
 }
 
 // captureReceipt returns the last applied entry if that has the current term, and otherwise zero.

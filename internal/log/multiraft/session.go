@@ -209,6 +209,9 @@ func (s *session) publishReplicas() {
 // shutDown stops the Raft loop, stores a last commit record and checkpoint, and closes the session.
 func (s *session) shutDown() {
 	if s.isRunning.Swap(false) {
+		syncContext, cancelSync := context.WithTimeout(s.ctx, finalUploadTimeout)
+		defer cancelSync()
+		_, _ = s.wal.Sync(syncContext) // The record omits unsynced entries.
 		ctx, cancel := context.WithTimeout(s.ctx, finalUploadTimeout)
 		defer cancel()
 		if err := s.guard.Load().recorder.UpdateRecord(ctx); err != nil {

@@ -35,7 +35,7 @@ func (r *Replica) WaitUntilRecordedByAnyMember(entry logPosition) bool {
 		cancel()
 	}
 	calls.Go(func() {
-		if guard.recorder.WaitUntilRecorded(ctx, r.group, entry) {
+		if r.recordSyncedEntry(ctx, guard, entry) {
 			finishWait()
 		}
 	})
@@ -59,15 +59,18 @@ func (s *session) handleRecordRequest(body []byte) ([]byte, error) {
 	if err := wire.Unmarshal(body, &request); err != nil {
 		return nil, err
 	}
+	guard := s.guard.Load()
+	ctx, cancel := context.WithTimeout(guard.ctx, statemachine.RequestTimeout)
+	defer cancel()
 	var replica *Replica
 	var receipt rollback.Receipt
 	s.runLocked(func() {
 		replica = s.replicas[request.Group]
-		if replica != nil && s.guard.Load().history == request.History && !replica.hasSkippedEntry(request.Entry) {
+		if replica != nil && guard.history == request.History && !replica.hasSkippedEntry(request.Entry) {
 			receipt = replica.captureReceipt()
 		}
 	})
-	if receipt.Term == 0 || receipt.GetEntry().CompareTo(request.Entry) < 0 || !replica.WaitUntilRecorded(receipt.GetEntry()) {
+	if receipt.Term == 0 || receipt.GetEntry().CompareTo(request.Entry) < 0 || !replica.recordSyncedEntry(ctx, guard, receipt.GetEntry()) {
 		return nil, errcode.Errorf(errcode.Unavailable,
 			"node=%s has no commit record of group=%d entry=%+v", s.config.Node.Name, request.Group, request.Entry)
 	}

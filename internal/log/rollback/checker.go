@@ -16,7 +16,7 @@ import (
 // So no replica is confirmed while it belongs to a majority whose last entries another log has skipped. It then keeps
 // its log and its term, until the operator empties the other replica.
 type Checker struct {
-	// lacksHolder is set if no member has the last recorded entry.
+	// lacksHolder is set if no member has the last recorded entry, or none need have the last acknowledged one.
 	lacksHolder bool
 	// skipsRecordedEntry is set if this replica has continued without a recorded entry.
 	skipsRecordedEntry bool
@@ -108,6 +108,9 @@ func (r Round) getLastEntry() raftgroup.Position {
 func (c *Checker) CheckRecordedEntries(round Round, recorded RecordedEntries) {
 	c.lacksHolder = round.getLastEntry().CompareTo(recorded.GetLast()) < 0
 }
+
+// ObserveRolledBackMajority takes a result of Detector.IsMajorityRolledBack, after CheckRecordedEntries of that round.
+func (c *Checker) ObserveRolledBackMajority() { c.lacksHolder = true }
 
 // CheckMajorityHistory takes a complete round of an unconfirmed replica. It returns the nodes that the operator must
 // empty, and whether the previous round had none.

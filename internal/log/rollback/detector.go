@@ -23,8 +23,9 @@ type Detector struct {
 	// recordedEntries is nil until the first listing. It has the entries of each record, because after a rollback the
 	// latest one does not imply the others.
 	recordedEntries map[statemachine.ShardID][]raftgroup.Position
-	// recordedPoints merges all records, and ownPoints those of this node.
-	recordedPoints, ownPoints Points
+	// recordedPoints merges all records, and pointsByNode those of each node.
+	recordedPoints Points
+	pointsByNode   map[string]Points
 	// loadedNodes has the nodes whose records are in recordedEntries, and unreadNodes the other listed ones.
 	loadedNodes, unreadNodes                        map[string]bool
 	hasReadFailed, isOverridden, isOwnRecordMissing bool
@@ -35,7 +36,7 @@ type Detector struct {
 func (d *Detector) ObserveListing(listing *Listing) Points {
 	if d.recordedEntries == nil {
 		d.recordedEntries, d.loadedNodes = map[statemachine.ShardID][]raftgroup.Position{}, map[string]bool{}
-		d.recordedPoints, d.ownPoints = Points{}, Points{}
+		d.recordedPoints, d.pointsByNode = Points{}, map[string]Points{}
 		isOwn := func(record Record) bool { return record.NodeName == d.NodeName }
 		d.isOwnRecordMissing = d.ExpectsOwnRecord && !slices.ContainsFunc(listing.Records, isOwn)
 	}
@@ -55,9 +56,10 @@ func (d *Detector) ObserveListing(listing *Listing) Points {
 		d.loadedNodes[record.NodeName] = true
 		points.mergePoints(record.Points)
 		d.recordedPoints.mergePoints(record.Points)
-		if record.NodeName == d.NodeName {
-			d.ownPoints.mergePoints(record.Points)
+		if d.pointsByNode[record.NodeName] == nil {
+			d.pointsByNode[record.NodeName] = Points{}
 		}
+		d.pointsByNode[record.NodeName].mergePoints(record.Points)
 		for shard, point := range record.Points {
 			d.ObserveCommittedEntry(shard, point.Entry)
 			d.ObserveCommittedEntry(shard, point.LostEntry)
@@ -96,8 +98,21 @@ func (d *Detector) GetRecordedConfig(shard statemachine.ShardID) (_ raftgroup.Co
 	if d.recordedEntries == nil || d.unreadNodes[d.NodeName] {
 		return raftgroup.Config{}, true
 	}
-	_, wasHosted = d.ownPoints[shard]
+	_, wasHosted = d.pointsByNode[d.NodeName][shard]
 	return d.recordedPoints[shard].Config, wasHosted
+}
+
+// IsMajorityRolledBack reports whether a majority of the voters in round lack the entries of their own records, which they
+// had synced. That majority may have acknowledged later entries, which no other log and no record has.
+// With NeedsEveryVoter, the records cover all of those.
+func (d *Detector) IsMajorityRolledBack(shard statemachine.ShardID, config raftgroup.Config, round Round) bool {
+	return !d.NeedsEveryVoter && config.HasMajority(func(m raftgroup.Member) bool {
+		answer := round.Answers[m.Name]
+		if m.Name == round.NodeName {
+			answer = round.Own
+		}
+		return answer.ReplicaID == m.ReplicaID && answer.LastEntry.CompareTo(d.pointsByNode[m.Name][shard].Entry) < 0
+	})
 }
 
 // RecordedEntries are committed entries of one shard.

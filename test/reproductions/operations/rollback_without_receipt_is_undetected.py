@@ -1,7 +1,7 @@
 """A rolled-back majority loses writes that no commit record or receipt covers, and reads get 200.
 
 Trigger: one log node and the object store are down during two writes. The disks of the other two log nodes
-return to copies from before them, and the query node restarts with an empty directory. --control keeps the object store running.
+return to copies from between their last commit records and those writes, and the query node restarts with an empty directory. --control keeps the object store running.
 --commit-record-sync passes that flag. The outage then starts after the writes, because none is acknowledged during one.
 """
 
@@ -34,16 +34,17 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
         client.post_until_accepted(f"{path}/{operation}", body, 120)
 
     write_until_acknowledged("upsert", {"ids": ["deleted"], "embeddings": [[1, 2]]})
-    for node in log_nodes:
-        node.stop()
+    log_nodes[2].stop()
+    if not options.control and not options.commit_record_sync:
+        cluster.store.stop(signal.SIGKILL)
+    for node in majority:
+        node.pause()
     for node in majority:
         subprocess.run(
             ["cp", "-a", node.directory, node.directory + ".copy"], check=True
         )
-    start_nodes(log_nodes)
-    log_nodes[2].stop()
-    if not options.control and not options.commit_record_sync:
-        cluster.store.stop(signal.SIGKILL)
+    for node in majority:
+        node.resume()
     write_until_acknowledged("upsert", {"ids": ["added"], "embeddings": [[3, 4]]})
     write_until_acknowledged("delete", {"ids": ["deleted"]})
     if not options.control:
