@@ -41,7 +41,7 @@ func (c *connectionFlags) addFlags(flags *pflag.FlagSet) {
 // connectToLog returns a client that the caller must close.
 func (c *connectionFlags) connectToLog(ctx context.Context) (*logclient.Client, error) {
 	if len(c.seeds) == 0 {
-		description, err := localcluster.ReadRunningDescription(c.dataDirectory)
+		description, err := localcluster.ReadAddresses(c.dataDirectory)
 		if err != nil {
 			return nil, fmt.Errorf("no cluster is running in --data-dir=%s, and --seeds is not set: %w", c.dataDirectory, err)
 		}

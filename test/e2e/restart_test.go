@@ -50,3 +50,17 @@ func TestStatusNamesAnAwaitedNodeAndTheRemedy(t *testing.T) {
 		return err == nil && !strings.Contains(status, "waits")
 	})
 }
+
+func TestStatusReachesALocalClusterThatIsNotReady(t *testing.T) {
+	c := startCluster(t, smallClusterFlags...)
+	c.supervisor.stopProcess(syscall.SIGTERM)
+	for _, name := range []string{"log-0", "log-1"} {
+		requireNoError(t, os.RemoveAll(c.getNode(name).DataDirectory))
+	}
+	supervisor := startProcess(t, append([]string{binaryPath, "up", "--data-dir", c.dataDirectory, "--port", fmt.Sprint(c.port)}, smallClusterFlags...)...)
+	t.Cleanup(func() { supervisor.stopProcess(syscall.SIGTERM) })
+	nodetest.WaitUntil(t, "the status reports the empty disks", func() bool {
+		status, _ := runCommand(t, "cluster", "status", "--timeout=1s", "--data-dir", c.dataDirectory)
+		return strings.Contains(status, "reason data")
+	})
+}

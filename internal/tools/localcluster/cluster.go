@@ -167,6 +167,9 @@ func (c *Cluster) startChildren(ctx context.Context) error {
 	if err := removeUnusedCaches(c.options.DataDirectory, c.GetDescription().Nodes); err != nil {
 		return err
 	}
+	if err := writeJSONFile(filepath.Join(c.options.DataDirectory, addressesFile), c.GetDescription()); err != nil {
+		return err
+	}
 	if err := c.startRoles(ctx, RoleLog, RoleQuery, RoleCompactor); err != nil {
 		return err
 	}
@@ -249,8 +252,10 @@ func (c *Cluster) getDescriptionPath() string {
 }
 
 func (c *Cluster) removeDescription() error {
-	if err := os.Remove(c.getDescriptionPath()); !errors.Is(err, os.ErrNotExist) {
-		return err
+	for _, name := range []string{DescriptionFile, addressesFile} {
+		if err := os.Remove(filepath.Join(c.options.DataDirectory, name)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
 	}
 	return nil
 }

@@ -18,6 +18,9 @@ import (
 // DescriptionFile is in the data directory while the cluster is ready. Outside scripts read it.
 const DescriptionFile = "cluster.json"
 
+// addressesFile is the Description from before the start of the log nodes, which may wait for an operator's command.
+const addressesFile = "addresses.json"
+
 // The roles of nodes. Each is also the subcommand that runs it.
 const (
 	RoleObjectStore = "objectstore"

@@ -40,8 +40,19 @@ func (s *Store) Close() (err error) {
 // directory and a killed supervisor leave a description whose addresses may belong to another cluster. The supervisor
 // itself must not call it, because closing the lock file would release its lock.
 func ReadRunningDescription(dataDirectory string) (Description, error) {
-	description, err := ReadDescription(dataDirectory)
-	if err != nil {
+	return readSupervisedFile(dataDirectory, DescriptionFile)
+}
+
+// ReadAddresses is ReadRunningDescription that also succeeds while the nodes are not ready yet. Its PIDs may be missing.
+func ReadAddresses(dataDirectory string) (Description, error) {
+	if description, err := readSupervisedFile(dataDirectory, addressesFile); err == nil {
+		return description, nil
+	}
+	return ReadRunningDescription(dataDirectory)
+}
+
+func readSupervisedFile(dataDirectory, name string) (description Description, _ error) {
+	if err := readJSONFile(filepath.Join(dataDirectory, name), &description); err != nil {
 		return Description{}, err
 	}
 	file, err := os.Open(filepath.Join(dataDirectory, "lock"))
@@ -56,7 +67,7 @@ func ReadRunningDescription(dataDirectory string) (Description, error) {
 	actual, _ := os.Stat(dataDirectory)
 	described, err := os.Stat(filepath.Dir(description.CredentialsDirectory))
 	if lock.Type == unix.F_UNLCK || (err == nil && !os.SameFile(actual, described)) {
-		return Description{}, fmt.Errorf("%s was copied, or its 'logvec up' has ended", DescriptionFile)
+		return Description{}, fmt.Errorf("%s was copied, or its 'logvec up' has ended", name)
 	}
 	return description, nil
 }
@@ -65,7 +76,7 @@ func ReadRunningDescription(dataDirectory string) (Description, error) {
 // from this process, read-only. With needsWrites, it also connects to a stopped object store, which `up` restarts.
 func OpenStore(ctx context.Context, dataDirectory string, needsWrites bool) (*Store, error) {
 	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-	description, err := ReadRunningDescription(dataDirectory)
+	description, err := ReadAddresses(dataDirectory)
 	probeCtx, cancel := context.WithTimeout(ctx, readinessProbeTimeout)
 	defer cancel()
 	// A stopped object store refuses the connection, so a probe timeout means that it is running.
