@@ -23,6 +23,24 @@ It also covers a rolling restart of all voters within those seconds. A node of `
 
 A rolling restart of three nodes within 2 s paused writes once, for 1.6 s, and failed none. The restart of a minority costs nothing.
 
+## A rolled-back majority beside a lagging holder
+
+**Found by** a review of the open case, by a model.
+
+**Symptom.** One replica stopped during an outage of the store, and the others acknowledged further writes. Their disks then returned to older copies. The first replica had every recorded entry, so the shard served without those writes.
+
+**Cause.** The start gate asked only whether some log reaches the last record. It ignored that the records also prove which disks were rolled back.
+
+**Fix.** A shard reports `rollback` if a majority of its voters lack the entries of their own records (`IsMajorityRolledBack`). That also covers the last 0.5 s before a crash.
+A record now has only entries that its node has synced, so a power loss cannot look like a rollback. With `--commit-record-sync` the records are complete, and the rule is off.
+What remains needs copies that are as new as their nodes' last records.
+
+**Tests.** `TestMajorityBehindItsOwnRecordsStopsTheGroup` fails without the rule, and `TestUnsyncedEntriesAreNoEvidenceOfARollback` without the limit to synced entries.
+The script's earlier form, with copies from before a restart, still showed the loss in 2 of 3 runs, presumably because its nodes had not yet uploaded since that start. It now copies the disks during the outage.
+
+**Cost.** A shard whose other replica has everything no longer recovers by itself from the rollback of a majority, because it cannot know that. It needs `accept-loss`, or one of the latest disks.
+A clean stop waits up to 0.5 s for a sync. No format changes. A record of an earlier release may have an unsynced entry, and can then count as one rolled-back disk.
+
 ## An outage of the store stays open
 
 No write path and no check at a start can close it while two promises hold: writes are acknowledged during an outage of the store, and a cluster of servers resumes by itself after a power loss of all of them.
@@ -31,5 +49,12 @@ Take two runs that are equal until time T, at which all disks are copied. In the
 In both, the servers start at the same later time with a reachable store. The disks are equal by construction, whatever the write path stored on them. The store is equal, because it received nothing after T. No memory has survived, and Chroma's clients keep no evidence.
 So the cluster acts alike in both runs. It must resume in the first, and so it serves without the write in the second.
 
-"A restarted majority waits unless it can show that its records were current" does not escape this. Only a clean stop can show that, so every power loss would need the operator.
-A note on the disks that the uploads are failing is missing from a copy that precedes the outage. The other way out is to refuse writes once the last upload is too old, which `--commit-record-sync` does with a limit of zero. Neither was built.
+The argument uses only those two promises, so any fix must give up one of them. Both ways were built as prototypes, and neither was kept:
+
+| Attempt | The script | Cost |
+|---|---|---|
+| A restarted majority waits for `cluster resume` | No wrong answer in 2 of 2 runs | All 6 seeds of the simulation that ran ended without service. Every total power loss needs the operator, and so does each crash of a single server |
+| Results wait for a record once the leader's last upload is 2 s old | Still lost its writes in 2 of 2 runs, because they fall into those 2 s | `TestObjectStoreOutage` failed: no write succeeded for 2 minutes. It bounds the loss, and only a limit of zero ends it, which is `--commit-record-sync` |
+
+The first could exempt a clean stop, but only by a mark in the store that each start removes before its first acknowledgement: the copy of a cleanly stopped disk has any mark on the disk too. The prototype had no such exemption, and crashes would wait all the same.
+A note on the disks that the uploads are failing would stop only the copies from within an outage, and would need the operator whenever the store fails shortly before the servers. It was not built.

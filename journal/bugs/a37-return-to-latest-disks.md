@@ -235,7 +235,12 @@ After the crash, the executions differ only in B's unmounted disk and in the cli
 Storing the commit index on A before each acknowledgement would not help if B returned instead: B's disk is then equal to one whose acknowledgement never reached a leader that had not synced w.
 Only a further synced round before each acknowledgement separates those, and that is a different write path, as `--commit-record-sync` is. Given the disks that one round leaves, no recovery procedure can.
 
-The same pair covers a second holder that returns after all disks with the first one's skip record were exchanged again.
+Such a round would narrow the case, but no write path closes it. Some disk D stores w first, in a state that cannot depend on another disk's having it. Let D's node crash then.
+The shard must continue without one node, so in X the client repeats w, and the others acknowledge it. Their disks then return to copies from before w, unnoticed as in A24. In Y the client does not repeat it, and the others crash at the time of those copies.
+In both, D's node next starts on an earlier copy, the shard continues, and D returns. All mounted disks are equal. In Y only one disk was ever exchanged, so D must rejoin, and in X that erases the acknowledged w.
+Only a record outside the log disks separates the two, so this case of A37 ends exactly when [A24](a24-writes-after-a-start.md#an-outage-of-the-store-stays-open) does.
+
+The first pair also covers a second holder that returns after all disks with the first one's skip record were exchanged again.
 A single disk that has stored the commit index of w is kept only until its gap expires. The state is bounded (I11) and the histories are not, so after enough restarts a log with w and one without it leave equal states.
 
 **2. A superseded disk gets no answer.** Its node has rejoined with an empty disk, so its peers reject the old one, which is discarded after 3 s unless an answer shows a gap.
