@@ -245,6 +245,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [J4: an internal retry applied a write twice](bugs/j4-retry-with-another-bucket.md)
 - Bug: [J5: a restart after a failed fsync left a gap in the WAL](bugs/j5-restart-after-failed-fsync.md)
 - Bug: [K31: returning two nodes to their disks in turn left shards unavailable](bugs/k31-disks-return-in-turn.md)
+- Bug: [K36: `accept-loss` could not reach a waiting `logvec up`](bugs/k36-commands-miss-a-waiting-local-cluster.md)
 - Bug: [K32: a rollback to before the finalization ended suspensions and deletions](bugs/k32-rollback-across-the-finalization.md)
 - Bug: [K35: each new leader of a resumed cluster refused keys again](bugs/k35-new-leader-waits-for-the-list.md)
 - Bug: [K4: two nodes discarded their latest disks after one start without them](bugs/k4-latest-disks-discarded.md)
