@@ -49,20 +49,35 @@ func (w *indexedWriter) writeTermBlocks(ctx context.Context, sparseKey string) (
 	return parameters
 }
 
+// findTermSection returns nil if the segment has no inverted index for key. headers follows the name.
+func (s *Indexed) findTermSection(key text.IndexKey) (_ *optionalSection, headers wire.Reader) {
+	kind, name := nameTermSection(key)
+	for _, section := range s.directory.optionalSections {
+		if headers = wire.NewReader(section.parameters); section.kind == kind && headers.ReadString() == name {
+			return section, headers
+		}
+	}
+	return nil, headers
+}
+
+// HasTermBlocks reports whether the segment stores the inverted index for key.
+func (s *Indexed) HasTermBlocks(key text.IndexKey) bool {
+	section, _ := s.findTermSection(key)
+	return section != nil
+}
+
 // FetchTermBlocks returns the inverted index for key, or nil if the segment has none. The blocks are
 // remote if the disk cache is full.
 func (s *Indexed) FetchTermBlocks(ctx context.Context, key text.IndexKey) ([]text.Block, error) {
-	kind, name := nameTermSection(key)
-	for _, section := range s.directory.optionalSections {
-		if parameters := wire.NewReader(section.parameters); section.kind == kind && parameters.ReadString() == name {
-			loaded, err := s.loadOptionalSection(ctx, section)
-			if err != nil {
-				return nil, err
-			}
-			return s.decodeTermBlocks(&parameters, section.extent, loaded)
-		}
+	section, headers := s.findTermSection(key)
+	if section == nil {
+		return nil, nil
 	}
-	return nil, nil
+	loaded, err := s.loadOptionalSection(ctx, section)
+	if err != nil {
+		return nil, err
+	}
+	return s.decodeTermBlocks(&headers, section.extent, loaded)
 }
 
 // decodeTermBlocks returns remote blocks if loaded is nil.

@@ -136,8 +136,10 @@ func (g Group) visitTermBlocks(
 	for partIndex := range selections {
 		selections[partIndex].convertToBitmap(outer)
 	}
+	partQueries := make([]*text.Query, len(selections))
 	// visitBlocks takes consecutive blocks, and the location of the first row.
 	visitBlocks := func(ctx context.Context, s *scratch, blocks []text.Block, location rowLocation) (err error) {
+		query := partQueries[location.partIndex]
 		scorer := text.AcquireScorer(query, s.meter)
 		defer scorer.ReleaseScorer()
 		for index := 0; index < len(blocks) && err == nil; index++ {
@@ -164,7 +166,8 @@ func (g Group) visitTermBlocks(
 		if selections[partIndex].countRows() == 0 {
 			return nil
 		}
-		build := termIndexBuild{part: &v.parts[partIndex], query: query, reader: &s.reader, reservation: reservation}
+		partQueries[partIndex] = v.parts[partIndex].selectTermQuery(query)
+		build := termIndexBuild{part: &v.parts[partIndex], query: partQueries[partIndex], reader: &s.reader, reservation: reservation}
 		build.visitUnretained = func(block text.Block, firstRow int) error {
 			return visitBlocks(ctx, s, []text.Block{block}, rowLocation{uint32(partIndex), uint32(firstRow)})
 		}

@@ -1,6 +1,20 @@
 package table
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/nerola/logvec/internal/engine/text"
+)
+
+// selectTermQuery returns query for the index that p stores. A segment from before text.AnalyzerCaseFold answers with its own
+// tokens until it is rewritten, because a search cannot index a large collection within its deadline.
+func (p *part) selectTermQuery(query *text.Query) *text.Query {
+	if p.segment == nil || query.Analyzer != text.AnalyzerCaseFold || !p.segment.HasTermBlocks(text.IndexKey{Analyzer: text.AnalyzerLowerCase}) {
+		return query
+	}
+	p.segment.needsTextIndex.Store(true)
+	return query.ConvertToLowerCase()
+}
 
 // recordTextSearch precedes a filter that would use the segment's signatures.
 func (s *openSegment) recordTextSearch() {

@@ -36,6 +36,19 @@ type Query struct {
 	MeanLength float64 `cbor:"3,keyasint,omitempty"`
 	// Analyzer has produced Terms, and selects the index of the documents. It is 0 for sparse vectors.
 	Analyzer Analyzer `cbor:"4,keyasint,omitempty"`
+	// LowerCaseTerms is the result of MapLowerCaseTerms. It needs AnalyzerCaseFold.
+	LowerCaseTerms map[Term]Term `cbor:"5,keyasint,omitempty"`
+}
+
+// ConvertToLowerCase returns q for an index of AnalyzerLowerCase. The terms keep their order and their weights.
+func (q *Query) ConvertToLowerCase() *Query {
+	converted := &Query{Terms: slices.Clone(q.Terms), MeanLength: q.MeanLength}
+	for index := range converted.Terms {
+		if term, isMapped := q.LowerCaseTerms[q.Terms[index].Term]; isMapped {
+			converted.Terms[index].Term = term
+		}
+	}
+	return converted
 }
 
 // Statistics describes a set of rows. Those of disjoint sets add up.
@@ -57,7 +70,10 @@ func (s *Statistics) AddStatistics(other *Statistics) {
 // ApplyStatistics returns the query with each weight multiplied by the inverse document frequency of its term, and
 // without the terms that no row has.
 func (q *Query) ApplyStatistics(statistics *Statistics) *Query {
-	weighted := &Query{SparseKey: q.SparseKey, Analyzer: q.Analyzer, MeanLength: float64(statistics.TokenCount) / float64(max(1, statistics.RowCount))}
+	weighted := &Query{
+		SparseKey: q.SparseKey, Analyzer: q.Analyzer, LowerCaseTerms: q.LowerCaseTerms,
+		MeanLength: float64(statistics.TokenCount) / float64(max(1, statistics.RowCount)),
+	}
 	for index, rowCount := range statistics.TermRowCounts {
 		if term := q.Terms[index]; rowCount > 0 {
 			term.Weight *= math.Log1p((float64(statistics.RowCount-rowCount) + 0.5) / (float64(rowCount) + 0.5))

@@ -171,11 +171,14 @@ func (p *Parser) readTextQuery() *text.Query {
 
 func (p *Parser) analyzeText(read textQuery, analyzer text.Analyzer) {
 	query, isListed := read.query, map[text.Term]bool{}
-	query.Terms, query.Analyzer = query.Terms[:0], analyzer
+	query.Terms, query.Analyzer, query.LowerCaseTerms = query.Terms[:0], analyzer, nil
 	for term := range analyzer.IterateTerms(read.text) {
 		if p.chargeWork(stringCost); !isListed[term] {
 			query.Terms, isListed[term] = append(query.Terms, text.WeightedTerm{Term: term, Weight: 1}), true
 		}
 	}
-	p.addArenaBytes(termBytes * len(query.Terms))
+	if analyzer == text.AnalyzerCaseFold {
+		query.LowerCaseTerms = text.MapLowerCaseTerms(read.text)
+	}
+	p.addArenaBytes(termBytes * (len(query.Terms) + len(query.LowerCaseTerms)))
 }
