@@ -136,6 +136,16 @@ func (t *Table) HasObsoleteSegment() bool {
 	return v != nil && slices.ContainsFunc(v.getSegmentParts(), func(p part) bool { return p.segment.isObsolete() })
 }
 
+// HasUncachedSegment reports whether a fold may have to read the object store for the rows that it replaces.
+func (t *Table) HasUncachedSegment() bool {
+	v := t.current.Load()
+	fetcher, isLocal := t.config.Fetcher.(LocalFetcher)
+	return v != nil && slices.ContainsFunc(v.getSegmentParts(), func(p part) bool {
+		entry := &p.segment.entry
+		return p.segment.file != nil && (!isLocal || !fetcher.ContainsRange(entry.Object, int64(entry.Position), int64(entry.Length)))
+	})
+}
+
 // HasDeletedSegment reports whether the table keeps a segment on the disk that has left the object store.
 func (t *Table) HasDeletedSegment() bool {
 	v := t.current.Load()

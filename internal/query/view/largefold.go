@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -138,11 +139,12 @@ func estimateDeltaBytes(segments []collection.Segment, hashes collection.HashRan
 	return min(inheritedBytes, indexedBytes)
 }
 
-// admitFold waits until the view may fold the log from tableOffset to headOffset, or with needsSegments the deltas of tail.Manifest
+// admitFold waits until the view may fold the log into rows up to headOffset, or with needsSegments the deltas of tail.Manifest
 // and the log after them. release is nil for a small fold, and after an error.
 func (v *View) admitFold(
-	ctx context.Context, tail *shardproto.Tail, tableOffset, headOffset collection.Offset, needsSegments bool,
+	ctx context.Context, tail *shardproto.Tail, rows *table.Table, headOffset collection.Offset, needsSegments bool,
 ) (release func(), _ error) {
+	tableOffset := rows.GetOffset()
 	sizeBytes, startOffset := 0, tableOffset
 	if needsSegments {
 		sizeBytes, startOffset = estimateDeltaBytes(tail.Manifest.Segments, v.key.Hashes, tableOffset), max(tableOffset, tail.CompactedOffset)
@@ -151,7 +153,7 @@ func (v *View) admitFold(
 		return nil, nil
 	}
 	limiter := v.cache.foldLimiter
-	if needsSegments && v.findLoadTier(tail.Manifest.SelectSegments(v.key.Hashes), tableOffset) == TierCold {
+	if rows.HasUncachedSegment() || needsSegments && v.findLoadTier(tail.Manifest.SelectSegments(v.key.Hashes), tableOffset) == TierCold {
 		limiter = v.cache.coldFoldLimiter
 	}
 	return limiter.acquireCapacity(ctx, v.key.Collection, sizeBytes)

@@ -158,3 +158,64 @@ func TestDeltasAreEstimatedByTheRowsThatTheyCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestFoldsOfUncachedRowsDoNotBlockOtherFoldsDuringAStoreOutage(t *testing.T) {
+	const recordCount = 6000
+	runCacheTest(t, 64<<20, func(t *testing.T, f *fixture) {
+		config := f.cache.config
+		config.IsPartial = func(collection.ID, collection.HashRange) bool { return true } // The documents stay in the store.
+		f.cache = NewCache(config)
+		t.Cleanup(f.cache.Close)
+		ids, inserts, updates := make([]string, recordCount), make([]record.Record, recordCount), make([]record.Record, recordCount)
+		for index := range ids {
+			ids[index] = fmt.Sprint(index)
+			updates[index] = record.Record{ID: []byte(ids[index]), URI: []byte("updated")}
+			inserts[index] = record.Record{ID: []byte(ids[index]), Vector: []float32{1, 2}, Document: make([]byte, 1000)}
+		}
+		f.appendRecords(record.OperationUpsert, inserts...)
+		time.Sleep(5 * time.Second)
+		f.log.Load().Truncate()
+		specs := make([]shardproto.ForkSpec, maxFoldCostDivisor)
+		for index := range specs {
+			specs[index].Source, specs[index].Reference = f.reference.ID, f.reference
+			specs[index].Reference.ID = collection.ID{2, byte(index)}
+		}
+		f.requireNoError(f.shards.ForkCollections(t.Context(), specs))
+		var views []*View
+		for index := range specs {
+			f.reference = specs[index].Reference
+			views = append(views, f.cache.AcquireView(Key{Collection: f.reference}))
+			defer views[index].Release()
+			f.synchronizeRoot()
+		}
+		outageContext, endOutage := context.WithCancel(t.Context())
+		f.store.SetInterceptor(func(ctx context.Context, _ objectstore.Method, _ string, execute func() error) error {
+			select {
+			case <-outageContext.Done():
+				return execute()
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+		var reads sync.WaitGroup
+		defer reads.Wait()
+		defer endOutage()
+		var finishedCount atomic.Int32
+		for index := range specs {
+			f.reference = specs[index].Reference
+			f.appendRecords(record.OperationUpdate, updates...)
+			reads.Go(func() {
+				_, _ = views[index].Synchronize(t.Context())
+				finishedCount.Add(1)
+			})
+		}
+		synctest.Wait()
+
+		f.reference.ID = collection.ID{3}
+		f.requireNoError(f.shards.CreateCollection(t.Context(), shardproto.CollectionSpec{Reference: f.reference}))
+		f.insertIDs(ids...)
+		if rowCount := f.synchronizeRoot().Table.GetRowCount(); rowCount != recordCount || finishedCount.Load() > 0 {
+			t.Errorf("row_count=%d after %d other folds had ended, expected %d and 0", rowCount, finishedCount.Load(), recordCount)
+		}
+	})
+}

@@ -93,7 +93,7 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 		// The wait precedes the load of the segments, which would otherwise be pinned meanwhile. The placement map
 		// has budgeted an assigned load, which is paced.
 		if releaseFold == nil && priority != priorityAssigned {
-			if releaseFold, err = v.admitFold(ctx, &tail, rows.GetOffset(), state.HeadOffset, needsSegments); err != nil {
+			if releaseFold, err = v.admitFold(ctx, &tail, rows, state.HeadOffset, needsSegments); err != nil {
 				return State{}, err
 			}
 		}
