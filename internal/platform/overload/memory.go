@@ -34,8 +34,12 @@ func IsMemoryShortage(err error) bool {
 type memoryPool struct {
 	fairQueue
 	limitBytes int64
-	// excessBytes is the sum of requestedBytes - sizeBytes. It has room for the largest request, and no request waits for it.
+	// excessBytes is the sum of requestedBytes - sizeBytes. It has room for the largest request.
 	excessBytes int64
+	// excessHolders has the reservations that count in excessBytes.
+	excessHolders map[*reservation]struct{}
+	// excessReleased, if not nil, is closed when one of those shrinks.
+	excessReleased chan struct{}
 }
 
 // reservation is one request's part of a memoryPool, whose mutex guards it.
@@ -52,6 +56,8 @@ type reservation struct {
 	isForwarded bool
 	// nonblockingStepCount counts the running calls of Request.RunWithoutMemoryWaits.
 	nonblockingStepCount int
+	// excessWaiterCount counts the running calls of waitForExcessLocked.
+	excessWaiterCount int
 	// peerCallBytes is the part of account.peerCallUsage, and is 0 if peerCallCount is.
 	peerCallCount int
 	peerCallBytes int64
@@ -62,7 +68,7 @@ func (r *reservation) hasOverdraft() bool {
 }
 
 func (p *memoryPool) initialize(limitBytes int64) {
-	p.limitBytes = limitBytes
+	p.limitBytes, p.excessHolders = limitBytes, map[*reservation]struct{}{}
 	p.fairQueue.initialize(func(owner *account, next *waiter) decision {
 		if p.tryReserveLocked(next.held, next.amount) {
 			return decisionGrant
@@ -181,17 +187,59 @@ func (p *memoryPool) growReservation(ctx context.Context, tenant string, held *r
 			return err
 		}
 	}
-	p.setSizesLocked(held, held.sizeBytes+addedBytes, held.requestedBytes+sizeBytes)
-	if maxExcessBytes := maxRequestBytes - maxSharedBytes; p.excessBytes > maxExcessBytes {
-		p.releaseBytesLocked(held, sizeBytes)
+	p.setSizesLocked(held, held.sizeBytes+addedBytes, held.requestedBytes+addedBytes)
+	if sizeBytes == addedBytes {
+		return nil
+	}
+	if maxExcessBytes := maxRequestBytes - maxSharedBytes; !p.waitForExcessLocked(ctx, held, sizeBytes-addedBytes, maxExcessBytes) {
+		p.releaseBytesLocked(held, addedBytes)
 		return newOverloadedError(shortagePrefix+"the request needs %d more, and the node's requests above %d bytes hold %d of max_excess_bytes=%d",
 			sizeBytes, maxSharedBytes, p.excessBytes, maxExcessBytes)
 	}
+	// Another goroutine of the request may have released a part of the share meanwhile, which the excess does not replace.
+	p.setSizesLocked(held, held.sizeBytes, held.requestedBytes+sizeBytes-addedBytes)
 	return nil
 }
 
+// waitForExcessLocked reports whether held may add addedBytes to excessBytes. It unlocks the mutex while it waits for a holder
+// that is running. If all holders wait, this one may exceed maxExcessBytes by the pool's limit, and the others then wait for it.
+func (p *memoryPool) waitForExcessLocked(ctx context.Context, held *reservation, addedBytes, maxExcessBytes int64) bool {
+	held.excessWaiterCount++
+	defer func() { held.excessWaiterCount-- }()
+	for p.excessBytes+addedBytes > maxExcessBytes {
+		hasRunningHolder := false
+		for other := range p.excessHolders {
+			hasRunningHolder = hasRunningHolder || other.excessWaiterCount == 0
+		}
+		if !hasRunningHolder || held.nonblockingStepCount > 0 {
+			return !hasRunningHolder && p.excessBytes+addedBytes <= maxExcessBytes+p.limitBytes
+		}
+		if p.excessReleased == nil {
+			p.excessReleased = make(chan struct{})
+		}
+		released := p.excessReleased
+		p.mutex.Unlock()
+		err := waitForGrant(ctx, released, getWorkDeadline(ctx))
+		if p.mutex.Lock(); err != nil {
+			return false
+		}
+	}
+	return true
+}
+
 func (p *memoryPool) setSizesLocked(held *reservation, sizeBytes, requestedBytes int64) {
-	p.excessBytes += requestedBytes - sizeBytes - (held.requestedBytes - held.sizeBytes)
+	addedExcessBytes := requestedBytes - sizeBytes - (held.requestedBytes - held.sizeBytes)
+	if p.excessBytes += addedExcessBytes; addedExcessBytes > 0 {
+		p.excessHolders[held] = struct{}{}
+	} else if addedExcessBytes < 0 {
+		if requestedBytes == sizeBytes {
+			delete(p.excessHolders, held)
+		}
+		if p.excessReleased != nil {
+			close(p.excessReleased)
+			p.excessReleased = nil
+		}
+	}
 	held.sizeBytes, held.requestedBytes = sizeBytes, requestedBytes
 	p.updatePeerCallUsageLocked(held)
 }

@@ -133,8 +133,14 @@ func TestReservationsAboveTheCapAreCounted(t *testing.T) {
 		if err := first.ReserveMemory(t.Context(), defaultMemoryBytes); errcode.GetCode(err) != errcode.TooLarge {
 			t.Errorf("error=%v, expected TooLarge", err)
 		}
-		if err := second.ReserveMemory(t.Context(), defaultMemoryBytes); errcode.GetCode(err) != errcode.Overloaded || time.Since(startTime) > 0 {
+		err := second.RunWithoutMemoryWaits(func() error { return second.ReserveMemory(t.Context(), defaultMemoryBytes) })
+		if errcode.GetCode(err) != errcode.Overloaded || time.Since(startTime) > 0 {
 			t.Errorf("error=%v after %v, expected Overloaded at once", err, time.Since(startTime))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if err := second.ReserveMemory(ctx, defaultMemoryBytes); !IsMemoryShortage(err) {
+			t.Errorf("error=%v, expected a shortage at the deadline", err)
 		}
 		first.Close()
 		if err := second.ReserveMemory(t.Context(), maxRequestFactor*defaultMemoryBytes); err != nil {
@@ -162,6 +168,29 @@ func TestMemoryScopeReleasesOnlyItsOwnReservations(t *testing.T) {
 		afterInnerBytes := s.GetReservedBytes()
 		if releaseOuter(); afterInnerBytes != 111 || s.GetReservedBytes() != 11 {
 			t.Errorf("reserved_bytes=%d and then %d, expected 111 and 11", afterInnerBytes, s.GetReservedBytes())
+		}
+	})
+}
+
+func TestLargeReservationsWaitForEachOther(t *testing.T) {
+	runWithScheduler(t, Config{}, func(t *testing.T, s *Scheduler) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		var requests sync.WaitGroup
+		for range 6 {
+			requests.Go(func() {
+				request := admitWithMemory(ctx, t, s, 0)
+				defer request.Close()
+				for range 2 { // All holders wait for their second reservation.
+					if err := request.ReserveMemory(ctx, defaultMemoryBytes-1); err != nil {
+						t.Error(err)
+					}
+					time.Sleep(100 * time.Millisecond)
+				}
+			})
+		}
+		if requests.Wait(); s.GetReservedBytes() != 0 {
+			t.Errorf("reserved_bytes=%d, expected 0", s.GetReservedBytes())
 		}
 	})
 }
