@@ -41,9 +41,8 @@ func compareScores(left, right float32) int { return cmp.Compare(-right, -left) 
 // rankCandidates returns the candidates that remain after grouping, in result order.
 func (r *Runner) rankCandidates(ctx context.Context, search *plan.Search) ([]*candidate, error) {
 	candidates, err := r.collectCandidates(ctx, search)
-	readsMetadata := func(instruction plan.Instruction) bool { return instruction.Operator == plan.OperatorMetadata }
-	if err == nil && (search.Grouping != nil || slices.ContainsFunc(search.Expression, readsMetadata)) {
-		err = r.readFields(ctx, candidates, table.IncludeMetadata)
+	if keys := collectRankingKeys(search); err == nil && len(keys) > 0 {
+		err = r.readFields(ctx, candidates, table.IncludeMetadata, keys)
 	}
 	stack := make([]float32, 0, len(search.Expression))
 	for index := 0; index < len(candidates) && err == nil; index++ {
@@ -59,6 +58,22 @@ func (r *Runner) rankCandidates(ctx context.Context, search *plan.Search) ([]*ca
 		return candidates, nil
 	}
 	return applyGrouping(search.Grouping, candidates, r.Meter)
+}
+
+// collectRankingKeys returns the metadata keys of the expression and the grouping of search.
+func collectRankingKeys(search *plan.Search) map[string]bool {
+	keys := map[string]bool{}
+	for _, instruction := range search.Expression {
+		if instruction.Operator == plan.OperatorMetadata {
+			keys[string(instruction.MetadataKey)] = true
+		}
+	}
+	if search.Grouping != nil {
+		for _, key := range slices.Concat(search.Grouping.GroupKeys, search.Grouping.SortKeys) {
+			keys[key] = true
+		}
+	}
+	return keys
 }
 
 // collectCandidates returns the rows that at least one retriever selects, and every retriever without a default.
@@ -183,8 +198,22 @@ func (r *Runner) runRetriever(ctx context.Context, filter []byte, retriever *pla
 	return r.readList(ctx, plan.Plan{Selector: plan.Selector{Filter: filter}, Rank: rank, Limit: retriever.Limit})
 }
 
-// readFields replaces the fields of candidates with those of include.
-func (r *Runner) readFields(ctx context.Context, candidates []*candidate, include table.Include) error {
+// readProjection follows an errcode.TooLarge for the fields of ids, and returns them with only the metadata of keys.
+func (r *Runner) readProjection(ctx context.Context, ids [][]byte, include table.Include, keys map[string]bool) (table.Rows, error) {
+	projection := table.Projection{MetadataKeys: keys, MaxBytes: r.MaxResultBytes}
+	projection.ReadRows = func(ctx context.Context, ids [][]byte) (table.Rows, error) {
+		return r.prepareAndReadList(ctx, plan.Plan{Selector: plan.Selector{IDs: ids}, Limit: table.NoLimit, Include: include})
+	}
+	return projection.ReadInChunks(ctx, ids)
+}
+
+// needsProjection reports whether a read of include that returned err may succeed with only the metadata of keys.
+func needsProjection(err error, include table.Include, keys map[string]bool) bool {
+	return errcode.GetCode(err) == errcode.TooLarge && include&table.IncludeMetadata != 0 && keys != nil
+}
+
+// readFields replaces the fields of candidates with those of include. Unless keys is nil, their metadata may lack other keys.
+func (r *Runner) readFields(ctx context.Context, candidates []*candidate, include table.Include, keys map[string]bool) error {
 	if include == 0 || len(candidates) == 0 {
 		return nil
 	}
@@ -196,6 +225,9 @@ func (r *Runner) readFields(ctx context.Context, candidates []*candidate, includ
 		ids[index], unread[current.insertionOffset] = current.ID, current
 	}
 	rows, err := r.prepareAndReadList(ctx, plan.Plan{Selector: plan.Selector{IDs: ids}, Limit: table.NoLimit, Include: include})
+	if needsProjection(err, include, keys) {
+		rows, err = r.readProjection(ctx, ids, include, keys)
+	}
 	for row := range rows.IterateRows() {
 		if current := unread[row.InsertionOffset]; current != nil {
 			current.Record = row.Record

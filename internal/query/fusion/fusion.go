@@ -77,12 +77,28 @@ func (r *Runner) readList(ctx context.Context, read plan.Plan) (table.Rows, erro
 	return output.Lists[0], nil
 }
 
+// readUnrankedPage returns rows in insertion order. Unless keys is nil, their metadata may lack other keys.
+func (r *Runner) readUnrankedPage(ctx context.Context, search *plan.Search, keys map[string]bool) (table.Rows, error) {
+	read := plan.Plan{Selector: plan.Selector{Filter: search.Filter}, SkipCount: search.SkipCount, Limit: search.Limit, Include: search.Include}
+	rows, err := r.prepareAndReadList(ctx, read)
+	if !needsProjection(err, search.Include, keys) {
+		return rows, err
+	}
+	read.Include = 0
+	if rows, err = r.prepareAndReadList(ctx, read); err != nil {
+		return nil, err
+	}
+	var ids [][]byte
+	for row := range rows.IterateRows() {
+		ids = append(ids, row.ID)
+	}
+	return r.readProjection(ctx, ids, search.Include, keys)
+}
+
 func (r *Runner) runSearch(ctx context.Context, search *plan.Search) (table.Rows, error) {
 	projector := newProjector(search, r.Meter)
 	if len(search.Expression) == 0 {
-		rows, err := r.prepareAndReadList(ctx, plan.Plan{
-			Selector: plan.Selector{Filter: search.Filter}, SkipCount: search.SkipCount, Limit: search.Limit, Include: search.Include,
-		})
+		rows, err := r.readUnrankedPage(ctx, search, projector.keys)
 		if err != nil {
 			return nil, err
 		}
@@ -98,7 +114,7 @@ func (r *Runner) runSearch(ctx context.Context, search *plan.Search) (table.Rows
 		page = page[:min(search.Limit, len(page))]
 	}
 	if err == nil {
-		err = r.readFields(ctx, page, search.Include)
+		err = r.readFields(ctx, page, search.Include, projector.keys)
 	}
 	if err != nil {
 		return nil, err

@@ -53,7 +53,7 @@ func (c *Coordinator) PatchMatches(ctx context.Context, target Target, patch *Pa
 
 func (p *pendingPatch) computeWrite(ctx context.Context, current *round) (write conditionalWrite, _ error) {
 	reader, reference := p.coordinator.reader, p.target.Collection
-	rows, err := reader.ListMatches(ctx, reference, p.narrowSelector(ctx, current.ReadOffset), MaxPatchedRecordCount+1)
+	rows, err := p.readMatches(ctx, p.narrowSelector(ctx, current.ReadOffset))
 	if err != nil {
 		return write, err
 	}
@@ -73,6 +73,28 @@ func (p *pendingPatch) computeWrite(ctx context.Context, current *round) (write 
 		write.conflictKeys, err = listConflictKeys(ctx, reader, reference, p.Selector, p.matchIDs)
 	}
 	return write, err
+}
+
+// readMatches returns rows with at least the incremented keys. Its reads may see different states, because a write to a
+// match after the round's offset is a conflict.
+func (p *pendingPatch) readMatches(ctx context.Context, selector Selector) (table.Rows, error) {
+	reader, reference := p.coordinator.reader, p.target.Collection
+	rows, err := reader.ListMatches(ctx, reference, selector, MaxPatchedRecordCount+1)
+	if errcode.GetCode(err) != errcode.TooLarge || selector.Include == 0 {
+		return rows, err
+	}
+	selector.Include = 0
+	if rows, err = reader.ListMatches(ctx, reference, selector, MaxPatchedRecordCount+1); err != nil || rows.CountRows() > MaxPatchedRecordCount {
+		return rows, err
+	}
+	projection := table.Projection{MetadataKeys: map[string]bool{}, MaxBytes: maxPatchBatchBytes}
+	for key := range p.Increments.IterateFields() {
+		projection.MetadataKeys[string(key)] = true
+	}
+	projection.ReadRows = func(ctx context.Context, ids [][]byte) (table.Rows, error) {
+		return reader.ListMatches(ctx, reference, Selector{IDs: ids, Include: table.IncludeMetadata}, table.NoLimit)
+	}
+	return projection.ReadInChunks(ctx, listIDs(rows))
 }
 
 // retainMatches makes copies of ids the matchIDs, so that those do not keep the rows of the round in memory.
