@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/query/attempt"
 	"github.com/nerola/logvec/internal/query/routing"
@@ -21,7 +22,8 @@ func (e *executor) isStalled(ctx context.Context, reference collection.Reference
 	return attempt.IsNodeFailure(err)
 }
 
-func (e *executor) handleProbe(ctx context.Context, body []byte) ([]byte, error) {
+func (e *executor) handleProbe(ctx context.Context, body []byte) (_ []byte, err error) {
+	defer panics.Recover(&err)
 	var reference collection.Reference
 	if err := wire.Unmarshal(body, &reference); err != nil {
 		return nil, err

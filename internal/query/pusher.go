@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/query/push"
@@ -83,8 +84,11 @@ func (s *Service) pushMessage(peers *rpc.Client, node *routing.Node, message pus
 	_, _ = peers.Call(ctx, node.Address, methodPush, header, message.Batch)
 }
 
-func (s *Service) handlePush(call *rpc.ServerCall) {
-	reader := wire.NewReader(call.Body)
+func (s *Service) handlePush(call *rpc.ServerCall) { call.Reply(s.addPushedMessage(call.Body)) }
+
+func (s *Service) addPushedMessage(body []byte) (err error) {
+	defer panics.Recover(&err)
+	reader := wire.NewReader(body)
 	key := view.ReadKey(&reader)
 	message := push.Message{
 		Collection: key.Collection, Hashes: key.Hashes, Token: reader.ReadUint64(),
@@ -93,5 +97,5 @@ func (s *Service) handlePush(call *rpc.ServerCall) {
 	if reader.Err() == nil {
 		s.views.AddPushedMessage(message)
 	}
-	call.Reply(reader.Err())
+	return reader.Err()
 }

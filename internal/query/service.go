@@ -25,6 +25,7 @@ import (
 	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query/attempt"
 	"github.com/nerola/logvec/internal/query/cachesync"
@@ -167,7 +168,10 @@ func NewService(config Config) *Service {
 		}
 		config.Server.HandleBlocking(methodProbe, s.executor.handleProbe)
 		config.Server.Handle(methodPush, s.handlePush)
-		config.Server.Handle(methodHints, func(call *rpc.ServerCall) { prefetch.DecodeHints(call.Body, s.prefetcher.handleHint) })
+		config.Server.Handle(methodHints, func(call *rpc.ServerCall) {
+			defer panics.Recover(new(error))
+			prefetch.DecodeHints(call.Body, s.prefetcher.handleHint)
+		})
 	}
 	return s
 }
