@@ -142,7 +142,11 @@ func (e *executor) executeCollection(ctx context.Context, root *view.View, op *o
 	if state.Table == nil {
 		defer e.metrics.observeStage(stageCoordination, op, startTime)
 	}
-	answered, err = e.readCollection(ctx, root, &state, op)
+	if len(op.Searches) > 0 {
+		answered, err = e.runSearches(ctx, root, state, op, startTime)
+	} else {
+		answered, err = e.readCollection(ctx, root, &state, op)
+	}
 	answered.tier = max(answered.tier, loadedTier, state.Tier)
 	return answered, err
 }

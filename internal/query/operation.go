@@ -38,6 +38,8 @@ type operation struct {
 	token mutation.ReadToken
 	// isLockHeld is overload.Request.IsLockHeld of the client's request.
 	isLockHeld bool
+	// leasesOffset is set in a step of a slow search, whose later steps read the partitions at the same offset.
+	leasesOffset bool
 	// isHedge is transmitted as the RPC method.
 	isHedge bool
 	// isLimitShared makes a coordinator ask each node for its share of limit. It is not transmitted.
@@ -153,17 +155,27 @@ func appendOperation(destination []byte, op *operation) []byte {
 	return appendLineage(op.AppendExtension(destination), &op.snapshot.Snapshot)
 }
 
-// encodeMemoryRules returns maxUnreservedBytes, which is even, with isLockHeld as its lowest bit. A node that predates that bit
+// These are the lowest bits of the result of encodeMemoryRules.
+const lockHeldFlag, leasesOffsetFlag = 1, 2
+
+// encodeMemoryRules returns maxUnreservedBytes, which is a multiple of 4, with the flags. A node that predates one
 // reads it as part of the size, so MaxResultBytes then replaces 0.
-func (op *operation) encodeMemoryRules() uint64 {
-	if !op.isLockHeld {
+func (op *operation) encodeMemoryRules() (encoded uint64) {
+	if op.isLockHeld {
+		encoded |= lockHeldFlag
+	}
+	if op.leasesOffset {
+		encoded |= leasesOffsetFlag
+	}
+	if encoded == 0 {
 		return uint64(op.maxUnreservedBytes)
 	}
-	return uint64(cmp.Or(op.maxUnreservedBytes, MaxResultBytes)) | 1
+	return uint64(cmp.Or(op.maxUnreservedBytes, MaxResultBytes)) | encoded
 }
 
 func (op *operation) decodeMemoryRules(encoded uint64) {
-	op.maxUnreservedBytes, op.isLockHeld = int(min(encoded&^1, MaxResultBytes)%MaxResultBytes), encoded&1 != 0
+	op.maxUnreservedBytes = int(min(encoded&^(lockHeldFlag|leasesOffsetFlag), MaxResultBytes) % MaxResultBytes)
+	op.isLockHeld, op.leasesOffset = encoded&lockHeldFlag != 0, encoded&leasesOffsetFlag != 0
 }
 
 // maxRowCount caps skip counts and limits, so that their sum cannot overflow. No collection is that large.

@@ -69,6 +69,11 @@ func (e *executor) executePartitions(ctx context.Context, op *operation, now tim
 	if err := cmp.Or(logReads.Wait(), localErr); err != nil {
 		return answer{}, err
 	}
+	if deadline, hasDeadline := ctx.Deadline(); op.leasesOffset && hasDeadline {
+		for _, rows := range tables {
+			rows.LeaseOffset(op.snapshot.HeadOffset, deadline)
+		}
+	}
 	e.metrics.observeStage(stageFold, op, now)
 	defer e.metrics.observeStage(stageRead, op, time.Now())
 	answered, err := e.readAtToken(ctx, views, tables, op)

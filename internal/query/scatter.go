@@ -57,8 +57,8 @@ type scatter struct {
 	// isHedge gives every call the limits of a hedge. The calls are still hedged and fail over, because the node
 	// that delays the first coordinator's read can be the first for some partitions.
 	isHedge bool
-	// isLockHeld is that of every call.
-	isLockHeld bool
+	// isLockHeld and leasesOffset are those of every call.
+	isLockHeld, leasesOffset bool
 }
 
 // nodeAnswer is the answer of one node for partitionCount partitions.
@@ -80,7 +80,7 @@ func (e *executor) coordinateOperation(ctx context.Context, op *operation, state
 func (e *executor) createScatter(op *operation, state view.State) *scatter {
 	return &scatter{
 		forwarder: e.forwarder, distances: &e.distances, state: state, partitionBits: state.PartitionBits, isHedge: op.isHedge,
-		token: op.token, isLockHeld: op.isLockHeld,
+		token: op.token, isLockHeld: op.isLockHeld, leasesOffset: op.leasesOffset,
 		routes: e.router.RoutePartitions(op.key.Collection.ID, state.PartitionBits), assignment: e.router.GetMap().Collections[op.key.Collection.ID],
 	}
 }
@@ -194,7 +194,7 @@ func (s *scatter) encodeOperation(op operation, node *routing.Node, prefixes []u
 		_, isIncluded := slices.BinarySearch(prefixes, uint32(s.findPrefix(collection.HashRecordID(id))))
 		return !isIncluded
 	})
-	if op.token, op.isLockHeld = s.token, s.isLockHeld; op.isLimitShared {
+	if op.token, op.isLockHeld, op.leasesOffset = s.token, s.isLockHeld, s.leasesOffset; op.isLimitShared {
 		op.shareLimit(len(prefixes), s.partitionBits)
 	}
 	if op.snapshot, err = s.state.SelectPartitions(node.Address, prefixes); err != nil {

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
@@ -10,6 +11,10 @@ import (
 	"github.com/nerola/logvec/internal/query/plan"
 	"github.com/nerola/logvec/internal/query/view"
 )
+
+// A request that has searched for minLeasingDuration leases its offset in the partitions. A shorter one is cheap to repeat, and
+// its lease would keep the rows and segments that a flush replaces.
+const minLeasingDuration = 250 * time.Millisecond
 
 // RunSearches returns one list for each of searches, which is not empty, from one snapshot. The distances are the scores.
 func (s *Service) RunSearches(ctx context.Context, reference collection.Reference, searches []plan.Search, result *Result) error {
@@ -19,17 +24,13 @@ func (s *Service) RunSearches(ctx context.Context, reference collection.Referenc
 
 // readCollection answers op from the table of state, or else from all partitions at its barrier.
 func (e *executor) readCollection(ctx context.Context, root *view.View, state *view.State, op *operation) (answer, error) {
-	switch {
-	case len(op.Searches) > 0:
-		return e.runSearches(ctx, root, *state, op)
-	case state.Table != nil:
+	if state.Table != nil {
 		return e.readAtToken(ctx, []*view.View{root}, table.Group{state.Table}, op)
-	default:
-		return e.coordinateOperation(ctx, op, *state)
 	}
+	return e.coordinateOperation(ctx, op, *state)
 }
 
-func (e *executor) runSearches(ctx context.Context, root *view.View, state view.State, op *operation) (answered answer, err error) {
+func (e *executor) runSearches(ctx context.Context, root *view.View, state view.State, op *operation, startTime time.Time) (answered answer, err error) {
 	if state.Table != nil {
 		var release func()
 		if state.Table, release, err = state.Table.AcquireSnapshot(); err != nil {
@@ -44,7 +45,7 @@ func (e *executor) runSearches(ctx context.Context, root *view.View, state view.
 	runner.RunPlan = func(ctx context.Context, read plan.Plan) (plan.Output, error) {
 		step := operation{Plan: read, key: op.key, isHedge: op.isHedge, isOnSnapshot: state.Table != nil}
 		if state.Table == nil {
-			step.maxUnreservedBytes = op.maxUnreservedBytes
+			step.maxUnreservedBytes, step.leasesOffset = op.maxUnreservedBytes, time.Since(startTime) >= minLeasingDuration
 		}
 		stepAnswer, err := e.readCollection(ctx, root, &state, &step)
 		answerMutex.Lock()

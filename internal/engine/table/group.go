@@ -18,7 +18,7 @@ var unionPool = sync.Pool{New: func() any { return new(version) }}
 // passes it to releaseVersion.
 func (g Group) acquireVersion(selector *Selector) (*version, error) {
 	if len(g) == 1 {
-		v, err := g[0].acquireVersion()
+		v, err := g[0].acquireVersionFor(selector)
 		if err == nil && v.isHidden && !selector.HasOffset {
 			g[0].releaseVersion(v)
 			return nil, ErrOffsetNotRetained
@@ -27,7 +27,7 @@ func (g Group) acquireVersion(selector *Selector) (*version, error) {
 	}
 	union, members := unionPool.Get().(*version), make([]*version, 0, len(g))
 	for _, t := range g {
-		v, err := t.acquireVersion()
+		v, err := t.acquireVersionFor(selector)
 		if err == nil {
 			members = append(members, v)
 			union.addSegmentParts(t, v.getSegmentParts())

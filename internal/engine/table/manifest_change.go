@@ -165,6 +165,7 @@ func (t *Table) installSegments(ctx context.Context, change *manifestChange) err
 			return err
 		}
 	}
+	t.retainForLeases(current, next.historyOffset)
 	retainSegments(next.getSegmentParts())
 	unpublished := next
 	defer func() { releaseSegments(unpublished.getSegmentParts()) }()

@@ -43,6 +43,7 @@ func (t *Table) ReopenSegments(ctx context.Context) (err error) {
 	}
 	releaseSegments(locked.getSegmentParts())
 
+	t.releaseLeasedVersions(nil)
 	hasRunningReads := t.userCount.Load() > 0
 	if err := t.publishReopenedVersion(ctx, locked.cloneVersion()); !hasRunningReads || !errors.Is(err, blobcache.ErrFull) {
 		return err

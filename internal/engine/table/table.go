@@ -75,6 +75,8 @@ type Table struct {
 	offset atomic.Uint64
 	// hiddenEndOffset is the argument of HideVersionsBefore.
 	hiddenEndOffset atomic.Uint64
+	// leases is nil until LeaseOffset.
+	leases atomic.Pointer[leaseSet]
 	// userCount is the number of acquired versions.
 	userCount atomic.Int32
 	// writerSlot serializes writers. It is not a mutex, because a writer may wait for a fetch.
@@ -141,6 +143,7 @@ func (t *Table) Prefetch(ctx context.Context) error {
 // Close releases the segment files once running calls have finished. It does not block.
 func (t *Table) Close() {
 	t.isClosed.Store(true)
+	t.releaseLeasedVersions(nil)
 	if v := t.current.Swap(nil); v != nil {
 		releaseSegments(v.getSegmentParts())
 	}
