@@ -9,6 +9,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/engine/text"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/overload"
 )
 
@@ -74,6 +75,49 @@ type termIndexBuild struct {
 	// visitUnretained takes the blocks for which the budget has no space, while the builder slot is held.
 	visitUnretained func(block text.Block, firstRow int) error
 	cache           *termIndexCache
+	// reservedBytes covers the builder and one block. refusedBytes is the increase that caused errBuilderRefused.
+	reservedBytes, refusedBytes int
+	// hasVisitedBlocks is set once visitUnretained has been called. The build can then not be repeated.
+	hasVisitedBlocks bool
+}
+
+// errBuilderRefused ends a build that must wait for memory, which it may not while it holds the builder slot.
+var errBuilderRefused = errors.New("the builder of an inverted index needs more memory")
+
+// reserveBuilder requires the builder slot, and makes reservedBytes at least neededBytes.
+func (b *termIndexBuild) reserveBuilder(ctx context.Context, meter *overload.Meter, neededBytes int) (err error) {
+	if meter == nil || neededBytes <= max(b.reservedBytes, overload.SmallAllocationBytes) {
+		return nil
+	}
+	addedBytes := neededBytes + min(neededBytes, 4<<20) - b.reservedBytes
+	if request := overload.GetRequest(ctx); b.hasVisitedBlocks || request.IsLockHeld() {
+		err = meter.ReserveMemory(addedBytes)
+	} else if err = request.ReserveMemory(ctx, addedBytes); overload.IsMemoryShortage(err) {
+		b.refusedBytes = addedBytes
+		return errBuilderRefused
+	}
+	if err == nil {
+		b.reservedBytes += addedBytes
+	}
+	return err
+}
+
+// waitForBuilderMemory follows errBuilderRefused. It polls while another part's build keeps the request from waiting.
+func (b *termIndexBuild) waitForBuilderMemory(ctx context.Context) error {
+	const pollInterval = 10 * time.Millisecond
+	for {
+		err := overload.GetRequest(ctx).ReserveMemory(ctx, b.refusedBytes)
+		if err == nil {
+			b.reservedBytes += b.refusedBytes
+		}
+		if !overload.IsMemoryShortage(err) {
+			return err
+		}
+		clock.SleepFor(ctx, pollInterval)
+		if err := overload.GetMeter(ctx).Charge(pollInterval); err != nil { // This fails at the deadline.
+			return err
+		}
+	}
 }
 
 // errBlockRefused ends the build of complete blocks.
@@ -117,6 +161,7 @@ func (b *termIndexBuild) extendIndex(ctx context.Context, index *termIndex) erro
 			if !isRestricted {
 				return errBlockRefused
 			}
+			b.hasVisitedBlocks = true
 			return b.visitUnretained(block, firstRow)
 		}
 		if index.blocks = append(slices.Clip(index.blocks), block); !isRestricted {
@@ -129,7 +174,7 @@ func (b *termIndexBuild) extendIndex(ctx context.Context, index *termIndex) erro
 	})
 }
 
-// buildBlocks passes the blocks of the rows from startRow on to visit. The request's reservation covers the builder and one block.
+// buildBlocks passes the blocks of the rows from startRow on to visit.
 func (b *termIndexBuild) buildBlocks(ctx context.Context, startRow int, onlyTerms map[text.Term]bool, visit func(block text.Block, firstRow int) error) error {
 	p, column, key := b.part, segment.ColumnDocument, []byte(b.query.SparseKey)
 	if len(key) > 0 {
@@ -143,19 +188,14 @@ func (b *termIndexBuild) buildBlocks(ctx context.Context, startRow int, onlyTerm
 		}
 	}
 	builder := text.Builder{Analyzer: b.query.Analyzer, MakesSmallBlocks: true, OnlyTerms: onlyTerms}
-	meter, reservedBytes := overload.GetMeter(ctx), 0
-	defer func() { overload.GetRequest(ctx).ReleaseMemory(reservedBytes) }()
+	meter := overload.GetMeter(ctx)
 	return p.scanRows(ctx, b.reader, rows, column.GetMask(), func(row uint32, stored *storedRow) error {
 		value := stored.values[column]
 		if len(key) > 0 {
 			value = stored.getMetadata().FindValue(key)
 		}
-		if neededBytes := builder.EstimateMemoryBytes(len(value)); meter != nil && neededBytes > max(reservedBytes, overload.SmallAllocationBytes) {
-			addedBytes := neededBytes + min(neededBytes, 4<<20) - reservedBytes
-			if err := meter.ReserveMemory(addedBytes); err != nil {
-				return err
-			}
-			reservedBytes += addedBytes
+		if err := b.reserveBuilder(ctx, meter, builder.EstimateMemoryBytes(len(value))); err != nil {
+			return err
 		}
 		if len(key) > 0 {
 			builder.AddSparseVector(value)

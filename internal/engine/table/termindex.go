@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -121,6 +122,18 @@ func (b *termIndexBuild) getTermBlocks(ctx context.Context) (blocks []text.Block
 	if b.cache.current.Load() == nil {
 		b.cache.current.CompareAndSwap(nil, &termIndexes{byKey: map[text.IndexKey]termIndex{}, builderSlot: make(chan struct{}, 1)})
 	}
+	defer func() { overload.GetRequest(ctx).ReleaseMemory(b.reservedBytes) }()
+	for err == nil {
+		if blocks, err = b.tryGetTermBlocks(ctx); !errors.Is(err, errBuilderRefused) {
+			return blocks, err
+		}
+		err = b.waitForBuilderMemory(ctx)
+	}
+	return nil, err
+}
+
+// tryGetTermBlocks is getTermBlocks that may return errBuilderRefused.
+func (b *termIndexBuild) tryGetTermBlocks(ctx context.Context) (blocks []text.Block, err error) {
 	if blocks = b.cache.getIndex(b.query).blocks; sumBlockRows(blocks) >= b.part.rowCount {
 		return blocks, nil
 	}
