@@ -84,9 +84,28 @@ func (c *Coordinator) CommitTransaction(
 		return collection.OffsetRange{}, err
 	}
 	if transaction.Batch == nil {
-		return collection.OffsetRange{}, c.requireUnchanged(ctx, target.Collection, transaction.IDs, validToken, readOffset)
+		return collection.OffsetRange{}, c.validateReads(ctx, target.Collection, transaction.IDs, validToken, readOffset)
 	}
 	return c.commitRequest(ctx, target, readOffset, computeWrite)
+}
+
+// validateReads is requireUnchanged for a transaction without an append, whose condition would cover the later writes.
+func (c *Coordinator) validateReads(
+	ctx context.Context, reference collection.Reference, ids [][]byte, token ReadToken, endOffset collection.Offset,
+) error {
+	hasFilter, err := c.requireUnnamed(ctx, reference, ids, collection.OffsetRange{Start: token.GetOffset(), End: endOffset})
+	if err != nil || !hasFilter {
+		return err
+	}
+	if err := c.requireUnremoved(ctx, reference, ids, token); err != nil {
+		return err
+	}
+	// That read may have seen a removed record that was added again after endOffset.
+	headOffset, err := c.readHeadOffset(ctx, reference, false)
+	if err == nil {
+		_, err = c.requireUnnamed(ctx, reference, ids, collection.OffsetRange{Start: endOffset, End: headOffset})
+	}
+	return err
 }
 
 // requireSameHistory returns errcode.StaleRead if a loss was accepted since codec has decoded token.
@@ -102,15 +121,25 @@ func (c *Coordinator) requireSameHistory(ctx context.Context, reference collecti
 func (c *Coordinator) requireUnchanged(
 	ctx context.Context, reference collection.Reference, ids [][]byte, token ReadToken, endOffset collection.Offset,
 ) error {
-	if token.GetOffset() == endOffset {
-		return nil
+	hasFilter, err := c.requireUnnamed(ctx, reference, ids, collection.OffsetRange{Start: token.GetOffset(), End: endOffset})
+	if err != nil || !hasFilter {
+		return err
 	}
-	isWatched, hasFilter := make(map[string]bool, len(ids)), false
+	return c.requireUnremoved(ctx, reference, ids, token)
+}
+
+// requireUnnamed returns an error if a batch of offsets names one of ids, and reports whether one has a filter.
+func (c *Coordinator) requireUnnamed(
+	ctx context.Context, reference collection.Reference, ids [][]byte, offsets collection.OffsetRange,
+) (hasFilter bool, err error) {
+	if offsets.Start == offsets.End {
+		return false, nil
+	}
+	isWatched := make(map[string]bool, len(ids))
 	for _, id := range ids {
 		isWatched[string(id)] = true
 	}
-	offsets := collection.OffsetRange{Start: token.GetOffset(), End: endOffset}
-	err := visitBatches(ctx, c.shards, reference, offsets, math.MaxInt, func(batch *record.Batch) error {
+	err = visitBatches(ctx, c.shards, reference, offsets, math.MaxInt, func(batch *record.Batch) error {
 		hasFilter = hasFilter || batch.HasFilter()
 		for _, operand := range batch.IterateRecords() {
 			if isWatched[string(operand.ID)] {
@@ -119,10 +148,7 @@ func (c *Coordinator) requireUnchanged(
 		}
 		return nil
 	})
-	if err != nil || !hasFilter {
-		return err
-	}
-	return c.requireUnremoved(ctx, reference, ids, token)
+	return hasFilter, err
 }
 
 // requireUnremoved returns an error if one of ids is absent, but was present in the snapshot of token.
