@@ -67,12 +67,13 @@ func (c *Client) RestoreCollection(
 			return Collection{}, err
 		}
 		source := found.Collections[0]
-		if err := c.requireSource(ctx, readRecycledCollection, arguments, source.ID); err != nil {
+		dimension, err := c.requireSource(ctx, readRecycledCollection, arguments, source.ID)
+		if err != nil {
 			return Collection{}, err
 		}
 		arguments.History = &history
 		c.describeFork(arguments, source, cmp.Or(name, source.Name))
-		if restored, err := c.proposeFork(ctx, commandRestoreCollection, arguments); errcode.GetCode(err) != errcode.Fenced {
+		if restored, err := c.proposeFork(ctx, commandRestoreCollection, arguments, dimension); errcode.GetCode(err) != errcode.Fenced {
 			return restored, err
 		}
 	}

@@ -214,8 +214,9 @@ func (c *Client) attemptFork(
 			err = c.requireVersion(ctx, shardID, version.RecycleBin)
 		}
 	}
+	var sourceDimension int
 	if err == nil {
-		err = c.requireSource(ctx, readCollection, arguments, source)
+		sourceDimension, err = c.requireSource(ctx, readCollection, arguments, source)
 	}
 	if err == nil {
 		err = c.data.AdmitFork(ctx, source)
@@ -243,7 +244,7 @@ func (c *Client) attemptFork(
 		}
 	}
 	options.copyAttributes(&arguments.Collection, &found.Collections[0])
-	fork, err := c.proposeFork(ctx, commandForkCollection, arguments)
+	fork, err := c.proposeFork(ctx, commandForkCollection, arguments, sourceDimension)
 	switch errcode.GetCode(err) {
 	case errcode.AlreadyExists, errcode.NotFound, errcode.QuotaExceeded, errcode.Overloaded, errcode.Fenced:
 		// The catalog has refused the only command with this ID.
@@ -261,7 +262,7 @@ func (c *Client) describeFork(arguments *request, source Collection, name string
 }
 
 // proposeFork follows describeFork.
-func (c *Client) proposeFork(ctx context.Context, kind statemachine.Kind, arguments *request) (Collection, error) {
+func (c *Client) proposeFork(ctx context.Context, kind statemachine.Kind, arguments *request, sourceDimension int) (Collection, error) {
 	result, err := c.proposeCommand(ctx, kind, arguments)
 	if err != nil {
 		return Collection{}, err
@@ -271,6 +272,7 @@ func (c *Client) proposeFork(ctx context.Context, kind statemachine.Kind, argume
 	missing, err := c.describeCollections(ctx, arguments, &result)
 	if len(missing) > 0 {
 		// The fork was deleted since, or a loss has removed its source after requireSource.
+		result.Collections[0].Dimension = sourceDimension
 		err = c.ConfirmAbsence(ctx, &tenant.Tenant{Name: arguments.Tenant, Incarnation: arguments.Incarnation}, arguments.Database, missing[0])
 	}
 	if err != nil {

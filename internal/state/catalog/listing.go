@@ -3,8 +3,10 @@ package catalog
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -77,7 +79,10 @@ func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, data
 			continue
 		}
 		if err == nil {
-			err = c.describePage(ctx, &pages, &result)
+			var hasMissing bool
+			if hasMissing, err = c.describePage(ctx, &pages, &result); hasMissing && err == nil {
+				continue // The next read omits a collection that was deleted before its description.
+			}
 		}
 		if deadline, hasDeadline := ctx.Deadline(); err != nil && len(collections) > 0 && hasDeadline && deadline.Sub(pageTime) < minPageTimeout {
 			return nil, errcode.Errorf(errcode.Overloaded,
@@ -98,15 +103,30 @@ func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, data
 }
 
 // describePage is completeCollections, except that a collection stays in the page if its creation cannot be finished now.
-// The catalog has committed it, so it is counted and its name is in use. See ConfirmAbsence.
-func (c *Client) describePage(ctx context.Context, pages *listing, page *reply) error {
-	missing, err := c.describeCollections(ctx, &pages.next, page)
+// The catalog has committed it, so it is counted and its name is in use. See ConfirmAbsence. It describes each collection once,
+// so that only a new one can be missing from a repeated page.
+func (c *Client) describePage(ctx context.Context, pages *listing, page *reply) (hasMissing bool, _ error) {
+	undescribed := *page
+	undescribed.Collections = slices.DeleteFunc(slices.Clone(page.Collections), func(listed Collection) bool {
+		_, isDescribed := pages.dimensions[listed.ID]
+		return isDescribed
+	})
+	missing, err := c.describeCollections(ctx, &pages.next, &undescribed)
+	if pages.dimensions == nil {
+		pages.dimensions = make(map[collection.ID]int, len(page.Collections))
+	}
+	for index := range undescribed.Collections {
+		pages.dimensions[undescribed.Collections[index].ID] = undescribed.Collections[index].Dimension
+	}
+	for index := range page.Collections {
+		page.Collections[index].Dimension = pages.dimensions[page.Collections[index].ID]
+	}
 	if len(missing) > 0 && !pages.hasCreationFailed {
 		ctx, cancel := context.WithTimeout(ctx, listedCreationTimeout)
 		defer cancel()
 		pages.hasCreationFailed = c.finishCreations(ctx, pages.next.Tenant, missing) != nil
 	}
-	return err
+	return len(missing) > 0, err
 }
 
 // listing is the cursor of a series of pages.
@@ -117,6 +137,8 @@ type listing struct {
 	versions [2]uint64
 	// hasCreationFailed leaves the unfinished creations of later pages to the catalog's leader.
 	hasCreationFailed bool
+	// dimensions has the collections that describePage has described.
+	dimensions map[collection.ID]int
 }
 
 func newListing(arguments *request, offset, limit int) listing {
@@ -133,7 +155,7 @@ func (l *listing) restartAfterChange(page *reply) bool {
 		return false
 	}
 	l.first.MaxReplyBytes = min(pageGrowthFactor*l.first.MaxReplyBytes, maxListingBytes)
-	*l = listing{first: l.first, next: l.first, hasCreationFailed: l.hasCreationFailed}
+	*l = listing{first: l.first, next: l.first, hasCreationFailed: l.hasCreationFailed, dimensions: l.dimensions}
 	return true
 }
 

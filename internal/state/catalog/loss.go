@@ -73,18 +73,20 @@ func newLostError(id collection.ID) error {
 }
 
 // requireSource refuses the fork or the undelete of a lost collection. The read of kind with selector has found id.
-func (c *Client) requireSource(ctx context.Context, kind statemachine.Kind, selector *request, id collection.ID) error {
-	if found, err := c.data.FindCollection(ctx, id); found != nil || err != nil {
-		return err
+func (c *Client) requireSource(ctx context.Context, kind statemachine.Kind, selector *request, id collection.ID) (dimension int, _ error) {
+	if found, err := c.data.FindCollection(ctx, id); err != nil {
+		return 0, err
+	} else if found != nil {
+		return found.Dimension, nil
 	}
 	listed := ListedCollection{Reference: collection.Reference{Tenant: selector.Tenant, ID: id}, IsInRecycleBin: true}
 	if isMissing, err := c.isMissingAfterCreation(ctx, listed); !isMissing || err != nil {
-		return err
+		return 0, err
 	}
 	if _, err := c.lookUpCollection(ctx, kind, *selector); err != nil {
-		return err
+		return 0, err
 	}
-	return newLostError(id)
+	return 0, newLostError(id)
 }
 
 // ListedCollection is a collection as the catalog has it.

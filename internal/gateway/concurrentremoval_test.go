@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// runBeforeRead calls action once, before the shards' read of kind that follows skipCount others.
+func (s *testServer) runBeforeRead(kind statemachine.Kind, skipCount int32, action func()) {
+	var readCount atomic.Int32
+	s.log.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+		if expected := shardproto.GetAddress(address.Shard, kind); !isCommand && address.Service == expected.Service && address.Kind == kind && readCount.Add(1) == skipCount+1 {
+			action()
+		}
+		return execute()
+	})
+}
+
+func TestCommitWithoutOperationsConflictsWithAnExpiredRecordThatIsAddedAgain(t *testing.T) {
+	for skipCount := range int32(5) {
+		runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
+			owner := s.createTenant("acme")
+			path := s.createEmptyCollection(owner)
+			s.requireResponse(owner.key, "POST", path+"/add", formatExpiringRecord("lease", time.Second), 201)
+			commit := `{"read_token":` + s.createReadToken(path) + `,"read_ids":["lease"],"operations":[]}`
+			time.Sleep(5 * time.Second)
+			s.runBeforeRead(shardproto.ReadTail, skipCount, func() {
+				s.sendText(owner.key, "POST", path+"/add", formatExpiringRecord("lease", time.Hour))
+			})
+			s.requireResponse(owner.key, "POST", path+"/conditional/commit", commit, 409)
+		})
+	}
+}
+
+func TestListingBesideADeletionOmitsNoDimension(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		owner := s.createTenant("acme")
+		collectionsPath := owner.databasePath + "/collections"
+		id := s.requireResponse(owner.key, "POST", collectionsPath, `{"name":"deleted"}`, 200).getField(t, "id")
+		s.requireResponse(owner.key, "POST", collectionsPath+"/"+id+"/add", `{"ids":["a"],"embeddings":[[1]]}`, 201)
+		s.requireResponse(owner.key, "GET", collectionsPath+"?limit=1&offset=1", "", 200) // Only "deleted" needs a description.
+		s.runBeforeRead(shardproto.ReadDescriptions, 0, func() { s.sendText(owner.key, "DELETE", collectionsPath+"/deleted", "") })
+		if body := s.requireResponse(owner.key, "GET", collectionsPath, "", 200, `"dimension":1`).body; strings.Contains(body, `"deleted"`) {
+			t.Errorf("body=%s, expected no deleted collection", body)
+		}
+	})
+}
+
+func TestForkThatIsDeletedBeforeItsResponseHasItsDimension(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
+		owner := s.createTenant("acme")
+		s.runBeforeRead(shardproto.ReadDescriptions, 0, func() {
+			s.requireResponse(owner.key, "DELETE", owner.databasePath+"/collections/forked", "", 200)
+		})
+		s.requireResponse(owner.key, "POST", owner.collectionPath+"/fork", `{"new_name":"forked"}`, 200, `"dimension":1`)
+		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections/forked", "", 404)
+	})
+}
