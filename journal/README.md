@@ -147,6 +147,7 @@ Each file records one design decision, bug or measurement, with the options that
 
 ## HTTP API and catalog
 
+- Bug: [J25: a collection had the dimension null beside its deletion](bugs/j25-null-dimension-beside-deletion.md)
 - Decision: [Idempotency keys with a logical issue time](decisions/idempotency-keys.md)
 - Decision: [The catalog and the tenant cache](decisions/catalog.md)
 - Decision: [Which setting decides the distance function](decisions/collection-settings.md)
@@ -329,6 +330,8 @@ Each file records one design decision, bug or measurement, with the options that
 
 ## Queries and views
 
+- Bug: [Q10: a slow search restarted at every flush](bugs/q10-search-restarts-at-every-flush.md)
+- Bug: [R12: unselected metadata exceeded the limit of a result](bugs/r12-unselected-metadata-exceeds-result.md)
 - Decision: [The tail of cold queries](decisions/cold-bursts.md)
 - Decision: [Limiting cold loads](decisions/cold-loads.md)
 - Decision: [A query node's memory budget](decisions/query-memory.md)

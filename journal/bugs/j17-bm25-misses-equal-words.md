@@ -13,7 +13,7 @@ The switch needs `StateValidation`, because a query's terms are hashed at the ga
 
 - A query names its analyzer, and each part has one index per analyzer. So a gateway that has not yet seen the new version still gets a consistent answer.
 - Compactors write the index of the active version, and mark it in the manifest.
-- A search that finds an earlier index builds the new one in memory, within the budget ([Q5](q5-text-index-exceeds-memory-budget.md)), and logs a flag that has the collection rewritten once.
+- A search that finds an earlier index logs a flag that has the collection rewritten once.
   Without that flag, an idle collection would never have got a usable index again.
 
 **A wrong guess.** `cases.Fold` of x/text exchanges the two cases of Cherokee, so the word is lowered first. NFKD as the final form sent every accented word through five passes; NFKC skips them for most words.
@@ -22,11 +22,14 @@ The switch needs `StateValidation`, because a query's terms are hashed at the ga
 
 **Tests.** `TestTextSearchFoldsCaseFromItsClusterVersion`, `TestTextIndexOfTheEarlierAnalyzerIsRewrittenOnce`, `TestEqualWordsHaveOneTerm` and `TestEveryCaseAndNormalFormOfALetterHasItsTerms`.
 
-**Cost.** After the finalization, a collection's first searches read every document until it is rewritten, and those of a large one can get 429. Before it, each request with a `$bm25` reads the shard's version.
+**Cost.** Before the finalization, each request with a `$bm25` reads the shard's version.
 Tokenizing ASCII costs the same. Russian, Chinese and Korean take three to four times as long, and German with many umlauts and `ß` eight times: 40 to 80 ns per byte, in one run on a busy machine.
 One new command, and one flag each in a collection and in a manifest entry.
 
 **J23,** found by an independent test of this fix, by a model. The analyzer segmented before it normalized, so `CO2` missed `CO₂`, and U+200B split a word. It now normalizes the text between two spaces first, in chunks of about 4 KiB.
 That alone would make `acme` miss `Acme™`, which `7af6b8b` found, so the words that the normalization joins keep their own tokens too (`TestCompatibilityCharacterContinuesItsWord`). They count in the document's length.
 
-Q21, a regression: on 600,000 documents, almost every search got 429 for 15 to 30 s after the finalization, until the index was rewritten. Keeping the earlier analyzer for a collection until then was not tried.
+**Q21, a regression,** from the same test. On 600,000 documents, almost every search got 429 for 15 to 30 s after the finalization, because it built the new index in memory.
+A segment that stores the earlier index now answers from it until its rewrite, and the query carries the earlier term of each word that differs (`TestSegmentAnswersFromItsEarlierTextIndexUntilItIsRewritten`). All 1,745 searches of the script then got 200.
+The cost: J17 lasts in those segments until the rewrite, and scores of the words that differ can change with it. Keeping the earlier analyzer for the whole collection was rejected: each rewritten partition would have to store both
+indexes, or build the earlier one in memory.

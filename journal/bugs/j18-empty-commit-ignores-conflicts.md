@@ -11,3 +11,6 @@
 **Test.** `TestCommitWithoutOperationsChecksItsReads`.
 
 **Cost.** The reads of that check.
+
+**A remainder,** found by an independent check of the fix, by a model. After an expiry or a logged filter, the check reads the present records. An expired ID that another client added again meanwhile passed, in 17 to 28 of 600 commits.
+The commit now takes another barrier after that read, and checks the log up to it (`TestCommitWithoutOperationsConflictsWithAnExpiredRecordThatIsAddedAgain`). Reading at the first barrier's offset would load an earlier table.

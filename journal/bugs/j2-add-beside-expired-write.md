@@ -13,5 +13,6 @@ The first fix kept it until no append at all was in flight. An independent test 
 **Q20, a regression,** found by an independent test of upgrades, by a model. The shard also refused a checked batch with an expired record while another append was in flight. A query node of `7af6b8b` repeats its batch unchanged, so beside
 32 writers it got 503. Such a batch now waits for the appends in flight other than deletes, and those that arrived after it wait for it. The order of arrival keeps a stream of such batches from starving the others.
 The script's slowest write took 0.14 s in three runs (`TestExpiredRecordIsAdmittedBesideContinuousAppends`). The cost is one drain of the collection's appends per such write.
+The refusal also starved a write of 86 MB whose records expired one per second during its upload, as an independent check of recorded requests by a model showed. That write now takes 5.6 s.
 
 Tests: `shard` `TestCheckedAppendFollowsTheExpiryOfAConcurrentWrite`, `TestAppendWaitsForAnAppendInFlightWhoseRecordsHaveExpired`, `TestAppendDoesNotWaitForAppendsInFlightWithoutExpiry` and `TestExpiredRecordDoesNotOvertakeAnAppendInFlight`.

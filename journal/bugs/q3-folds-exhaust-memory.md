@@ -16,8 +16,10 @@ Folds that load from the store now have a second limiter of the same size.
 
 **Tests.** `TestLargeFoldsOfOneTenantTakeTurns`, `TestPartitionsOfACollectionAreAdmittedTogether`, `TestColdFoldsDoNotBlockOtherFoldsDuringAStoreOutage` and `TestDeltasAreEstimatedByTheRowsThatTheyCopy`. The peak is 1.2 to 1.4 GiB. On five cores, a third to two thirds of the counts get 200, and most others 429.
 
-**Cost.** A tenant folds as few as three large collections at once on a node. A fold that waits for the log or the object store keeps its capacity, also that of a loaded view whose replaced rows are not in the disk cache.
+**Cost.** A tenant folds as few as three large collections at once on a node. A fold that waits for the log or the object store keeps its capacity.
 
 **Not covered.** The fold of one collection has no limit of its own. Assigned loads, reads at an earlier token, and the page that a waiting view has already read take no capacity.
 
-**Q23, an open regression.** An independent test of the second limiter, by a model, showed its remaining case: loaded views whose rows are not cached hold the ordinary limiter during an outage of the store. Another tenant's counts took 2 to 10 s, and 0.06 s with `7af6b8b` (3 of 3).
+**Q23, a regression.** An independent test of the second limiter, by a model, showed its remaining case: loaded views whose rows are not cached hold the ordinary limiter during an outage of the store. Another tenant's counts took 2 to 10 s, and 0.06 s with `7af6b8b` (3 of 3).
+A view with a segment that is not whole in the disk cache now uses the second limiter too (`TestFoldsOfUncachedRowsDoNotBlockOtherFoldsDuringAStoreOutage`). The counts take 0.02 s at most in three runs.
+In an outage, a large fold of such a view waits behind the stalled ones, also if it replaces no uncached row.

@@ -9,7 +9,7 @@ A search with `#id` in `group_by` returned one record of 16.
 
 **Fix.** One list names the routes that take a key, and every other write gets 400 with it. `#id` gets 400 in both lists of a grouping, as in a count.
 
-**What remains.** Catalog routes still cannot be protected against a late attempt (A1), and some requests within the limits always get 429 (R10). Neither was attempted.
+**What remains.** Catalog routes still cannot be protected against a late attempt (A1), and some requests within the limits always get 429 (R10). Those need more processor time than their deadline has, so only faster searches or a longer deadline can help.
 
 **Tests.** `TestNoWriteIgnoresAnIdempotencyKey` enumerates the routes. `TestGroupingRefusesTheID`.
 

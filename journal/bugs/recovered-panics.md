@@ -15,3 +15,5 @@ The same review found that a failed background load of a manifest was not logged
 **Test.** `query` `TestPanicInAReadEndsNoNodeAndBlocksNoView` ended the process before the fix.
 
 **Cost.** A few deferred calls per read.
+
+**Q17.** The other RPC handlers of package `query`, for probes, pushed batches and hints, now recover too (`TestPanicInAProbeEndsNoNode`). Those of a log node still end it, because they share locks with its replicas.

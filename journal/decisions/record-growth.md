@@ -75,3 +75,8 @@ per row, plus the vector's codes. In `TestSmallUpdatesShareLargeValues` the tabl
 Counting the inherited bytes in the backlog was the alternative. The log does not know them, and one atomic request can name 1.5 GB.
 The merge still reads the whole metadata for the key columns, so the fold is charged to its tenant.
 [e1-repeated-id-updates.md](../bugs/e1-repeated-id-updates.md) and [e6-grown-record-copies.md](../bugs/e6-grown-record-copies.md) remove further copies.
+
+## Undone: a check before the compaction
+
+For Q17, the gateway counted the metadata that it had merged into each record, and read the record above a threshold. At 16 MiB, it refused 61 of 64 growing updates of 15 MB, and the peak fell to 1.0 to 1.4 GiB, which updates without growth almost reach too.
+But an import then failed on the export of an oversized record (`TestExportOfMergedRecordIsImported`). At 256 MiB, the largest record that an export can have, it accepted 17 updates, as many as without it.

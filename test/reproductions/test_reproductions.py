@@ -10,9 +10,6 @@ import pytest
 KNOWN_ISSUES = {
     "E16": "search/uncached_flush_holds_inherited_vectors.py",
     "F1": "operations/damaged_segment_blocks_purge_of_other_collections.py",
-    "Q21": "search/finalization_disables_text_search.py",
-    "Q23": "query/store_outage_blocks_folds_beside_loaded_views.py",
-    "Q10": "search/search_restarts_at_every_flush.py",
     "Q12": "operations/one_missing_server_stops_all_cells.py",
     "A24": "operations/rollback_without_receipt_is_undetected.py",
     "B12": "search/large_write_on_slow_link_fails_reads.py",
@@ -27,7 +24,6 @@ KNOWN_ISSUES = {
     "R10": "search/many_query_vectors_always_get_429.py",
     "Q17": "writes/grown_record_exceeds_memory_budget.py",
     "E22": "search/large_scans_exceed_half_of_processors.py",
-    "R12": "search/small_result_exceeds_result_limit.py",
     "J10": "operations/unfinalized_fork_key_reads_deleted_records.py",
     "M18": "operations/rollout_ignores_further_log_nodes.py",
     "M20": "clients/python_modify_of_spann_collection_raises.py",

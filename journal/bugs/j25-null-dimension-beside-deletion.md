@@ -1,0 +1,10 @@
+# J25: a collection had the dimension null beside its deletion
+
+Found by an independent check of catalog histories, by a model: 1 to 5 of 150 listings, and responses of forks and undeletes.
+
+The dimension is read from the data shard after the catalog. A collection that was deleted in between counted as an unfinished creation, which has none.
+
+A listing now reads its page again if a collection is missing. It describes each collection once, so that frequent deletions do not starve it. A fork or an undelete uses the dimension that its source had at its start.
+That is still null if the source gets its first record during the fork, and the fork is deleted before its response. The cost is one more catalog read per page with a missing collection.
+
+Tests: `gateway` `TestListingBesideADeletionOmitsNoDimension` and `TestForkThatIsDeletedBeforeItsResponseHasItsDimension`.
