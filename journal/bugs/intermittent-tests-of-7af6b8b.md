@@ -35,3 +35,9 @@ A later `.ci/run` from a fresh clone failed six tests. Only the output of the fi
 | `slow_link_keeps_indexed_flush.py`, `deletes_by_filter_fail_beside_paced_load.py` | **Not found.** Both ran in the same first minute of their stage, beside the builds of four releases, and both fail after one refused write | They passed every repetition, at a load average of 100. The releases are now built in an earlier stage |
 
 `.ci/run` now ends with the output of the failed tests, so that a truncated log keeps it.
+
+## The fixture of `7af6b8b` opened only in the boot that wrote it
+
+On another machine, `TestFixturesOfEarlierReleasesOpen` found the records that expire a minute after the fixture's creation. The fixture has each log node's clock setting, with its boot ID.
+After another boot, without NTP and with a local store, [no clock confirms the time](../decisions/expiry.md#a-reboot-without-an-independent-store) for 10 minutes (J19).
+The test now removes those files from its copy. A setting of another boot is never read, and `wallclock`'s tests cover the reboot. No assertion changed.

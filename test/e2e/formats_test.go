@@ -70,6 +70,7 @@ func TestFixturesOfEarlierReleasesOpen(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			directory, restoredDirectory := t.TempDir(), t.TempDir()
 			extractArchive(t, path, directory)
+			removeClockSettings(t, directory)
 			var expected expectation
 			data, err := os.ReadFile(filepath.Join(directory, expectationFile))
 			requireNoError(t, errors.Join(err, json.Unmarshal(data, &expected)))
@@ -101,6 +102,16 @@ func TestFixturesOfEarlierReleasesOpen(t *testing.T) {
 				c.supervisor.stopProcess(syscall.SIGTERM)
 			}
 		})
+	}
+}
+
+// removeClockSettings makes the test independent of the machine. The settings name the boot that wrote the fixture,
+// and after another boot without NTP, a local cluster expires records 10 minutes late (docs/guide/expiry.md).
+func removeClockSettings(t *testing.T, dataDirectory string) {
+	paths, err := filepath.Glob(filepath.Join(dataDirectory, "log-*", "clock"))
+	requireNoError(t, err)
+	for _, path := range paths {
+		requireNoError(t, os.Remove(path))
 	}
 }
 
