@@ -185,6 +185,9 @@ func (v *version) applyGroup(ctx context.Context, config *Config, batches []byte
 }
 
 func (v *version) stageBatch(config *Config, s *scratch, batch *record.Batch, startOffset collection.Offset) error {
+	if v.dimension == 0 {
+		v.dimension = batch.Dimension // A write of only expired records sets it without a vector.
+	}
 	var err error
 	stageRecord := func(recordIndex int, operand record.Record) bool {
 		offset, operation := batch.GetRecordOffset(startOffset, recordIndex), batch.GetOperation(&operand)
