@@ -7,9 +7,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/catalog"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -78,6 +82,34 @@ func TestAcceptedLossRecyclesTheTenantsThatTheSystemShardHasLost(t *testing.T) {
 			if ids := c.api.GetIDs(t, path); len(ids) != 1 || ids[0] != id {
 				t.Errorf("path=%s has ids=%v, expected only %q", path, ids, id)
 			}
+		}
+	})
+}
+
+func TestLostTenantDoesNotCountForALaterOneWithItsName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, ctx := startRollbackCluster(t, nil, version.Binary), t.Context()
+		names, lostTenants, _ := startLostSystemShard(t, c.backups.Log)
+		createTenantWithDatabase(t, names, lostTenants, "acme")
+		owner, err := lostTenants.ReadTenant(ctx, "acme")
+		requireNoError(t, err)
+		shards := shardclient.NewClient(c.backups.Log)
+		for _, name := range []string{"live", "recycled"} {
+			created, err := names.CreateCollection(ctx, owner, "private", catalog.CreateRequest{Name: name})
+			requireNoError(t, err)
+			builder := record.StartBatch(nil, record.OperationAdd, nil)
+			builder.AddRecord(&record.Record{ID: []byte("a"), Vector: []float32{1}})
+			_, err = shards.Append(ctx, collection.Reference{Tenant: "acme", Database: "private", ID: created.ID}, builder.FinishBatch())
+			requireNoError(t, err)
+		}
+		requireNoError(t, names.RecycleCollection(ctx, owner, "private", "recycled"))
+		for range 2 { // The second reconciliation must change nothing.
+			c.acceptRollback(c.disks)
+			time.Sleep(10 * time.Second)
+		}
+		c.api.RequireSuccess(t, http.MethodPost, "/tenants", object{"name": "acme"}, nil)
+		if usage, err := shards.GetTenantUsage(ctx, "acme"); err != nil || usage != (shardproto.Usage{}) {
+			t.Errorf("usage=%+v error=%v, expected none", usage, err)
 		}
 	})
 }

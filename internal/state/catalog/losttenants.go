@@ -4,11 +4,15 @@ package catalog
 // so only a rollback leaves one of the differences below.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
 
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -72,9 +76,32 @@ func (r *reconciliation) reconcileTenants(ctx context.Context) error {
 		return err
 	}
 	owners = slices.DeleteFunc(owners, func(owner *tenant.Tenant) bool { return !incarnations.IsUnowned(owner.Incarnation) })
+	recycled := appendTenants(nil, incarnations.RecycledNames)
 	return errors.Join(
 		callEach(owners, func(lost *tenant.Tenant) error { return r.recycleLostTenant(ctx, lost) }),
-		r.reconcileTenantBin(ctx, appendTenants(nil, incarnations.RecycledNames)), r.repeatTenantDeletions(ctx))
+		r.reconcileTenantBin(ctx, recycled), r.repeatTenantDeletions(ctx), r.releaseTenantNames(ctx, slices.Concat(owners, recycled)))
+}
+
+// releaseTenantNames keeps the data of recycled tenants from counting for later tenants with their names. The unlock that does
+// so for a deletion is missing if a data shard has lost it, or if the reconciliation has recycled the tenant.
+func (r *reconciliation) releaseTenantNames(ctx context.Context, recycled []*tenant.Tenant) error {
+	// The reconciliation must finish below that version too. Each later leader of the system shard repeats it.
+	if err := r.requireVersion(ctx, statemachine.SystemShard, version.StateValidation); errcode.GetCode(err) == errcode.VersionNotActive {
+		return nil
+	}
+	ids, err := collectEach(recycled, func(owner *tenant.Tenant) (ids []collection.DatabaseID, _ error) {
+		err := r.visitTenantBin(ctx, owner, func(page *reply) error {
+			for _, listed := range page.BinEntries {
+				ids = append(ids, listed.DatabaseID)
+			}
+			return nil
+		})
+		return ids, err
+	})
+	for page := range slices.Chunk(ids, restorePageLength) {
+		err = cmp.Or(err, callEach(r.dataShardIDs, func(shardID statemachine.ShardID) error { return r.data.ReleaseDatabases(ctx, shardID, page) }))
+	}
+	return err
 }
 
 func appendTenants(tenants []*tenant.Tenant, namesByIncarnation map[uint64]string) []*tenant.Tenant {

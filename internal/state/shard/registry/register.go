@@ -13,6 +13,7 @@ import (
 func (r *Registry) Register(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandDeleteDatabase, version.Base, r.deleteDatabase)
 	dispatch.AddCommand(table, shardproto.CommandHideDatabase, version.RecycleBin, r.HideDatabase)
+	dispatch.AddCommand(table, shardproto.CommandReleaseDatabases, version.StateValidation, r.releaseDatabases)
 	dispatch.AddCommand(table, shardproto.CommandResetUsage, version.Base, r.resetUsage)
 	table.AddCommand(deletelock.CommandLock, version.Base, func(command *statemachine.Command) ([]byte, error) {
 		return nil, r.Locks.ApplyCommand(command)

@@ -73,6 +73,15 @@ func (r *Registry) MoveToDeletedTenant(id collection.DatabaseID) {
 	r.changes.databases = append(r.changes.databases, id)
 }
 
+func (r *Registry) releaseDatabases(ids []collection.DatabaseID, _ statemachine.Time) (shardproto.Empty, error) {
+	for _, id := range ids {
+		if database := r.databases.FindValue(id); database != nil && database.Tenant.Name != deletedTenantName {
+			r.MoveToDeletedTenant(id)
+		}
+	}
+	return shardproto.Empty{}, nil
+}
+
 func (r *Registry) resetUsage(request shardproto.UsageReset, _ statemachine.Time) (shardproto.Empty, error) {
 	if tenant := r.tenants.FindValue(request.Tenant); tenant != nil && tenant.usage.RecordsWritten == request.RecordsWritten {
 		tenant.usage.RecordsWritten = 0

@@ -30,6 +30,11 @@ func (c *Client) HideDatabase(ctx context.Context, spec shardproto.DatabaseSpec)
 	return c.coverSlots(ctx, c.GetSlotTable().GetAllSlots(), hide)
 }
 
+// ReleaseDatabases makes one shard stop counting the hidden databases ids for their tenant's name.
+func (c *Client) ReleaseDatabases(ctx context.Context, shardID statemachine.ShardID, ids []collection.DatabaseID) error {
+	return c.proposeToShard(ctx, shardID, shardproto.CommandReleaseDatabases, ids)
+}
+
 // AdmitFork returns errcode.Overloaded if the tail of source would add to a tenant's log that is at its limit.
 func (c *Client) AdmitFork(ctx context.Context, source collection.ID) error {
 	_, err := callControlOnOwner[shardproto.Empty](ctx, c, c.log.Read, source, shardproto.ReadForkAdmission, source)

@@ -4,7 +4,12 @@ import (
 	"cmp"
 
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/statemachine"
 )
+
+// CommandReleaseDatabases takes a []collection.DatabaseID. The hidden ones among them no longer count for their tenant's name.
+// It needs version.StateValidation.
+const CommandReleaseDatabases statemachine.Kind = 52
 
 // ForkSpec is an element of CommandForkCollections, whose result counts the forks that were already deleted.
 type ForkSpec struct {
