@@ -16,3 +16,6 @@ The script's slowest write took 0.14 s in three runs (`TestExpiredRecordIsAdmitt
 The refusal also starved a write of 86 MB whose records expired one per second during its upload, as an independent check of recorded requests by a model showed. That write now takes 5.6 s.
 
 Tests: `shard` `TestCheckedAppendFollowsTheExpiryOfAConcurrentWrite`, `TestAppendWaitsForAnAppendInFlightWhoseRecordsHaveExpired`, `TestAppendDoesNotWaitForAppendsInFlightWithoutExpiry` and `TestExpiredRecordDoesNotOvertakeAnAppendInFlight`.
+
+**A regression of the dimension.** An independent test of the operator's tools, by a model, wrote only expired records to an empty collection. A cached view then answered a query of another dimension with 200, because it took the dimension only from vectors.
+It now takes it from the batch's header (`TestWriteOfOnlyExpiredRecordsSetsTheDimensionOfACachedView`, which fails without that).
