@@ -467,6 +467,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Measurement: [The full load on separate machines](measurements/full-load.md)
 - Measurement: [The full data set on cells](measurements/full-size-runs.md)
 - Measurement: [The full load after the redesign](measurements/full-load-after-the-redesign.md)
+- Measurement: [Where the time goes at full size](measurements/where-the-time-goes.md)
 - Measurement: [Filtered and grouped counts](measurements/grouped-counts.md)
 - Measurement: [Where a large query spends its time](measurements/large-query-stages.md)
 - Measurement: [Large collections before the pool](measurements/large-collection-baseline.md)
