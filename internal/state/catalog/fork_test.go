@@ -70,6 +70,47 @@ func TestAnsweredForksDelayNoLaterWrite(t *testing.T) {
 	})
 }
 
+func TestOverlappingForksAndWritesTakeTurns(t *testing.T) {
+	const forkerCount, writeCount, maxDuration = 8, 5, time.Second
+	synctest.Test(t, func(t *testing.T) {
+		cluster := statemachinetest.NewCluster(3, shard.NewService(shard.Config{}), NewService(recycleAge), NewTenantService(recycleAge))
+		defer cluster.Close()
+		f := &fixture{Client: NewClient(cluster), t: t, cluster: cluster, tenants: tenant.NewClient(tenant.Config{Client: cluster})}
+		defer f.tenants.Close()
+		_, source := f.fillTenant(1)
+		owner := f.readTenant("acme")
+		cluster.SetInterceptor(func(_ context.Context, _ statemachine.Address, _ bool, execute func() ([]byte, error)) ([]byte, error) {
+			time.Sleep(forkerCount * time.Millisecond)
+			return execute()
+		})
+		var isStopped atomic.Bool
+		var forkers sync.WaitGroup
+		for forkerIndex := range forkerCount {
+			forkers.Go(func() {
+				for index := 0; !isStopped.Load(); index++ {
+					startTime := time.Now()
+					_, err := f.ForkCollection(t.Context(), owner, DefaultDatabaseName, source.ID, fmt.Sprintf("fork-%d-%d", forkerIndex, index))
+					if err != nil || time.Since(startTime) > maxDuration {
+						t.Errorf("fork: error=%v duration=%v", err, time.Since(startTime))
+						return
+					}
+				}
+			})
+			time.Sleep((forkerCount + 1) * time.Millisecond)
+		}
+		for range writeCount {
+			startTime := time.Now()
+			if err := f.appendRecord(source); err != nil || time.Since(startTime) > maxDuration {
+				t.Errorf("write: error=%v duration=%v", err, time.Since(startTime))
+				break
+			}
+			time.Sleep(300 * time.Millisecond)
+		}
+		isStopped.Store(true)
+		forkers.Wait()
+	})
+}
+
 func TestCopiesOfATailStayWithinTheWALBudget(t *testing.T) {
 	const budgetBytes, tailBytes, forkCount = 1 << 20, 100 << 10, 40
 	synctest.Test(t, func(t *testing.T) {

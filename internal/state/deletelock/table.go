@@ -176,6 +176,9 @@ func (t *Table) AdmitWrite(now statemachine.Time, targets ...Target) (statemachi
 	return statemachine.Admission{}, nil
 }
 
+// IsForkSource reports whether a lock has source as its ForkSource.
+func (t *Table) IsForkSource(source [16]byte) bool { return len(t.forksBySource[source]) > 0 }
+
 // IterateForkSources yields each ForkSource with the number of its locks, in no particular order.
 func (t *Table) IterateForkSources(yield func(source [16]byte, lockCount int) bool) {
 	for source, targets := range t.forksBySource {

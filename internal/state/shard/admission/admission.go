@@ -89,6 +89,8 @@ type Admitter struct {
 	historyFence historyFence
 	// expiredAppends has the oldest one of each collection.
 	expiredAppends map[collection.ID]expiredAppend
+	// writeTurnEndTimes is keyed by the source of a fork.
+	writeTurnEndTimes map[collection.ID]statemachine.Time
 }
 
 // New returns an admitter for the members of collections.
@@ -99,6 +101,7 @@ func New(
 	return &Admitter{
 		registry: collections, writeKeys: keys, writes: writes, expiry: expiries, config: config, metrics: metrics,
 		writers: map[collection.ID]writerState{}, reservations: reservationTable{}, expiredAppends: map[collection.ID]expiredAppend{},
+		writeTurnEndTimes: map[collection.ID]statemachine.Time{},
 	}
 }
 
@@ -148,28 +151,33 @@ func (a *Admitter) findTightestLimit(
 }
 
 // checkLocks stops a write to a collection whose deletion may be committed. c may be nil.
-func (a *Admitter) checkLocks(c *registry.Collection, now statemachine.Time) (statemachine.Admission, error) {
+func (a *Admitter) checkLocks(c *registry.Collection, command *statemachine.Command) (statemachine.Admission, error) {
 	if a.registry.Locks.IsEmpty() || c == nil {
 		return statemachine.Admission{}, nil
 	}
 	database := c.GetDatabase()
 	admission, err := a.registry.Locks.AdmitWrite(
-		now,
+		command.Time,
 		deletelock.Target{ID: c.ID},
 		deletelock.Target{ID: database.ID},
 		deletelock.Target{Tenant: database.Tenant.Name},
 	)
-	admission.Tenant = database.Tenant.Name
+	if admission.Tenant = database.Tenant.Name; admission.Retry {
+		a.recordDelayedWrite(c.ID, command)
+	}
 	return admission, err
 }
 
 // admitLock charges a tenant for the whole deletion, because the commands that end a lock must not wait.
-func admitLock(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
+func (a *Admitter) admitLock(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
 	const laterCommandCount = 2 // The deletion itself, or an abort and an unlock.
 	var lock deletelock.Lock
 	// Only the admin key deletes a tenant.
 	if err := shardproto.DecodeRequest(command.Body, &lock); err != nil || lock.Target.Tenant != "" {
 		return statemachine.Admission{}, err
+	}
+	if a.isWriteTurn(lock.ForkSource, command.Time) {
+		return statemachine.Admission{Delay: forkPollInterval, Retry: true, Tenant: lock.Tenant}, nil
 	}
 	sizeBytes := len(command.Body) + laterCommandCount*(len(command.Body)+statemachine.CommandOverheadBytes)
 	return log.AdmitTenantWrite(lock.Tenant, sizeBytes, statemachine.MaxCatalogDeletionDiskUsage), nil
@@ -190,11 +198,11 @@ func (a *Admitter) Admit(command *statemachine.Command, log statemachine.LogStat
 	case kind == shardproto.CommandPostponeExpiry:
 		return statemachine.Admission{}, a.expiry.AdmitPostponement(command.Body)
 	case kind == deletelock.CommandLock:
-		return admitLock(command, log)
+		return a.admitLock(command, log)
 	case kind == shardproto.CommandPrepareAppend:
 		return a.admitPreparation(command, log)
 	case kind == shardproto.CommandNoOperation && len(command.Body) == len(collection.ID{}):
-		return a.checkLocks(a.registry.FindVisible(collection.ID(command.Body)), command.Time)
+		return a.checkLocks(a.registry.FindVisible(collection.ID(command.Body)), command)
 	default:
 		return statemachine.Admission{}, nil
 	}
@@ -214,7 +222,7 @@ func (a *Admitter) admitAppend(
 		return statemachine.Admission{}, err
 	}
 	defer func() { result.Tenant = decoded.Target.GetDatabase().Tenant.Name }()
-	if admission, err := a.checkLocks(decoded.Target, command.Time); admission.Retry || err != nil {
+	if admission, err := a.checkLocks(decoded.Target, command); admission.Retry || err != nil {
 		return admission, err
 	}
 	// The first chunk of an upload is checked like the whole batch, so that a refused write uses no log space.
@@ -458,6 +466,7 @@ func (a *Admitter) ResetLeaderTimes() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	clear(a.reservations)
+	clear(a.writeTurnEndTimes)
 	a.historyFence = historyFence{}
 	clear(a.expiredAppends)
 	for id, writer := range a.writers {

@@ -62,7 +62,7 @@ func (a *Admitter) admitPreparation(
 	if err != nil {
 		return statemachine.Admission{}, err
 	}
-	if admission, err := a.checkLocks(c, command.Time); admission.Retry || err != nil {
+	if admission, err := a.checkLocks(c, command); admission.Retry || err != nil {
 		return admission, err
 	}
 	admission := log.AdmitTenantWrite(

@@ -43,7 +43,7 @@ func (a *Admitter) admitKeyRequest(
 	if err != nil {
 		return statemachine.Admission{}, err
 	}
-	if admission, err := a.checkLocks(c, command.Time); admission.Retry || err != nil {
+	if admission, err := a.checkLocks(c, command); admission.Retry || err != nil {
 		return admission, err
 	}
 	return log.AdmitTenantWrite(request.Reference.Tenant, len(command.Body), statemachine.MaxDeleteDiskUsage), nil
