@@ -22,3 +22,6 @@ During a rolling upgrade, a query node of an earlier release answers 404 for suc
 **What remains.** A deletion whose disks become full between its lock and its last step still stops the listings. `interrupted_deletion_stops_listings.py` showed that in 4 of 4 runs.
 A deletion that starts on full disks takes no lock, and is harmless. No fix was tried. The catalog has dropped the collection's metadata, so it cannot list it.
 Omitting it would contradict reads by ID, which ignore locks and still return its records.
+
+Two ways to omit it were considered, and not built. If reads refused every locked collection, a live one whose deletion had failed would be unreadable on full disks, and each deletion would delay reads.
+If they refused only an expired lock, an election would undo that, because it loses the shard time since the last entry. A read would have to ask the catalog whenever it meets a lock.

@@ -15,3 +15,15 @@ So forks cause no more flushes than a full WAL does, and a tenant without forks 
 **Test.** `TestCopiesOfATailStayWithinTheWALBudget` created 80 forks without the fix, and 10 with it. In 3 of 3 runs of the script, all 110 writes succeeded, the slowest within 0.5 to 1.3 s. The test has replaced it.
 
 **Cost.** In those runs, 492 of the 700 forks got 429, and must be repeated after the flush. In a burst near the limit, forks refuse each other although some would fit.
+
+## Overlapping forks starved the writes to their source
+
+**Symptom.** Beside 256 clients that forked one collection, 2 of its 4 writes got 429 after 9.8 s.
+
+**Cause.** A write waits while any fork has locked its collection, and the locks overlapped without a gap.
+
+**Fix.** Once a write has waited for 100 ms, the leader delays new fork locks of that collection, until 60 ms after its last attempt. That state is not replicated.
+
+**Test.** `TestOverlappingForksAndWritesTakeTurns` fails without the fix. In 3 of 3 runs of the same load, every write succeeded within 0.5 s, beside 27,000 to 29,000 forks instead of 25,000.
+
+**Cost.** Forks also wait while a write waits for the lock of a crashed fork, until that is resolved.
