@@ -126,6 +126,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [R7: a change feed's cursor expired before its documented lag](bugs/r7-cursor-expires-early.md)
 - Bug: [R8: requests to a collection with an expiry time waited for a timer](bugs/r8-expiry-waits-for-timers.md)
 - Bug: [Q8: one tenant's forks retained the WAL, and another tenant's writes got 429](bugs/q8-forks-retain-the-wal.md)
+- Bug: [Q12: after a power loss, one missing server of the system shard stops the other cells](bugs/q12-system-shard-stops-other-cells.md)
 - Bug: [Q9: a collection with an expiry time could not be read while writes failed](bugs/q9-expiry-stops-reads-without-commits.md)
 - Decision: [The change feed](decisions/change-feed.md)
 - Decision: [Delete by filter](decisions/delete-by-filter.md)
