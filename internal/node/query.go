@@ -101,8 +101,15 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	server.Serve(listener)
 	node.addClose(server.Close)
 
+	getShardCount := func() int { return max(client.GetShardCount(), member.GetMap().GetShardCount()) }
+	quorums := &reachability{getSystemReadAge: tenants.GetCacheAge, getShardCount: getShardCount}
+	quorums.readShard = func(ctx context.Context, shard statemachine.ShardID) error {
+		_, err := shards.ReadSlots(ctx, shard)
+		return err
+	}
+	node.startTask(quorums.runProbes)
 	node.isReady = func() bool {
-		return hasJoined.Load() && tenants.IsFresh() && (config.hasLogRecovered == nil || config.hasLogRecovered())
+		return hasJoined.Load() && tenants.IsFresh() && quorums.hasRecentAnswer() && (config.hasLogRecovered == nil || config.hasLogRecovered())
 	}
 
 	api := config.Gateway
@@ -121,7 +128,7 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	node.serveGateway(httpServer, config.HTTPListener)
 	node.statusPage = statuspage.NewHandler(statuspage.Config{
 		NodeName: config.Name, GetClusterStatus: membership.NewClient(client).GetStatus,
-		GetShardCount:      func() int { return max(client.GetShardCount(), member.GetMap().GetShardCount()) },
+		GetShardCount:      getShardCount,
 		GetShardStatistics: shards.GetStatistics,
 		FetchTopReport: func(ctx context.Context) accounting.Report {
 			current := member.GetMap()

@@ -72,3 +72,30 @@ func restartDrainingNode(t *testing.T, erasesDisk bool) {
 		c.requireReadiness(false, 12*time.Second, name)
 	})
 }
+
+func TestIsolatedServerIsNotReady(t *testing.T) {
+	runCellCluster(t, 3, 3, func(c *cellCluster) {
+		c.Network.Isolate(c.Names[2])
+		c.requireReadiness(true, 4*time.Second, c.Names[:2]...)
+		if c.GetNode(c.Names[2]).IsReady() {
+			t.Error("the server is ready 4 s after its isolation")
+		}
+		c.Network.Heal()
+		nodetest.WaitUntil(c.t, "the server is ready", func() bool { return c.probePublicPort(c.Names[2]) })
+	})
+}
+
+func TestServersStayReadyWithoutTheCellOfTheSystemShard(t *testing.T) {
+	runCellCluster(t, 6, 6, func(c *cellCluster) {
+		current := c.GetMap()
+		var otherNames []string
+		for _, member := range current.LogNodes {
+			if member.Cell == current.Shards[statemachine.SystemShard].Cell {
+				c.Network.Isolate(member.Name)
+			} else {
+				otherNames = append(otherNames, member.Name)
+			}
+		}
+		c.requireReadiness(true, 20*time.Second, otherNames...)
+	})
+}

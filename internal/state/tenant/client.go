@@ -82,6 +82,9 @@ func (c *Client) IsFresh() bool {
 	return c.cache.version.Load() != 0 && c.cache.getAge() <= c.config.KeyCacheTimeout
 }
 
+// GetCacheAge returns the time since the last successful read of the system shard.
+func (c *Client) GetCacheAge() time.Duration { return c.cache.getAge() }
+
 // Authenticate returns the principal of an API key, or errcode.Unauthenticated, or errcode.PermissionDenied during a
 // suspension. It returns errcode.Unavailable if the key is not cached or the cache has expired, and a refresh fails.
 func (c *Client) Authenticate(ctx context.Context, secret string) (Principal, error) {
