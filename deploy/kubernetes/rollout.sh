@@ -29,18 +29,29 @@ wait_until_ready() {
   done
 }
 
+# Prints the StatefulSets whose pods have the role $1.
+list_statefulsets() {
+  get_field statefulsets '{range .items[*]}{.spec.template.metadata.labels.app}/{.spec.template.metadata.labels.role} {.metadata.name}{"\n"}{end}' |
+    sed -n "s|^logvec/$1 ||p"
+}
+
 required_pods=""
 for role in log query compactor; do
-  generation=$(get_field "statefulset/$role" '{.metadata.generation}')
-  "${kubectl[@]}" wait "statefulset/$role" --for "jsonpath={.status.observedGeneration}=$generation" >/dev/null
-  revision=$(get_field "statefulset/$role" '{.status.updateRevision}')
-  pods=$(list_pods "$role")
-  required_pods+=$pods$'\n'
+  statefulsets=$(list_statefulsets "$role")
+  [ -n "$statefulsets" ] || { echo "No StatefulSet has pods with the labels app=logvec and role=$role." >&2; exit 1; }
+  pods=""
+  for statefulset in $statefulsets; do
+    generation=$(get_field "statefulset/$statefulset" '{.metadata.generation}')
+    "${kubectl[@]}" wait "statefulset/$statefulset" --for "jsonpath={.status.observedGeneration}=$generation" >/dev/null
+    pods+=$(list_pods "$statefulset")$'\n'
+  done
+  required_pods+=$pods
   # Pods that are not ready come first, so that this script can also undo a change that broke them.
   ordered_pods=$(for pod in $pods; do
     echo "ready=$(get_field "pod/$pod" '{.status.conditions[?(@.type=="Ready")].status}') $pod"
   done | LC_ALL=C sort | cut -d ' ' -f 2)
   for pod in $ordered_pods; do
+    revision=$(get_field "statefulset/${pod%-*}" '{.status.updateRevision}')
     pod_revision=$(get_field "pod/$pod" '{.metadata.labels.controller-revision-hash}')
     if [ -n "$pod_revision" ] && [ "$pod_revision" != "$revision" ]; then
       # shellcheck disable=SC2046
