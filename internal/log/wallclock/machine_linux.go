@@ -2,9 +2,12 @@ package wallclock
 
 import (
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nerola/logvec/internal/platform/seccomp"
 )
 
 // DetectMachine returns the kernel's clocks, or the zero Machine if its boot ID or its boot clock is unreadable.
@@ -22,8 +25,13 @@ func DetectMachine() Machine {
 	}}
 }
 
+var canCallAdjtimex = sync.OnceValue(func() bool { return seccomp.IsCallSafe(unix.SYS_ADJTIMEX) })
+
 // readMaxError changes nothing. The kernel sets STA_UNSYNC at its boot and at each step, and only an NTP client clears it.
 func readMaxError() (_ time.Duration, isSynchronized bool) {
+	if !canCallAdjtimex() {
+		return 0, false
+	}
 	var status unix.Timex
 	state, err := unix.Adjtimex(&status)
 	return time.Duration(status.Maxerror) * time.Microsecond, err == nil && state != unix.TIME_ERROR && status.Status&unix.STA_UNSYNC == 0

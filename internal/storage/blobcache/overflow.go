@@ -8,12 +8,15 @@ package blobcache
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"unsafe"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
+
+var systemPageBytes = os.Getpagesize()
 
 // OptionalFetchKey has a non-nil value in the context of a reader that does not depend on its blocks being cached.
 type OptionalFetchKey struct{}
@@ -69,7 +72,8 @@ func (m *mapping) mapAnonymous(position, length int64) error {
 // storeInMemory returns diskErr, the reason for the call, if there is no overflow memory either.
 func (m *mapping) storeInMemory(ctx context.Context, data []byte, position int64, diskErr error) error {
 	isOptional := ctx.Value(OptionalFetchKey{}) != nil
-	if !m.cache.reserveOverflow(m.shared, int64(len(data)), isOptional) || m.mapAnonymous(position, int64(len(data))) != nil {
+	// A page above blockBytes also holds other blocks, which mapAnonymous would zero under their readers.
+	if systemPageBytes > blockBytes || !m.cache.reserveOverflow(m.shared, int64(len(data)), isOptional) || m.mapAnonymous(position, int64(len(data))) != nil {
 		return diskErr
 	}
 	copy(m.data[position:], data)

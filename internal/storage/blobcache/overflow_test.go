@@ -31,3 +31,18 @@ func TestOptionalFetchGetsNoOverflowMemoryWhileARetiredFileIsOpen(t *testing.T) 
 		f.requireSuccess(reopened.Close())
 	})
 }
+
+func TestBlockThatSharesAPageGetsNoOverflowMemory(t *testing.T) {
+	blobcache.SetSystemPageBytes(t, 64<<10)
+	synctest.Test(t, func(t *testing.T) {
+		const capacityBytes = 1 << 20
+		f := createFixture(t, capacityBytes)
+		file, err := f.cache.OpenFile(object, 0, 3*capacityBytes)
+		f.requireSuccess(err)
+		f.requireSuccess(file.FetchRange(t.Context(), capacityBytes, capacityBytes))
+		if err := file.FetchRange(t.Context(), 2*capacityBytes, 1); !errors.Is(err, blobcache.ErrFull) {
+			t.Errorf("error=%v, expected %v", err, blobcache.ErrFull)
+		}
+		f.requireSuccess(file.Close())
+	})
+}
