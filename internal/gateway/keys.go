@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/nerola/logvec/internal/state/catalog"
@@ -61,11 +63,19 @@ func (g *Gateway) createKey(ctx context.Context, e *exchange) error {
 }
 
 func (g *Gateway) listKeys(ctx context.Context, e *exchange) error {
+	offset, limit, err := e.parsePage()
+	if err != nil {
+		return err
+	}
 	owner, err := g.config.Tenants.ReadLatestVersion(ctx, e.owner)
 	if err != nil {
 		return err
 	}
-	return e.setJSONResponse(convertList(owner.Keys, func(key tenant.Key) keyResponse { return convertKey(key, "") }))
+	keys := slices.SortedStableFunc(slices.Values(owner.Keys), func(left, right tenant.Key) int { return strings.Compare(left.Name, right.Name) })
+	if keys = keys[min(offset, len(keys)):]; limit >= 0 {
+		keys = keys[:min(limit, len(keys))]
+	}
+	return e.setJSONResponse(convertList(keys, func(key tenant.Key) keyResponse { return convertKey(key, "") }))
 }
 
 func (g *Gateway) rotateKey(ctx context.Context, e *exchange) error {

@@ -17,6 +17,7 @@ var parameterNamesByRoute = map[string][]string{
 	"count":                    {"read_level"},
 	"list_collections":         pageParameterNames,
 	"list_databases":           pageParameterNames,
+	"list_keys":                pageParameterNames,
 	"list_tenants":             pageParameterNames,
 	"list_deleted_collections": pageParameterNames,
 	"list_deleted_databases":   pageParameterNames,
