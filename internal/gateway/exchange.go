@@ -53,6 +53,8 @@ type request struct {
 	bodyReader           io.Reader
 	connection           *connection
 	isHead, isHTTP11     bool
+	// isFromFetch says that JavaScript's fetch has sent the request.
+	isFromFetch bool
 	// isLast says that the connection ends after the response.
 	isLast bool
 }

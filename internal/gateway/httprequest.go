@@ -50,7 +50,8 @@ func (c *connection) readRequestHeader() (request, error) {
 	incoming := request{
 		method: aliasString(header.Method()), chromaToken: aliasString(header.Peek("X-Chroma-Token")),
 		contentLength: header.ContentLength(), bodyReader: c.input.reader, connection: c,
-		isHead: header.IsHead(), isHTTP11: header.IsHTTP11(), isLast: isLast || header.ConnectionClose(),
+		isFromFetch: len(header.Peek("Sec-Fetch-Mode")) > 0,
+		isHead:      header.IsHead(), isHTTP11: header.IsHTTP11(), isLast: isLast || header.ConnectionClose(),
 	}
 	if incoming.chromaToken == "" {
 		incoming.authorization = aliasString(header.Peek(fasthttp.HeaderAuthorization))

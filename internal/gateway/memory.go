@@ -53,9 +53,9 @@ func parseMetered[T any](ctx context.Context, g *Gateway, e *exchange, parse fun
 	}
 	e.meter.Start(ctx, g.scheduler, e.reference.Tenant)
 	defer e.meter.Stop()
-	e.parser.Meter = &e.meter
+	e.parser.Meter, e.parser.HasJavaScriptNumbers = &e.meter, e.isFromFetch
 	decoded, err = parse(e.requestBody)
-	if e.parser.Meter = nil; err != nil {
+	if e.parser.Meter, e.parser.HasJavaScriptNumbers = nil, false; err != nil {
 		return decoded, err
 	}
 	return decoded, e.admitted.ResizeMemory(&e.meter, max(requestExpansionFactor*bodyBytes, bodyBytes+e.parser.GetDecodedBytes()))

@@ -87,7 +87,8 @@ func (p *Parser) readScalar() record.Value {
 	return p.valueArena[startIndex:]
 }
 
-// appendNumber reads a number. An integer outside int64 becomes a float if that is exact, and fails otherwise.
+// appendNumber reads a number. An integer outside int64 becomes a float if that is exact or is JavaScript's text of
+// the float, and fails otherwise.
 func (p *Parser) appendNumber(destination []byte) record.Value {
 	text, isInteger := p.decoder.ReadNumber()
 	if isInteger {
@@ -98,7 +99,8 @@ func (p *Parser) appendNumber(destination []byte) record.Value {
 	number, err := strconv.ParseFloat(string(text), 64)
 	if err != nil {
 		p.decoder.Failf("%.40s is outside the range of float64", text)
-	} else if isInteger && strconv.FormatFloat(number, 'f', 0, 64) != string(text) {
+	} else if isInteger && strconv.FormatFloat(number, 'f', 0, 64) != string(text) &&
+		(!p.HasJavaScriptNumbers || strconv.FormatFloat(number, 'f', -1, 64) != string(text)) {
 		p.decoder.Failf("the integer %.40s is outside the range of int64, and float64 would round it; send it as a string", text)
 	}
 	return record.AppendFloatValue(destination, number)

@@ -23,6 +23,8 @@ import (
 type Parser struct {
 	// Meter is charged for the work of each parse. It may be nil.
 	Meter *overload.Meter
+	// HasJavaScriptNumbers says that the sender has only float64, which it prints as an integer below 1e21.
+	HasJavaScriptNumbers bool
 
 	decoder    jsoncodec.Decoder
 	fieldNames [][]byte

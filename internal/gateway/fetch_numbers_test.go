@@ -1,0 +1,25 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestLargeFloatsOfJavaScriptAreAcceptedOnlyFromFetch(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		path := s.createCollection(defaultDatabasePath)
+		requireFetchResponse := func(route, body string, status int, expected ...string) {
+			t.Helper()
+			request := s.createRequest(testAdminKey, "POST", path+route, strings.NewReader(body))
+			request.Header.Set("Sec-Fetch-Mode", "cors")
+			s.sendRequest(request).requireContent(t, body, status, expected...)
+		}
+		// These are the texts of 2^64, of the next float64, and of -2^64 in JSON.stringify.
+		requireFetchResponse("/add", `{"ids":["a","b","c"],"embeddings":[[1],[1],[1]],`+
+			`"metadatas":[{"k":18446744073709552000},{"k":18446744073709556000},{"k":[-18446744073709552000]}]}`, 201)
+		const selection = `{"where":{"k":18446744073709552000}}`
+		requireFetchResponse("/get", selection, 200, `"ids":["a"]`, `"k":1.8446744073709552e`)
+		requireFetchResponse("/delete", `{"where":{"k":18446744073709552001}}`, 400, "float64 would round")
+		s.requireResponse(testAdminKey, "POST", path+"/delete", selection, 400, "float64 would round")
+	})
+}
