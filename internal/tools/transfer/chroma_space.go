@@ -30,6 +30,10 @@ func (m *Migration) findSpace(ctx context.Context, source *ChromaCollection, rep
 	}
 	metadataSpace := reportedSpace
 	_ = json.Unmarshal(source.Metadata[legacySpaceKey], &metadataSpace) // The key is optional.
+	// A release before 1.0 stores no embedding function, and its modify replaces the metadata that had the key.
+	if source.Metadata[legacySpaceKey] == nil && len(source.Metadata) > 0 && source.Configuration.EmbeddingFunction == nil {
+		metadataSpace = "none"
+	}
 	switch {
 	case len(candidates) == 1:
 		return candidates[0], nil

@@ -50,6 +50,10 @@ func TestMigrationMeasuresTheSpaceThatChromaReportsAsL2(t *testing.T) {
 		if _, _, err := c.copyAsL2(empty, "empty-copy", `{"hnsw:space":"cosine"}`); !strings.Contains(fmt.Sprint(err), "distance function is unknown") {
 			t.Errorf("without a record: error = %v", err)
 		}
+		// modify has replaced the metadata with the key.
+		if _, _, err := c.copyAsL2(empty, "empty-copy", `{"owner":"ann"}`); !strings.Contains(fmt.Sprint(err), "distance function is unknown") {
+			t.Errorf("without a record and the key: error = %v", err)
+		}
 		c.openCollection("empty-copy", "cosine")
 		_, _, err := c.copyAsL2(empty, "empty-copy", `{"hnsw:space":"cosine"}`)
 		requireNoError(t, err)
