@@ -81,6 +81,7 @@ func newImportCommand() *cobra.Command {
 			}
 			client.Endpoints, client.Key = description.Endpoints, cmp.Or(client.Key, description.AdminKey)
 		}
+		client.KeyVariable = "LOGVEC_KEY"
 		client.HTTPClient = &http.Client{Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, DialContext: transfer.DialWithoutLinger, MaxIdleConnsPerHost: options.Concurrency,
 		}}

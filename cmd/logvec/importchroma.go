@@ -58,6 +58,7 @@ func (c *chromaFlags) copyCollections(command *cobra.Command, destination *trans
 		return errors.New("--from-chroma: expected a URL such as http://localhost:8000")
 	}
 	c.client.Endpoints, c.client.HTTPClient = []string{c.url}, destination.HTTPClient
+	c.client.KeyVariable = "LOGVEC_CHROMA_KEY"
 	c.client.RetryTimeout, c.client.ReportRetry = destination.RetryTimeout, destination.ReportRetry
 	collections, err := c.client.ListCollections(command.Context())
 	if err != nil {

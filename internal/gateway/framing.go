@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// framingError is a violation of RFC 9112 after which a proxy could disagree with the gateway on the end of the request.
+// framingError says why the start or the end of a request is unknown, or could be another for a proxy.
 type framingError string
 
 func (e framingError) Error() string { return string(e) }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"time"
 )
@@ -60,6 +61,8 @@ func (h *handshakeSocket) releaseSlot() {
 	}
 }
 
+const errPlainHTTP framingError = "this port requires TLS; use https://"
+
 // startTLS runs the handshake, and makes c use the TLS session.
 func (s *server) startTLS(c *connection) error {
 	socket := &handshakeSocket{Conn: c.socket, queue: s.handshakes, evicted: c.evicted}
@@ -67,6 +70,11 @@ func (s *server) startTLS(c *connection) error {
 	_ = socket.SetDeadline(time.Now().Add(transferTimeout))
 	err := session.HandshakeContext(context.Background())
 	socket.releaseSlot()
+	// Conn is set only if the first bytes are not a TLS record.
+	if header, isHeader := errors.AsType[tls.RecordHeaderError](err); isHeader && header.Conn != nil {
+		c.rejectRequest(errPlainHTTP)
+		return err
+	}
 	c.Conn, c.tlsSocket, socket.queue = session, socket, nil
 	return err
 }

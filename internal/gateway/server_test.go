@@ -99,8 +99,8 @@ func TestTLS(t *testing.T) {
 	defer certificateSource.Close()
 	s := startServerOn(t, Config{TLS: &tls.Config{Certificates: certificateSource.TLS.Certificates}},
 		listenOnLoopback(t), certificateSource.Client().Transport.(*http.Transport))
-	if response := s.sendText("", "GET", "/healthz", ""); response.status != 0 {
-		t.Errorf("plain HTTP received status=%d", response.status)
+	if response := s.sendText("", "GET", "/healthz", ""); response.status != 400 || !strings.Contains(response.body, "use https://") {
+		t.Errorf("plain HTTP received status=%d body=%s", response.status, response.body)
 	}
 	s.baseURL = strings.Replace(s.baseURL, "http", "https", 1)
 	s.requireResponse(testAdminKey, "POST", s.createCollection(defaultDatabasePath)+"/add", formatDocumentWrite(100_000), 201)

@@ -130,15 +130,18 @@ func convertLegacySettings(metadata record.Metadata) (indexSettings, error) {
 func appendSettings(destination []byte, entry *catalog.Collection) []byte {
 	// "legacy" keeps clients from substituting their default function.
 	configuration, function, schema := entry.Configuration, `{"type":"legacy"}`, &builtInSchema
+	// The Python client raises after it modifies an index that the schema lacks.
+	indexFields := `,"hnsw":{}`
 	if settings, err := decodeStoredConfiguration(configuration); err == nil && len(configuration) > 0 {
 		if configuration = settings.encodeConfiguration(); inspectEmbeddingFunction([]byte(settings.embeddingFunction)).isChosen() {
 			function = settings.embeddingFunction
 		}
-		schema = cmp.Or(settings.schema, schema)
+		if schema = cmp.Or(settings.schema, schema); settings.isSPANN {
+			indexFields += `,"spann":{}`
+		}
 	}
 	destination = appendStoredJSON(append(destination, `,"configuration_json":`...), configuration, "{}")
-	// Without hnsw, the Python client raises after it modifies a configuration.
-	return schema.appendSchema(append(destination, `,"schema":`...), `"space":`+spaceTexts[entry.Space]+`,"embedding_function":`+function+`,"hnsw":{}`)
+	return schema.appendSchema(append(destination, `,"schema":`...), `"space":`+spaceTexts[entry.Space]+`,"embedding_function":`+function+indexFields)
 }
 
 // AppendCollection appends the JSON form of a collection.

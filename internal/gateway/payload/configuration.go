@@ -2,6 +2,7 @@ package payload
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -33,6 +34,8 @@ type indexSettings struct {
 	embeddingFunction string
 	// schema is nil for the built-in indexes.
 	schema *Schema
+	// isSPANN says that the settings were named spann.
+	isSPANN bool
 }
 
 var defaultSettings = indexSettings{values: [len(knownSettings)]string{`"l2"`, "100", "100", "16", "1.2", "1000"}}
@@ -149,6 +152,7 @@ func combineSettings(fromMetadata, fromConfiguration, fromSchema *indexSettings)
 		}
 	}
 	settings.embeddingFunction = fromConfiguration.embeddingFunction
+	settings.isSPANN = fromConfiguration.isSPANN || fromSchema != nil && fromSchema.isSPANN
 	if fromSchema == nil {
 		return settings, nil
 	}
@@ -170,8 +174,10 @@ func combineSettings(fromMetadata, fromConfiguration, fromSchema *indexSettings)
 
 // encodeConfiguration returns configuration_json. Like single-node Chroma, it reports spann settings
 // as hnsw, where frameworks look for the space.
-func (s *indexSettings) encodeConfiguration() []byte {
-	text := append(make([]byte, 0, 256), `{"hnsw":`...)
+func (s *indexSettings) encodeConfiguration() []byte { return s.encodeWithIndexName("hnsw", "spann") }
+
+func (s *indexSettings) encodeWithIndexName(indexName, unusedName string) []byte {
+	text := fmt.Appendf(make([]byte, 0, 256), `{"%s":`, indexName)
 	separator := byte('{')
 	for index, value := range s.values {
 		if value != "" {
@@ -179,13 +185,17 @@ func (s *indexSettings) encodeConfiguration() []byte {
 			separator = ','
 		}
 	}
-	text = append(append(text, `},"spann":null,"embedding_function":`...), cmp.Or(s.embeddingFunction, "null")...)
+	text = append(fmt.Appendf(text, `},"%s":null,"embedding_function":`, unusedName), cmp.Or(s.embeddingFunction, "null")...)
 	return append(text, '}')
 }
 
-// encodeStoredConfiguration returns the text for the catalog: configuration_json, with the field schema if there is one.
+// encodeStoredConfiguration returns the text for the catalog: configuration_json, with the field schema if there is one,
+// and with the index under the name of its creation. Every release reads both names.
 func (s *indexSettings) encodeStoredConfiguration() []byte {
 	text := s.encodeConfiguration()
+	if s.isSPANN {
+		text = s.encodeWithIndexName("spann", "hnsw")
+	}
 	if s.schema == nil {
 		return text
 	}
@@ -206,6 +216,7 @@ func decodeStoredConfiguration(configuration []byte) (indexSettings, error) {
 	parser.decoder.Reset(configuration)
 	parser.readConfiguration(&stored)
 	settings.applyOverrides(&stored)
+	settings.isSPANN = stored.isSPANN
 	return settings, parser.decoder.Finish()
 }
 
@@ -228,17 +239,19 @@ func (s *indexSettings) updateConfiguration(current []byte, metadataSpace string
 // readConfiguration reads a configuration object, or the config of a schema's vector index, which has
 // the space beside hnsw and spann.
 func (p *Parser) readConfiguration(settings *indexSettings) {
-	hasIndex := false
+	// The schema of a response can have both names without a setting.
+	var isAmbiguous, hasIndex, hasSetting bool
 	for name := range p.decoder.IterateObject() {
 		switch {
 		case p.decoder.SkipNull():
 		case string(name) == "hnsw" || string(name) == "spann":
-			if hasIndex {
-				p.decoder.Failf("hnsw and spann cannot both be set")
-			}
-			hasIndex = true
+			isAmbiguous, hasIndex, settings.isSPANN = hasIndex, true, settings.isSPANN || string(name) == "spann"
 			for settingName := range p.decoder.IterateObject() {
 				p.readSetting(settingName, settings)
+				hasSetting = true
+			}
+			if isAmbiguous && hasSetting {
+				p.decoder.Failf("hnsw and spann cannot both be set")
 			}
 		case string(name) == "schema" && p.omitsInvalidSettings:
 			settings.schema = p.readSchema().schema

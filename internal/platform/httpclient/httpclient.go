@@ -2,7 +2,9 @@
 package httpclient
 
 import (
+	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 )
@@ -12,7 +14,11 @@ import (
 func SendRequest(client *http.Client, request *http.Request) (*http.Response, error) {
 	direct := *client
 	direct.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return direct.Do(request)
+	response, err := direct.Do(request)
+	if _, isUnknown := errors.AsType[x509.UnknownAuthorityError](err); isUnknown {
+		err = fmt.Errorf("%w; for a private authority, set SSL_CERT_FILE to its certificate", err)
+	}
+	return response, err
 }
 
 // CheckOrigin returns an error for a redirect, and for a success whose body is not JSON. No route of the API answers

@@ -41,6 +41,8 @@ type Client struct {
 	// Endpoints holds base URLs of query nodes, which are used in turn.
 	Endpoints             []string
 	Key, Tenant, Database string
+	// KeyVariable names the source of Key in an error.
+	KeyVariable string
 	// SkipsExisting makes UpsertRecords leave the records that the collection has.
 	SkipsExisting bool
 	// RetryTimeout bounds the retries of one request.
@@ -217,6 +219,9 @@ func (c *Client) sendAttempt(ctx context.Context, endpoint string, sent *apiRequ
 	}
 	var failure struct{ Message string }
 	_ = json.Unmarshal(result.response, &failure) // A proxy's response is quoted instead.
+	if status == http.StatusUnauthorized && c.Key == "" && c.KeyVariable != "" {
+		failure.Message = "the server requires an API key; set " + c.KeyVariable
+	}
 	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
 	result.isThrottled = status == http.StatusTooManyRequests
 	result.isRetryable = result.isThrottled || (status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout)
