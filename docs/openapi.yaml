@@ -180,8 +180,11 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: listKeys
-      summary: List API keys, without their secrets
+      summary: List API keys by name, without their secrets
       x-access: admin
+      parameters:
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/limit"
       responses:
         "200": {description: Success, content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Key"}}}}}
         default: {$ref: "#/components/responses/Error"}

@@ -53,6 +53,11 @@ A second review looked for a way around that argument (`late_request_resurrects_
 | HAProxy or `logvec import` adds the time of sending | It needs agreeing wall clocks, which the fault model does not assume, and a request delayed by less than the allowed age still passes |
 | They first fetch a stamp from the shard's leader, and send it as the check time | If a later write has arrived, the node must ask the sender again. That is a new protocol with a second request per write, and it does not cover the network before HAProxy |
 
+A third review separated the two links. Between the client and HAProxy the argument holds unchanged. Between HAProxy and the node, it shows that the node needs an answer of HAProxy that follows the write's position.
+The acknowledgment of `102 Processing` is one, because HAProxy resets the connection of a client that has left. But Linux delays it: a mock node behind HAProxy 2.6.12 waited a median of 46 ms in 40 writes on loopback,
+during which the collection's later writes must wait too. That limits a collection to about 20 writes per second, so it was not adopted. HTTP/2's `PING` would be answered at once, but the gateway has only HTTP/1.
+So that link is not shown to be impossible, and stays open. Neither are keys for catalog routes, which need a table of keys in the catalogs and the system shard.
+
 A client that can send headers avoids it with [idempotency keys](../decisions/idempotency-keys.md), as `logvec import` does.
 
 ## Rejected

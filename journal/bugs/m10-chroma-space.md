@@ -11,7 +11,8 @@ If that leaves none, or several while the metadata contradicts the configuration
 
 **Rejected.** Preferring the metadata: `modify` drops the key, and an `l2` collection can have `hnsw:space=cosine`. One query length: cosine equals ip where the product of the lengths is 1.
 
-**What remains.** Such a collection without records and without the key becomes `l2`, because nothing in Chroma's API shows its space. A later copy with records reports the mismatch.
+**Empty collections.** One that has lost the key still became `l2`. Chroma 1.5.9 describes an empty cosine collection of 0.6.3, after `modify`, exactly as a new `l2` collection with the same metadata, so its space cannot be read.
+It can be recognized as doubtful: `modify` leaves other metadata, and 0.x stores no embedding function. The copy now asks for such a collection to be created first. That also affects an empty `l2` collection with metadata and without a function.
 
 **Test.** `TestMigrationMeasuresTheSpaceThatChromaReportsAsL2`.
 

@@ -11,3 +11,12 @@
 **Test.** `TestAmbiguousOrLastRequestEndsTheConnection`.
 
 **Cost.** One more pass over the header. A client that omits `Host` in HTTP/1.1 gets 400.
+
+## The kernel's side of the same comparison
+
+**System call filters.** systemd's `@system-service` kills a process for `adjtimex` and `mincore`. Both calls are optional, but no other call gives their answers, and a kill cannot be caught.
+Under any filter, a child process now makes each call first (`seccomp.IsCallSafe`). If it dies, the clock counts as not synchronized by NTP, and pages as not resident. That costs one short process per call.
+`TestClockIsUnsynchronizedUnderAFilterThatKillsForAdjtimex` and `TestNoPageIsResidentUnderAFilterThatKillsForMincore` install real filters.
+
+**Pages of 64 KiB.** Overflow memory replaces the pages of a block of 16 KiB, which would zero its neighbors. Such a host now has no overflow memory, so a read that needs it fails over as when it is used up.
+`TestBlockThatSharesAPageGetsNoOverflowMemory` sets the page size in the process; it has not run on such a kernel.
