@@ -34,7 +34,7 @@ func (p *Parser) ParseCreateCollection(body []byte) (CreateRequest, error) {
 		case "metadata":
 			metadata = p.readCollectionMetadata(metadataRules{})
 		case "configuration":
-			p.readConfiguration(&fromConfiguration)
+			p.readConfiguration(&fromConfiguration, false)
 		case "schema":
 			fromSchema = p.readSchema()
 		default:
@@ -84,7 +84,7 @@ func (p *Parser) ParseUpdateCollection(body []byte) (catalog.UpdateRequest, erro
 				metadataSpace = string(appendScalar(nil, space))
 			}
 		case "new_configuration":
-			p.readConfiguration(&changes)
+			p.readConfiguration(&changes, false)
 			hasConfiguration = true
 		default:
 			return false

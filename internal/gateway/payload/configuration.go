@@ -214,7 +214,7 @@ func decodeStoredConfiguration(configuration []byte) (indexSettings, error) {
 	var stored indexSettings
 	parser := Parser{omitsInvalidSettings: true}
 	parser.decoder.Reset(configuration)
-	parser.readConfiguration(&stored)
+	parser.readConfiguration(&stored, false)
 	settings.applyOverrides(&stored)
 	settings.isSPANN = stored.isSPANN
 	return settings, parser.decoder.Finish()
@@ -238,7 +238,7 @@ func (s *indexSettings) updateConfiguration(current []byte, metadataSpace string
 
 // readConfiguration reads a configuration object, or the config of a schema's vector index, which has
 // the space beside hnsw and spann.
-func (p *Parser) readConfiguration(settings *indexSettings) {
+func (p *Parser) readConfiguration(settings *indexSettings, isInSchema bool) {
 	// The schema of a response can have both names without a setting.
 	var isAmbiguous, hasIndex, hasSetting bool
 	for name := range p.decoder.IterateObject() {
@@ -250,7 +250,7 @@ func (p *Parser) readConfiguration(settings *indexSettings) {
 				p.readSetting(settingName, settings)
 				hasSetting = true
 			}
-			if isAmbiguous && hasSetting {
+			if isAmbiguous && (hasSetting || !isInSchema) {
 				p.decoder.Failf("hnsw and spann cannot both be set")
 			}
 		case string(name) == "schema" && p.omitsInvalidSettings:

@@ -69,7 +69,7 @@ func (p *Parser) readIndex(key string, kind indexKind, vectorSettings *indexSett
 	for name := range p.iterateNonNullFields() {
 		switch {
 		case string(name) == "config" && kind == indexVector && vectorSettings != nil:
-			p.readConfiguration(vectorSettings)
+			p.readConfiguration(vectorSettings, true)
 		case string(name) == "config" && kind == indexSparse:
 			lacksFunction = p.readSparseConfig(&setting)
 		case string(name) == "config":
