@@ -185,3 +185,26 @@ func TestInterruptedExportIsNotAValidFile(t *testing.T) {
 		}
 	})
 }
+
+// pandas stores an index of evenly spaced integers only in the key-value metadata.
+func TestNamedRangeIndexOfPandasIsAField(t *testing.T) {
+	type textRow struct {
+		ID        string `parquet:"id"`
+		Embedding string `parquet:"embedding"`
+	}
+	const withoutIndex = `{"id":"a","embedding":[1.0]}` + "\n" + `{"id":"b","embedding":[1.0]}` + "\n"
+	for index, expected := range map[string]string{
+		`"name":"page","start":7,"stop":2,"step":-3`: `{"id":"a","embedding":[1.0],"metadata":{"page":7}}` + "\n" + `{"id":"b","embedding":[1.0],"metadata":{"page":4}}` + "\n",
+		`"name":null,"start":0,"stop":2,"step":1`:    withoutIndex,
+		`"name":"page","start":0,"stop":9,"step":1`:  withoutIndex,
+	} {
+		var output bytes.Buffer
+		description := parquet.KeyValueMetadata("pandas", `{"index_columns":[{"kind":"range",`+index+`}]}`)
+		requireNoError(t, parquet.Write(&output, []textRow{{"a", "[1]"}, {"b", "[1]"}}, description))
+		var recorder lineRecorder
+		err := importBytes(t.Context(), FormatParquet, output.Bytes(), &recorder, ImportOptions{OtherFields: StoreOtherFields})
+		if err != nil || string(recorder.lines) != expected {
+			t.Errorf("index={%s}: error = %v, records:\n%s", index, err, recorder.lines)
+		}
+	}
+}

@@ -27,6 +27,12 @@ const (
 // nullPartitionValue is how Hive, Spark and pyarrow name the directory of a null.
 const nullPartitionValue = "__HIVE_DEFAULT_PARTITION__"
 
+// nullLiteral is how DuckDB names the directory of a null, or of that string.
+const nullLiteral = "NULL"
+
+// nonFiniteValue matches the other values that a numeric key can have.
+var nonFiniteValue = regexp.MustCompile(`(?i)^-?(nan|inf)$`)
+
 // partitionField is a field that a directory's name gives to each record below it.
 type partitionField struct {
 	name, value string
@@ -131,17 +137,27 @@ func selectPartitionFields(files []datasetFile, options *ImportOptions) error {
 			return options.OtherFields == IgnoreOtherFields && !slices.Contains(options.Fields[:], field.name)
 		})
 		for _, field := range files[index].fields {
-			if !json.Valid([]byte(field.value)) || !strings.ContainsAny(field.value[:1], "-0123456789tf") {
+			isLiteral := json.Valid([]byte(field.value)) && strings.ContainsAny(field.value[:1], "-0123456789tf")
+			if !isLiteral && field.value != nullLiteral && !nonFiniteValue.MatchString(field.value) {
 				hasText[field.name] = true
 			}
 		}
 	}
 	for _, file := range files {
 		for index, field := range file.fields {
-			if !hasText[field.name] && options.PartitionValues == "" {
+			isAmbiguous := !hasText[field.name] || field.value == nullLiteral
+			if isAmbiguous && options.PartitionValues == "" {
 				return fmt.Errorf("the directory name %s=%s does not say whether its value is a string; set --partition-values to string or literal", field.name, field.value)
 			}
-			file.fields[index].isLiteral = !hasText[field.name] && options.PartitionValues == LiteralPartitionValues
+			if !isAmbiguous || options.PartitionValues != LiteralPartitionValues {
+				continue
+			}
+			file.fields[index].isLiteral = true
+			if field.value == nullLiteral || strings.EqualFold(field.value, "nan") {
+				file.fields[index].value = "null"
+			} else if nonFiniteValue.MatchString(field.value) {
+				return fmt.Errorf("the directory name %s=%s: expected a finite number", field.name, field.value)
+			}
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
@@ -33,7 +34,9 @@ type parquetReader struct {
 	columns         [][]parquet.Value
 	encodeRecord    valueEncoder
 	partitionFields []partitionField
-	rowCount        int64
+	// index has a name only if it is imported.
+	index    rangeIndex
+	rowCount int64
 }
 
 // OpenParquet reads the columns of a Parquet file as the fields of JSON Lines.
@@ -61,6 +64,12 @@ func openParquetPartition(input io.ReaderAt, size int64, options *ImportOptions,
 	for _, field := range partitionFields {
 		names = append(names, field.name)
 	}
+	pandasIndex := readNamedRangeIndex(file)
+	if slices.Contains(names, pandasIndex.Name) || options.OtherFields == IgnoreOtherFields && !slices.Contains(options.Fields[:], pandasIndex.Name) {
+		pandasIndex.Name = ""
+	} else if pandasIndex.Name != "" {
+		names = append(names, pandasIndex.Name)
+	}
 	embeddingName, metadataName := options.Fields[1], options.Fields[4]
 	for index, name := range options.Fields {
 		isRequired := index < 2 || slices.Contains(options.NamedFields, name)
@@ -70,7 +79,7 @@ func openParquetPartition(input io.ReaderAt, size int64, options *ImportOptions,
 		}
 	}
 	reader := &parquetReader{input: input, file: file, buffer: make([]parquet.Row, readRowCount), columns: make([][]parquet.Value, len(file.Schema().Columns()))}
-	reader.partitionFields = partitionFields
+	reader.partitionFields, reader.index = partitionFields, pandasIndex
 	for _, column := range selected {
 		reader.leaves = append(reader.leaves, listLeaves(column)...)
 	}
@@ -130,7 +139,12 @@ func (r *parquetReader) appendLine(destination []byte) (_ []byte, err error) {
 	if err != nil {
 		return line, err
 	}
-	return appendPartitionFields(line, len(line)-len(destination) == len("{}"), r.partitionFields), nil
+	fields := r.partitionFields
+	if r.index.Name != "" {
+		value := strconv.FormatInt(r.index.Start+(r.rowCount-1)*r.index.Step, 10)
+		fields = append(slices.Clip(fields), partitionField{name: r.index.Name, value: value, isLiteral: true})
+	}
+	return appendPartitionFields(line, len(line)-len(destination) == len("{}"), fields), nil
 }
 
 // readRows replaces pending, possibly with no row. It returns io.EOF only after the last group.

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 
@@ -59,6 +60,28 @@ func readPandasTypes(file *parquet.File) map[string]string {
 		types[column.Name] = column.Type
 	}
 	return types
+}
+
+// rangeIndex is a pandas index of evenly spaced integers, which has no column.
+type rangeIndex struct {
+	Kind, Name        string
+	Start, Stop, Step int64
+}
+
+// readNamedRangeIndex returns the zero value if the file has none. Like pyarrow, it ignores an index of another length than
+// the file's, which describes the rows before a tool has filtered or split them.
+func readNamedRangeIndex(file *parquet.File) rangeIndex {
+	var described struct {
+		Indexes []rangeIndex `json:"index_columns"`
+	}
+	text, _ := file.Lookup("pandas")
+	_ = json.Unmarshal([]byte(text), &described) // An index with a column is a string, and is decoded as the zero value.
+	for _, index := range described.Indexes {
+		if index.Kind == "range" && index.Step != 0 && (index.Stop-index.Start+index.Step-int64(cmp.Compare(index.Step, 0)))/index.Step == file.NumRows() {
+			return index
+		}
+	}
+	return rangeIndex{}
 }
 
 const jsonTypeName = "JSON in BYTE_ARRAY"
