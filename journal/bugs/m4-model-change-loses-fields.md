@@ -17,3 +17,5 @@ No response showed the difference, so a page of the feed now has `literal_expiry
 **Tests.** `test_copy_keeps_every_field_and_the_exemption_from_the_ttl`, `test_copy_applies_the_sparse_function_of_the_target`, and the example.
 
 **Cost.** None.
+
+M19's tests are `test_documented_swap_leaves_a_collection_key_that_works` and `test_mem0_uses_the_tenant_of_its_key`. The second showed that the sample also needs a key of one database, or `default_database`, which it now says.

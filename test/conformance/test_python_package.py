@@ -306,6 +306,86 @@ def test_copy_applies_the_sparse_function_of_the_target(client: Any) -> None:
     assert read_sparse_indexes(target) == [[11]]
 
 
+def test_copy_compares_sparse_functions_that_it_cannot_build(client: Any) -> None:
+    source, target = (
+        create_collection(client, name, schema=create_sparse_schema("#document", index))
+        for name, index in [("old", 0), ("new", 10)]
+    )
+    source.add_records(ids=["a"], embeddings=[[1.0]], documents=["coffee"])
+    schema = source._collection._model.serialized_schema or {}
+    index = schema["keys"]["terms"]["sparse_vector"]["sparse_vector_index"]
+    index["config"]["embedding_function"]["name"] = "unregistered"
+    source.copy_changes(target, embed_as_seven)
+    assert read_sparse_indexes(target) == [[11]]
+    source.delete_records(ids=["a"])
+    with pytest.raises(ValueError, match="cannot build"):
+        target.copy_changes(source, embed_as_seven)
+
+
+def test_update_of_one_record_without_lists_replaces_its_sparse_vector(
+    client: Any,
+) -> None:
+    notes = create_collection(client, "notes", schema=create_sparse_schema("#document"))
+    notes.add_records(ids=["a"], embeddings=[[1.0]], documents=["coffee"])
+    [record] = notes.get_records()
+    columns: Any = {"ids": "a", "documents": "tea", "metadatas": record.metadata}
+    notes.update_records(embeddings=[[1.0]], **columns)
+    assert read_sparse_indexes(notes) == [[0]]
+
+
+def test_integer_beside_a_float_is_not_rounded(client: Any) -> None:
+    with pytest.raises(ValueError, match="would round"):
+        create_collection(client, "notes").add_records(
+            ids=["a"], embeddings=[[1.0]], metadatas=[{"k": [2**53 + 1, 0.5]}]
+        )
+
+
+@pytest.mark.parametrize("failure", [httpx.ReadTimeout("delayed"), KeyboardInterrupt()])
+def test_abandoned_write_cannot_follow_the_next_one(
+    client: Any, failure: BaseException
+) -> None:
+    collection = client.create_collection("notes", embedding_function=None)
+    session, delayed_requests = client._server._session, []
+
+    def delay_upsert(request: httpx.Request) -> None:
+        if request.url.path.endswith("/upsert") and not delayed_requests:
+            delayed_requests.append(request)
+            raise failure
+
+    session.event_hooks["request"].append(delay_upsert)
+    with pytest.raises((logvec.UnknownOutcomeError, KeyboardInterrupt)):
+        logvec.Collection(collection, 0).upsert_records(ids=["a"], embeddings=[[1.0]])
+    logvec.Collection(collection).delete_records(ids=["a"])
+    assert not session.send(delayed_requests[0]).is_success
+    assert collection.count() == 0
+
+
+def test_documented_swap_leaves_a_collection_key_that_works(
+    client: Any, http_client: httpx.Client
+) -> None:
+    source, target = (create_collection(client, name) for name in ("live", "next"))
+    source.add_records(ids=["a"], embeddings=[[1.0]])
+    tenant_path, keys = f"/tenants/{client.tenant}", []
+    for name in ("live", "next"):
+        scope = {"database": client.database, "collection": name}
+        response = http_client.post(f"{tenant_path}/keys", json=scope)
+        if response.status_code == 403:
+            pytest.skip("the creation of a key needs the admin key")
+        keys.append({"x-chroma-token": response.raise_for_status().json()["key"]})
+    source.copy_changes(target, embed_as_seven)
+    source.swap_names(target)
+    client.delete_collection("next")
+    path = f"{tenant_path}/databases/{client.database}/collections"
+    found = http_client.get(f"{path}/live", headers=keys[1]).raise_for_status().json()
+    assert http_client.get(f"{path}/{found['id']}/count", headers=keys[1]).json() == 1
+    late_write = http_client.post(
+        f"{path}/{source._collection.id}/upsert",
+        json={"ids": ["b"], "embeddings": [[1.0]]},
+        headers=keys[0],
+    )
+    assert late_write.status_code == 404
+
+
 def test_swap_exchanges_the_current_names(client: Any) -> None:
     names = ["live", "second", "third"]
     first, second, third = (

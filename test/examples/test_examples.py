@@ -1,6 +1,7 @@
 """Run each program in examples/ against a cluster, and compare its output."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -121,3 +122,30 @@ def test_javascript_example(server, tmp_path):
     command = ["node", EXAMPLES / "javascript/hybrid_search.js"]
     lines = run_example(command, server, tmp_path)
     assert lines == ["hybrid: printer,drink", "sparse: commute 0.5"]
+
+
+@pytest.mark.parametrize("scope", [{}, {"database": "memories"}])
+def test_mem0_uses_the_tenant_of_its_key(
+    server, http_client, tmp_path, monkeypatch, scope
+):
+    """The environment is that of the sample in examples/README.md."""
+    response = http_client.post("/tenants", json={"name": "mem0-tenant"})
+    if response.status_code == 403:
+        pytest.skip("the creation of a tenant needs the admin key")
+    path = "/tenants/mem0-tenant"
+    database = {"name": scope.get("database", "default_database")}
+    http_client.post(f"{path}/databases", json=database).raise_for_status()
+    key = http_client.post(f"{path}/keys", json=scope).json()["key"]
+    text = (EXAMPLES / "README.md").read_text()
+    for name, value in re.findall(r"^export (CHROMA_\w+)=(\S+)", text, re.MULTILINE):
+        monkeypatch.setenv(name, value.replace("$KEY", key))
+    monkeypatch.setenv("MEM0_TELEMETRY", "false")
+    endpoint, program = urlsplit(server.endpoints[0]), tmp_path / "connect.py"
+    program.write_text(
+        "from mem0.vector_stores.chroma import ChromaDB\n"
+        f"store = ChromaDB('mem0-key', host={endpoint.hostname!r}, port={endpoint.port})\n"
+        "print(store.collection.tenant)\n"
+    )
+    command = [sys.executable, "-c", RESTRICTED_RUNNER, server.endpoints[0], program]
+    assert run_example(command, server, tmp_path) == ["mem0-tenant"]
+    http_client.delete(path, headers={"x-logvec-permanent": "true"})

@@ -16,6 +16,7 @@ from logvec.preparation import (
     mark_sparse_vectors,
     prepare_patch_metadata,
     prepare_write,
+    require_sparse_function,
     validate_write_selector,
 )
 from logvec.transport import (
@@ -209,6 +210,8 @@ class Collection:
             for key, function in describe_sparse_functions(target._collection).items()
             if function != source_functions.get(key, function)
         }
+        for key in stale_keys:
+            require_sparse_function(target._collection, key)
         columns: Columns = {
             "ids": ids,
             "embeddings": embed_records(page.records) if ids else [],

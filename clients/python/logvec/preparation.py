@@ -65,11 +65,16 @@ def copy_metadata(
             text = list_source_texts(document, copied).get(source_key)
             # chromadb computes no vector for a key that is present.
             if text not in (None, value.source_texts.get(source_key)):
+                require_sparse_function(collection, key)
                 del copied[key]
     for key, value in copied.items():
         # The server stores such an array as floats, and chromadb refuses it.
         if isinstance(value, list) and set(map(type, value)) == {int, float}:
             copied[key] = list(map(float, value))
+            if copied[key] != value:
+                raise ValueError(
+                    f"the array of {key=} has a float, and float64 would round one of its integers"
+                )
     # Record.metadata is empty for a record without metadata, which chromadb calls None.
     return copied or None
 
@@ -82,6 +87,13 @@ def prepare_write(
         raise TypeError(f"expected columns in {COLUMN_NAMES}, got {unknown_names}")
     if all(column is None or len(column) == 0 for column in columns.values()):
         return {"ids": [], "embeddings": []}
+    # chromadb accepts the values of one record without lists.
+    columns = {
+        name: [column]
+        if name in ("documents", "metadatas") and isinstance(column, str | Mapping)
+        else column
+        for name, column in columns.items()
+    }
     arguments = copy_json(
         {**dict.fromkeys(COLUMN_NAMES), **columns, "embeddings": None}
     )
@@ -118,8 +130,20 @@ def validate_write_selector(selector: Mapping[str, Any]) -> None:
 
 def describe_sparse_functions(collection: chromadb.Collection) -> Json:
     """Return a comparable value for each metadata key whose sparse vector the collection's schema computes."""
-    return {
-        key: (config.source_key, function.name(), function.get_config())
-        for key, config in collection._get_sparse_embedding_targets().items()
-        if (function := config.embedding_function) is not None
-    }
+    # The stored form also has the functions that this process cannot build.
+    schema, functions = collection._model.serialized_schema or {}, {}
+    for key, indexes in schema.get("keys", {}).items():
+        index = (indexes.get("sparse_vector") or {}).get("sparse_vector_index") or {}
+        config = index.get("config") or {}
+        function = config.get("embedding_function") or {}
+        if index.get("enabled") and config.get("source_key") and function.get("name"):
+            functions[key] = (config["source_key"], function)
+    return functions
+
+
+def require_sparse_function(collection: chromadb.Collection, key: str) -> None:
+    """chromadb only warns of a function that is not registered, and then computes no vector."""
+    if key not in collection._get_sparse_embedding_targets():
+        raise ValueError(
+            f"the sparse vector of {key=} must be computed again, but this process cannot build its function; register it"
+        )

@@ -19,6 +19,9 @@ REFUSING_SERVER_STATUSES = {501, 503}
 ATTEMPT_TIMEOUT_SECONDS = 30.0
 MAX_BACKOFF_SECONDS = 1.0
 
+# The issue times of this process's writes that have failed and may still arrive, by collection ID and idempotency key.
+abandoned_writes: dict[tuple[str, str], str] = {}
+
 
 class RequestError(Exception):
     """The server refused the request, and applied nothing."""
@@ -91,6 +94,10 @@ def encode_json(value: Any) -> str:
     return json.dumps(value, default=convert_value, allow_nan=False)
 
 
+def create_key_headers(key: str, issue_time: str) -> dict[str, str]:
+    return {"Idempotency-Key": key, "x-logvec-issue-time": issue_time}
+
+
 class Transport:
     """It is safe for concurrent use."""
 
@@ -117,36 +124,58 @@ class Transport:
         return parse_response(response)
 
     def send_write(self, route: str, body: Json) -> Any:
-        """Send a write with an idempotency key and an issue time."""
+        """Send a write with an idempotency key and an issue time. No failed write of this process can follow it."""
+        collection_id = self.url.rpartition("/")[2]
+        self.cancel_abandoned_writes(collection_id)
         while True:
             issue_time = (
                 self.issue_time or self.send_read("issue_time", {})["issue_time"]
             )
-            self.issue_time = issue_time
-            headers = {
-                "Idempotency-Key": str(uuid.uuid4()),
-                "x-logvec-issue-time": issue_time,
-            }
-            response, is_ambiguous = self.repeat_request(route, body, headers)
-            if is_ambiguous and not response.is_success:
-                # An error describes only its own attempt, and an earlier one may still arrive.
-                # With the issue time, the cancellation gets 412 if the server may have forgotten the key.
-                cancellation = self.repeat_request("cancel", {}, headers)[0]
-                if (
-                    response.status_code == 412
-                    or not cancellation.is_success
-                    or parse_response(cancellation)["applied"]
-                ):
-                    raise UnknownOutcomeError(
-                        f"{route} may have been applied, and its last attempt got "
-                        f"status={response.status_code}: {response.text}"
-                    )
+            self.issue_time, key = issue_time, str(uuid.uuid4())
+            try:
+                response = self.repeat_write(
+                    route, body, create_key_headers(key, issue_time)
+                )
+            except BaseException:
+                abandoned_writes[collection_id, key] = issue_time
+                raise
             if (
                 response.status_code != 412
                 or get_error_name(response) == "StaleReadError"
             ):
                 return parse_response(response)
             self.issue_time = ""
+
+    def cancel_abandoned_writes(self, collection_id: str) -> None:
+        for (owner_id, key), issue_time in abandoned_writes.copy().items():
+            if owner_id != collection_id:
+                continue
+            headers = create_key_headers(key, issue_time)
+            response = self.repeat_request("cancel", {}, headers)[0]
+            # After 412, the issue time of every attempt is invalid.
+            if response.status_code != 412:
+                parse_response(response)
+            abandoned_writes.pop((owner_id, key), None)
+
+    def repeat_write(
+        self, route: str, body: Json, headers: dict[str, str]
+    ) -> httpx.Response:
+        """Return a response that describes every attempt, or raise UnknownOutcomeError."""
+        response, is_ambiguous = self.repeat_request(route, body, headers)
+        if is_ambiguous and not response.is_success:
+            # An error describes only its own attempt, and an earlier one may still arrive.
+            # With the issue time, the cancellation gets 412 if the server may have forgotten the key.
+            cancellation = self.repeat_request("cancel", {}, headers)[0]
+            if (
+                response.status_code == 412
+                or not cancellation.is_success
+                or parse_response(cancellation)["applied"]
+            ):
+                raise UnknownOutcomeError(
+                    f"{route} may have been applied, and its last attempt got "
+                    f"status={response.status_code}: {response.text}"
+                )
+        return response
 
     def repeat_request(
         self, route: str, body: Json | None, headers: dict[str, str]
