@@ -66,6 +66,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [M10: a cosine collection of Chroma 0.x was copied as `l2`](bugs/m10-chroma-space.md)
 - Bug: [M11: a repeated import undid later writes and deletes](bugs/m11-repeated-import.md)
 - Bug: [Q18: a request's body was answered as the next request](bugs/q18-http-framing.md)
+- Bug: [M26: an import misread null partitions, and dropped a pandas index](bugs/m26-parquet-fields-without-columns.md)
 - Bug: [M16: copies from Chroma never finished, and some exports could not be imported](bugs/m16-unfinished-copies.md)
 - Bug: [M17: ordinary files were refused, and `--dry-run` passed a file that failed](bugs/m17-refused-files.md)
 - Bug: [K2: the restore of a tenant reported success without a collection's records](bugs/k2-tenant-restore-omits-collection.md)
@@ -185,8 +186,10 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [F27: `configuration: {embeddingFunction}` of the JavaScript client got 400](bugs/f27-javascript-embedding-function.md)
 - Bug: [F30: the first byte restarted the timeout of a connection's first header](bugs/f30-first-header-timeout.md)
 - Bug: [F31: pipelined requests over TLS were not paced](bugs/f31-tls-pipelining.md)
-- Bug: [F47: the JavaScript client gets 400 for most floats from 2^63 to 1e21](bugs/f47-javascript-large-floats.md)
+- Bug: [F47: the JavaScript client got 400 for most floats from 2^63 to 1e21](bugs/f47-javascript-large-floats.md)
 - Bug: [N1: the first count after a large write timed out on a busy machine](bugs/n1-first-count-after-large-writes.md)
+- Bug: [M24: a timed-out write of the Python package restored a deleted record](bugs/m24-package-write-arrives-late.md)
+- Bug: [M25: the Python package stored stale sparse vectors and rounded integers](bugs/m25-package-changes-values.md)
 - Bug: [M1: the Python package reported a conflict for an applied write](bugs/m1-python-conflict-for-applied-write.md)
 - Bug: [M2: a Python transaction committed later values of its arguments](bugs/m2-python-transaction-later-values.md)
 - Bug: [M3: the Python package stored new documents with old vectors](bugs/m3-python-old-vectors.md)
@@ -328,6 +331,10 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [`cluster remove` refused a drained node after a leader change](bugs/remove-after-leader-change.md)
 - Bug: [M7: HAProxy answered 400 for a write that was applied](bugs/m7-haproxy-answers-400-for-applied-write.md)
 - Bug: [M12 and M21: HAProxy aborted at a change of the routing table, or kept a truncated one](bugs/m12-haproxy-aborts-on-table-update.md)
+- Bug: [M13: HAProxy kept routing to an isolated query node](bugs/m13-isolated-node-stays-ready.md)
+- Bug: [M14: one tenant's burst made HAProxy mark every node with TLS down](bugs/m14-handshakes-mark-nodes-down.md)
+- Bug: [M18: `rollout.sh` ignored further log nodes](bugs/m18-rollout-ignores-statefulsets.md)
+- Bug: [M20: `modify` of a `spann` collection raised, and errors omitted their cause](bugs/m20-errors-without-cause.md)
 - Bug: [M15: HAProxy 3.3 and later could not reach nodes with TLS](bugs/m15-haproxy-3-3-refuses-tls-nodes.md)
 
 ## Queries and views
