@@ -6,15 +6,18 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/catalog"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 const (
 	// maxForkPauseCount allows for leader changes, each of which ends a pause on its shard.
 	maxForkPauseCount = 3
 	// minForkPause plus twice the duration of the previous attempt bounds the pause of a caller that crashes.
-	minForkPause = 10 * time.Second
+	minForkPause            = 10 * time.Second
+	replacementPollInterval = 100 * time.Millisecond
 )
 
 var errConcurrentReplacement = errcode.Errorf(errcode.Unavailable,
@@ -36,12 +39,26 @@ func (c Cluster) commitBackupBetweenReplacements(
 			break
 		}
 		pause.Duration = minForkPause + 2*time.Since(startTime)
+		c.waitForUnfinishedReplacements(ctx, pause)
 	}
 	if pause.Duration > 0 {
 		pause.Duration = 0
 		_, _ = catalog.ReadReplacementMarks(context.WithoutCancel(ctx), c.Log, pause) // Otherwise the pause expires.
 	}
 	return manifest, err
+}
+
+// waitForUnfinishedReplacements sets pause, and waits until the leaders have executed the forks that would fail the next
+// attempt too. That attempt reports any error.
+func (c Cluster) waitForUnfinishedReplacements(ctx context.Context, pause catalog.ForkPause) {
+	ctx, cancel := statemachine.LimitDeadline(ctx)
+	defer cancel()
+	for {
+		marks, err := catalog.ReadReplacementMarks(ctx, c.Log, pause)
+		if err != nil || !marks.HasReplacementSince(marks) || !clock.SleepFor(ctx, replacementPollInterval) {
+			return
+		}
+	}
 }
 
 // writeUnpinnedCheckpoints is for a cluster with a log node of an earlier release, which can pin no cut. It returns

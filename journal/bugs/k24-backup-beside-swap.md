@@ -34,3 +34,6 @@ No request failed. The slowest took 0.45 to 0.82 s, and 0.11 s without a backup.
 Two collections are still at different instants of the cut, so a record that an application moves between them within it can be in neither.
 
 The pins made backups fail under load ([K33](k33-backups-fail-beside-writes.md)).
+
+**An unfinished undelete.** An independent test of the operator's tools, by a model, paused a query node during undeletes, and 19 of 20 backups failed, as with `7af6b8b`. The four attempts followed each other at once, and the catalog's leader needs up to 2 s to finish such an intent.
+A backup now waits for that, with forks paused, before it starts again (`TestBackupWaitsForAnUnfinishedUndelete`, which fails without the wait).
