@@ -114,6 +114,7 @@ func removeRevokedKeys(
 	if err != nil {
 		return 0, false, err
 	}
+	defer tenants.ForgetRevocationList()
 	if keyCount = tenants.ApplyRevocations(revoked); tenants.HasRevocationList() {
 		return keyCount, revoked.Exists(), nil
 	}

@@ -50,7 +50,8 @@ func (c *rollbackCluster) restartLogNodes(binary version.Version) {
 func TestRollbackToBeforeTheFinalizationKeepsSuspensionsAndDeletions(t *testing.T) {
 	for _, isDowngraded := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			c := startRollbackCluster(t, nil, version.CreationFences)
+			store := objectstore.NewMemory()
+			c := startRollbackCluster(t, store, version.CreationFences)
 			suspendedKey, deletedKey, keptKey := c.createTenantWithKey("suspended"), c.createTenantWithKey("deleted"), c.createTenantWithKey("kept")
 			c.restartLogNodes(version.Binary)
 			earlierDisks := c.disks.cloneDisks()
@@ -59,6 +60,13 @@ func TestRollbackToBeforeTheFinalizationKeepsSuspensionsAndDeletions(t *testing.
 			c.api.RequireSuccess(t, http.MethodPost, "/tenants/suspended/suspend", object{}, nil)
 			c.api.RequireSuccess(t, http.MethodDelete, "/tenants/deleted", nil, nil)
 			c.ShutDownNode("query-0") // Its requests would repeat the finalization.
+			store.SetInterceptor(func(_ context.Context, _ objectstore.Method, key string, execute func() error) error {
+				if key == tenant.RevocationListKey {
+					time.Sleep(2 * time.Second) // A key must not be served before the list has arrived.
+				}
+				return execute()
+			})
+			defer store.SetInterceptor(nil)
 			if isDowngraded {
 				c.build.BinaryVersion = version.CreationFences
 			}
@@ -156,5 +164,16 @@ func TestNewLeaderOfAResumedClusterServesKeysWithoutTheStore(t *testing.T) {
 		if elapsed := time.Since(startTime); elapsed > 3*time.Second {
 			t.Errorf("a new key was accepted after elapsed=%v, expected at most an election", elapsed)
 		}
+	})
+}
+
+func TestRestoredClusterCreatesItsOwnRevocationList(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := startCluster(t, nil, backup.Policy{})
+		time.Sleep(5 * time.Second)
+		restored := source.restoreBackup(source.createBackup(time.Hour).ID)
+		time.Sleep(5 * time.Second)
+		_, err := restored.Store.GetObject(t.Context(), tenant.RevocationListKey)
+		requireNoError(t, err)
 	})
 }

@@ -20,4 +20,7 @@ A node that is down does not delay that, because every node had the new binary b
 
 **Cost.** After such a rollback, tenants and keys wait for one heartbeat of each node, or 5 s if one is down. Disks from before the finalization allow a downgrade only if the earlier binary is the first to start on them.
 
-**Limits.** Until the leader's first GET of the list returns, it serves the keys of the copy, as every unfinalized cluster does. While `7af6b8b` runs on those disks, nothing reads the list, and the next upgrade applies all of it.
+**Failed attempt.** At first the leader served keys until it had read the list, which could take a second. The test failed in 6 of 60 runs, and a resumption in that second was undone. The test now delays the list by 2 s.
+After an accepted loss, an unfinalized leader serves no key until its process has tried the list once. In an outage of the store that takes up to 10 s.
+
+**Limits.** After a rollback that nobody accepts, the leader serves the keys of the copy until its first GET of the list returns. While `7af6b8b` runs on those disks, nothing reads the list, and the next upgrade applies all of it.

@@ -46,6 +46,7 @@ At first a tenant's deletion did not wait for the upload, and the list had no re
   And a key that a rollback had removed before the resumption was still listed as suspended, so the tenant's own entry now decides.
 
 `TestTenantDeletionIsAcknowledgedOnlyOnceTheStoreHasIt` and `TestRollbackRepeatsAResumptionUnlessTheListPrecedesTheSuspension` fail without these fixes.
+A restored cluster kept its source's checked term, and so created no list until its first revocation, as an independent test by a model noticed. The restore now clears that state (`TestRestoredClusterCreatesItsOwnRevocationList`).
 Rollbacks across the finalization are [K32](k32-rollback-across-the-finalization.md).
 
 ## What remains

@@ -63,11 +63,14 @@ func (p *revocationPublisher) repeatEarlyRevocations(ctx context.Context, client
 	storeContext, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	list, err := ReadRevocationList(storeContext, p.GetStore(client))
-	if err != nil || len(list.statuses) == 0 && list.origin == nil {
+	p.isRepeatingFinalization.Store(err == nil && list.origin != nil)
+	if p.hasTriedList.Store(true); err != nil || len(list.statuses) == 0 && list.origin == nil {
 		return false, err
 	}
-	if p.isRepeatingFinalization.Store(list.origin != nil); list.origin != nil && p.repeatFinalization(ctx, client) == nil {
-		return false, nil
+	if list.origin != nil {
+		if err := p.repeatFinalization(ctx, client); errcode.GetCode(err) != errcode.VersionNotActive {
+			return false, err
+		}
 	}
 	owners, _, err := ReadAllTenants(ctx, client)
 	for _, owner := range owners {
@@ -87,7 +90,7 @@ func (p *revocationPublisher) repeatEarlyRevocations(ctx context.Context, client
 // commands would not do, because their end could not reach the list.
 func (p *revocationPublisher) repeatFinalization(ctx context.Context, client statemachine.Client) error {
 	err := p.RepeatFinalization(ctx, client, version.StateValidation)
-	if err != nil {
+	if errcode.GetCode(err) == errcode.VersionNotActive {
 		p.isRepeatingFinalization.Store(false)
 	}
 	return err

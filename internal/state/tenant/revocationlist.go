@@ -116,5 +116,12 @@ func (i *Image) ApplyRevocations(list *RevocationList) (keyCount int) {
 	return keyCount
 }
 
+// ForgetRevocationList makes a restored cluster create a list in its own bucket.
+func (i *Image) ForgetRevocationList() {
+	if i.HasRevocationList() {
+		i.machine.revocations, i.machine.areRevocationsDirty = revocationState{}, true
+	}
+}
+
 // Exists is false for a missing object.
 func (l *RevocationList) Exists() bool { return l.id != uuid.Nil }

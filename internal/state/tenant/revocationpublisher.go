@@ -33,7 +33,9 @@ type revocationPublisher struct {
 	demand chan struct{}
 	// isRepeatingFinalization stops the keys from the read of a list that shows a lost finalization until step 3.
 	isRepeatingFinalization atomic.Bool
-	early                   earlyRevocations
+	// hasTriedList is set once this process has read the list below version.StateValidation, or has failed to read it.
+	hasTriedList atomic.Bool
+	early        earlyRevocations
 }
 
 // RevocationConfig holds the dependencies of a RevocationList. Its functions get the leader's client.
@@ -70,7 +72,6 @@ func (p *revocationPublisher) requestPublication() {
 }
 
 func (p *revocationPublisher) runPublications(ctx context.Context, client statemachine.Client) {
-	defer p.isRepeatingFinalization.Store(false)
 	warning := rate.Sometimes{Interval: time.Minute}
 	for hasRepeated, isFinalizationLost := false, false; ctx.Err() == nil; {
 		work, readErr := readMessage[revocationWork](ctx, client.ReadBulkHint, readRevocationWork, request{})
@@ -118,7 +119,7 @@ func (p *revocationPublisher) synchronizeList(ctx context.Context, client statem
 	defer cancel()
 	list, err := ReadRevocationList(storeContext, p.GetStore(client))
 	if err != nil {
-		if earlier.NeedsCheck && !earlier.IsListUnreachable && errcode.GetCode(err) != errcode.Corruption {
+		if p.hasTriedList.Store(true); earlier.NeedsCheck && !earlier.IsListUnreachable && errcode.GetCode(err) != errcode.Corruption {
 			// Later leaders of this restart term then need not wait for a timeout of their own.
 			failure := request{RestartTerm: earlier.RestartTerm, IsStoreUnreachable: true}
 			_, _ = client.Propose(ctx, getAddress(commandApplyRevocations), wire.Marshal(failure)) // The next attempt repeats it.

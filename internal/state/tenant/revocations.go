@@ -143,7 +143,8 @@ func (m *machine) mayHaveRevokedKeys(log statemachine.LogStatus) bool {
 	case m.publisher == nil:
 		return false
 	case m.revocations.CheckedTerm == nil:
-		return m.publisher.isRepeatingFinalization.Load()
+		// An accepted loss may have included the finalization. hasTriedList is set last, so it is read first.
+		return log.History > 0 && !m.publisher.hasTriedList.Load() || m.publisher.isRepeatingFinalization.Load()
 	default:
 		return !m.revocations.isChecked(log.RestartTerm) && (!log.HasRollback || !m.revocations.isListUnreachable(log.RestartTerm))
 	}
