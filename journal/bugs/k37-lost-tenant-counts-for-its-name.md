@@ -1,4 +1,4 @@
-# K36: a new tenant was charged for a lost tenant with its name
+# K37: a new tenant was charged for a lost tenant with its name
 
 **Found by** an independent test of the operator's tools, by a model.
 
