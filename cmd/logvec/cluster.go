@@ -180,6 +180,9 @@ func waitForNode(
 			_, _ = fmt.Fprintln(output, line) // Progress is optional.
 		}
 		if !clock.SleepFor(ctx, statusPollInterval) {
+			if errors.Is(ctx.Err(), context.Canceled) {
+				err = nil // An interrupted read says nothing about the cluster.
+			}
 			return errors.Join(fmt.Errorf("wait until %s is %s: %w", name, goal, ctx.Err()), err)
 		}
 	}

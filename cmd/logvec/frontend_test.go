@@ -60,3 +60,23 @@ func TestChangeRefusesTheJSONOfAFrontEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestLoadGeneratorsFailBehindAFrontEnd(t *testing.T) {
+	t.Setenv("LOGVEC_ADMIN_KEY", "secret")
+	for _, status := range []int{200, 301, 302} {
+		frontEnd := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/moved" {
+				t.Error("a redirect was followed")
+			}
+			writer.Header().Set("Location", "/moved")
+			writer.WriteHeader(status)
+			_, _ = fmt.Fprint(writer, "<html>Maintenance</html>")
+		}))
+		for _, command := range []string{"check --duration=100ms --audit-timeout=200ms --clients=1 --filler-records=0", "bench agents --scale=0.001 --duration=100ms"} {
+			if _, err := executeCommand(t, append(strings.Fields(command), "--endpoint="+frontEnd.URL)...); err == nil || strings.Contains(err.Error(), "flag") {
+				t.Errorf("status=%d command=%q: error = %v", status, command, err)
+			}
+		}
+		frontEnd.Close()
+	}
+}

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,6 +11,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func TestImportNamesTheVariableThatItLacks(t *testing.T) {
@@ -27,5 +32,24 @@ func TestImportNamesTheVariableThatItLacks(t *testing.T) {
 		if err := command.ExecuteContext(t.Context()); !strings.Contains(fmt.Sprint(err), "set "+variable) {
 			t.Errorf("error = %v, expected it to name %s", err, variable)
 		}
+	}
+}
+
+// interruptedLog ends the command during its read, as SIGTERM does.
+type interruptedLog struct {
+	statemachine.Client
+	cancel context.CancelFunc
+}
+
+func (l interruptedLog) Read(context.Context, statemachine.Address, []byte) ([]byte, error) {
+	l.cancel()
+	return nil, errors.New("shard=0 has no reachable leader with a quorum")
+}
+
+func TestInterruptedWaitReportsNoLostQuorum(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	err := waitForNode(ctx, membership.NewClient(interruptedLog{cancel: cancel}), "log-d", io.Discard, "active", nil)
+	if !errors.Is(err, context.Canceled) || strings.Contains(err.Error(), "quorum") {
+		t.Errorf("error = %v, expected only the cancellation", err)
 	}
 }

@@ -7,6 +7,8 @@
 | chromadb raised an error after it had applied `modify` with `spann` | It updates its copy of the schema, which had only `hnsw`. The catalog now keeps the index's name of the creation, which every release reads, and such a schema has both | `TestSchemaOfASPANNCollectionHasBothIndexes`, `python_modify_of_spann_collection_raises.py` |
 | Plain HTTP to a TLS port got no answer | It gets 400 with the cause | `TestTLS` |
 | The errors of a private authority and of a missing key had no usable remedy | They name `SSL_CERT_FILE` and `LOGVEC_KEY` | `TestImportNamesTheVariableThatItLacks` |
+| An interrupted `cluster add` reported a lost quorum | That was the error of its interrupted read, which it now omits | `TestInterruptedWaitReportsNoLostQuorum` |
+| `bench` repeated a redirected request for minutes | A redirect ends it | `TestLoadGeneratorsFailBehindAFrontEnd` |
 | The listing of keys refused the documented `limit` (R11) | It is ordered by name, and takes `limit` and `offset` | `TestKeysAreListedInPagesByName` |
 
 **Rejected.** Both indexes in every schema: Chroma refuses such a schema for a creation.

@@ -78,6 +78,7 @@ def replace_response(client: Any, route: str, status: int, body: str) -> None:
     [
         (500, '{"error": "InternalError", "message": "a bug"}'),
         (520, "a proxy's error"),
+        (400, '{"error": "Bad Request", "message": "a proxy has lost the node"}'),
         (400, "<html>Bad request</html>"),
         (302, ""),
         (200, "<html>Sign in</html>"),
@@ -331,6 +332,12 @@ def test_update_of_one_record_without_lists_replaces_its_sparse_vector(
     columns: Any = {"ids": "a", "documents": "tea", "metadatas": record.metadata}
     notes.update_records(embeddings=[[1.0]], **columns)
     assert read_sparse_indexes(notes) == [[0]]
+
+
+def test_empty_text_in_where_selects_nothing_for_a_write(client: Any) -> None:
+    where = {"$or": [{"k": 1}, {"#document": {"$contains": ""}}]}
+    with pytest.raises(ValueError, match="non-empty"):
+        create_collection(client, "notes").delete_records(where=where)
 
 
 def test_integer_beside_a_float_is_not_rounded(client: Any) -> None:

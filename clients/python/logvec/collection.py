@@ -195,7 +195,7 @@ class Collection:
         """Apply the page after cursor to target, with the embeddings that embed_records returns, and return that page.
 
         Every other field stays, also the absence of an expiry time. After an error, repeat the call with the same cursor.
-        Without a cursor, target must be empty.
+        Without a cursor, target must be empty, also for such a repetition.
         """
         if target._collection.id == self._collection.id:
             raise ValueError("expected another collection as the target")

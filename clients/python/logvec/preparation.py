@@ -126,6 +126,15 @@ def validate_write_selector(selector: Mapping[str, Any]) -> None:
     """Refuse an empty text, which every document contains. chromadb's check of where lacks logvec's operators."""
     if where_document := selector.get("where_document"):
         validate_where_document(copy_json(where_document))
+    filters = [copy_json(selector.get("where"))]
+    while filters:
+        match filters.pop():
+            case {"#document": {"$contains": ""}}:
+                raise ValueError("expected a non-empty text in $contains of #document")
+            case dict(clauses):
+                filters.extend(clauses.values())
+            case list(operands):
+                filters.extend(operands)
 
 
 def describe_sparse_functions(collection: chromadb.Collection) -> Json:

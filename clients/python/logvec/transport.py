@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import time
 import uuid
 from collections.abc import Mapping, Sequence
@@ -49,10 +50,12 @@ def sleep_before_retry(attempt_index: int, min_seconds: float = 0) -> None:
 
 
 def get_error_name(response: httpx.Response) -> str:
+    """Return "" if a proxy has answered. Its JSON can have the same field, with a text such as "Bad Gateway"."""
     try:
-        return str(response.json()["error"])
+        name = str(response.json()["error"])
     except (ValueError, KeyError, TypeError):
-        return ""  # A proxy has answered.
+        return ""
+    return name if re.fullmatch(r"\w+Error|Backoff", name) else ""
 
 
 def has_unknown_outcome(response: httpx.Response) -> bool:

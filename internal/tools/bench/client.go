@@ -165,7 +165,7 @@ func (c *apiClient) sendRequest(call *apiRequest, response *fasthttp.Response) (
 func retrySetup(step func() error) error {
 	for deadline := time.Now().Add(setupTimeout); ; time.Sleep(setupRetryDelay) {
 		err := step()
-		if status := getStatus(err); err == nil || time.Now().After(deadline) || status/100 == 4 && status != http.StatusTooManyRequests {
+		if status := getStatus(err); err == nil || time.Now().After(deadline) || status/100 == 3 || status/100 == 4 && status != http.StatusTooManyRequests {
 			return err
 		}
 	}
