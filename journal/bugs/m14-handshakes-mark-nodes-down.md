@@ -6,11 +6,11 @@
 
 **Cause.** `timeout connect 500ms` includes the handshake, which a node queues. One timeout marked the node down, and the health checks waited in the same queue.
 
-**Fix.** With TLS the timeout is 5 s. The checks can still fail, so `force-persist` keeps routing when no node is up. That left 1 to 2% of the burst with 503: reads whose node was marked down during their handshake.
+**Fix.** With TLS the timeout is 15 s. The checks can still fail, so `force-persist` keeps routing when no node is up. That left 1 to 2% of the burst with 503: reads whose node was marked down during their handshake.
 The backend of reads now answers those with 502, which is repeated.
 
-**Rejected.** Checks on the diagnostics port need a second address per node, and say nothing about the public port.
+**Rejected.** A timeout of 5 s failed a third of the requests when 16 busy loops shared the four cores; with 15 s none failed. A handshake that takes longer still gets 503. Checks on the diagnostics port need a second address per node, and say nothing about the public port.
 
 **Test.** `TestHAProxyServesRequestsWhileAllHandshakesAreSlow`. On real processes, all 3,000 requests of three bursts and all of the other tenant got 200.
 
-**Cost.** With TLS, a write that needs a new connection to a node that has just become silent waits 5 s instead of 0.5 s. A read for which no node is left can get 502 instead of 503.
+**Cost.** With TLS, a write that needs a new connection to a node that has just become silent waits 15 s instead of 0.5 s. A read for which no node is left can get 502 instead of 503.
