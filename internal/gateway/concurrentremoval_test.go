@@ -62,3 +62,49 @@ func TestForkThatIsDeletedBeforeItsResponseHasItsDimension(t *testing.T) {
 		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections/forked", "", 404)
 	})
 }
+
+// replaceCollectionBeforeEachDescription deletes the collection "replaced" before each description of a listing, and
+// creates it again with a record. It returns the number of replacements.
+func replaceCollectionBeforeEachDescription(s *testServer, owner testTenant) *atomic.Int32 {
+	collectionsPath := owner.databasePath + "/collections"
+	createCollection := func() {
+		id := s.requireResponse(owner.key, "POST", collectionsPath, `{"name":"replaced"}`, 200).getField(s.t, "id")
+		s.requireResponse(owner.key, "POST", collectionsPath+"/"+id+"/add", `{"ids":["a"],"embeddings":[[1]]}`, 201)
+	}
+	createCollection()
+	var replacementCount atomic.Int32
+	var isReplacing atomic.Bool
+	s.log.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+		isDescription := !isCommand && address == shardproto.GetAddress(address.Shard, shardproto.ReadDescriptions)
+		if isDescription && replacementCount.Load() < 100 && isReplacing.CompareAndSwap(false, true) {
+			defer isReplacing.Store(false)
+			replacementCount.Add(1)
+			s.requireResponse(owner.key, "DELETE", collectionsPath+"/replaced", "", 200)
+			createCollection()
+		}
+		return execute()
+	})
+	return &replacementCount
+}
+
+func TestListingRepeatsAPageOnceBesideContinualDeletions(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		owner := s.createTenant("acme")
+		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections", "", 200) // Only "replaced" needs a description.
+		replacementCount := replaceCollectionBeforeEachDescription(s, owner)
+		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections", "", 200, `"replaced"`)
+		if count := replacementCount.Load(); count != 2 {
+			t.Errorf("description_count=%d, expected 2", count)
+		}
+	})
+}
+
+// This asserts the remainder of J25. It fails once that is fixed.
+func TestKnownIssueListingOmitsDimensionOfACollectionThatLivesWithinIt(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
+		owner := s.createTenant("acme")
+		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections", "", 200)
+		replaceCollectionBeforeEachDescription(s, owner)
+		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections", "", 200, `"dimension":null`)
+	})
+}

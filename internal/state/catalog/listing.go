@@ -71,7 +71,7 @@ func (c *Client) ListDatabases(ctx context.Context, owner *tenant.Tenant, offset
 // ListCollections returns a range of a database's collections in name order. A negative limit means all.
 func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, database string, offset, limit int) (collections []Collection, _ error) {
 	pages := newListing(newRequest(owner, database), offset, limit)
-	for {
+	for isRepeated := false; ; {
 		pageTime := time.Now()
 		result, err := c.sendLargeRead(ctx, readCollectionPage, &pages.next)
 		if err == nil && pages.restartAfterChange(&result) {
@@ -80,10 +80,13 @@ func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, data
 		}
 		if err == nil {
 			var hasMissing bool
-			if hasMissing, err = c.describePage(ctx, &pages, &result); hasMissing && err == nil {
-				continue // The next read omits a collection that was deleted before its description.
+			if hasMissing, err = c.describePage(ctx, &pages, &result); hasMissing && err == nil && !isRepeated {
+				// The next read omits a collection that was deleted before its description. Further ones might never end.
+				isRepeated = true
+				continue
 			}
 		}
+		isRepeated = false
 		if deadline, hasDeadline := ctx.Deadline(); err != nil && len(collections) > 0 && hasDeadline && deadline.Sub(pageTime) < minPageTimeout {
 			return nil, errcode.Errorf(errcode.Overloaded,
 				"the listing reached its deadline after collection_count=%d; use a limit, or send fewer listings at once", len(collections))
