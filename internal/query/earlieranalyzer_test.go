@@ -17,7 +17,7 @@ func TestSegmentAnswersFromItsEarlierTextIndexUntilItIsRewritten(t *testing.T) {
 	options.shard.LargeBytes = 4 << 10
 	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
 		model := createLargeTextModel(cluster)
-		model.padding += " can’t"
+		model.padding += " can’t Strasse ท"
 		model.writeRecords(record.OperationUpsert, formatIDs(0, 4500))
 		cluster.truncateLog()
 		countResults := func(analyzer text.Analyzer, words ...string) (rowCounts []int) {
@@ -28,7 +28,7 @@ func TestSegmentAnswersFromItsEarlierTextIndexUntilItIsRewritten(t *testing.T) {
 					query.Terms = append(query.Terms, text.WeightedTerm{Term: term, Weight: 1})
 				}
 				if analyzer == text.AnalyzerCaseFold {
-					query.LowerCaseTerms = text.MapLowerCaseTerms([]byte(word))
+					query.AddLowerCaseTerms([]byte(word))
 				}
 				searches = append(searches, plan.Search{
 					Retrievers: []plan.Retriever{{Terms: query, UsesStatistics: true, Limit: 5000}},
@@ -46,9 +46,10 @@ func TestSegmentAnswersFromItsEarlierTextIndexUntilItIsRewritten(t *testing.T) {
 		countResults(text.AnalyzerLowerCase, "can’t")
 		time.Sleep(5 * time.Second)
 		cluster.log.RaiseVersion(version.StateValidation)
-		for _, expected := range [][]int{{4500, 0}, {4500, 4500}} {
+		for _, expected := range [][]int{{4500, 0, 4500, 4500}, {4500, 4500, 4500, 0}} {
 			cluster.restartNodes()
-			if rowCounts := countResults(text.AnalyzerCaseFold, "CAN’T", "can't"); !slices.Equal(rowCounts, expected) {
+			// Only the earlier analyzer takes the consonant of the last query for a word.
+			if rowCounts := countResults(text.AnalyzerCaseFold, "CAN’T", "can't", "Strasse Straße", "ทำ"); !slices.Equal(rowCounts, expected) {
 				t.Fatalf("row_counts=%v, expected %v", rowCounts, expected)
 			}
 			time.Sleep(5 * time.Second)

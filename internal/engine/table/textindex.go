@@ -10,10 +10,10 @@ import (
 // tokens until it is rewritten, because a search cannot index a large collection within its deadline.
 func (p *part) selectTermQuery(query *text.Query) *text.Query {
 	if p.segment == nil || query.Analyzer != text.AnalyzerCaseFold || !p.segment.HasTermBlocks(text.IndexKey{Analyzer: text.AnalyzerLowerCase}) {
-		return query
+		return query.ConvertToAnalyzer(query.Analyzer)
 	}
 	p.segment.needsTextIndex.Store(true)
-	return query.ConvertToLowerCase()
+	return query.ConvertToAnalyzer(text.AnalyzerLowerCase)
 }
 
 // recordTextSearch precedes a filter that would use the segment's signatures.

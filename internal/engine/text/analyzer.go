@@ -134,21 +134,3 @@ func appendLowerCase(destination, word []byte) (_ []byte, hasAlphanumeric bool) 
 	}
 	return destination, hasAlphanumeric
 }
-
-// MapLowerCaseTerms maps the AnalyzerCaseFold term of each word of text to its AnalyzerLowerCase term, if they differ.
-func MapLowerCaseTerms(text []byte) (terms map[Term]Term) {
-	var folded, lowered []byte
-	for segments := words.FromBytes(text); segments.Next(); {
-		if word := segments.Value(); !isASCII(word) {
-			folded = appendCaseFolded(folded[:0], word)
-			if lowered, _ = appendLowerCase(lowered[:0], word); bytes.Equal(folded, lowered) {
-				continue
-			}
-			if terms == nil {
-				terms = map[Term]Term{}
-			}
-			terms[Term(xxhash.Sum64(folded))] = Term(xxhash.Sum64(lowered))
-		}
-	}
-	return terms
-}

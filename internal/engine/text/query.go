@@ -36,16 +36,36 @@ type Query struct {
 	MeanLength float64 `cbor:"3,keyasint,omitempty"`
 	// Analyzer has produced Terms, and selects the index of the documents. It is 0 for sparse vectors.
 	Analyzer Analyzer `cbor:"4,keyasint,omitempty"`
-	// LowerCaseTerms is the result of MapLowerCaseTerms. It needs AnalyzerCaseFold.
-	LowerCaseTerms map[Term]Term `cbor:"5,keyasint,omitempty"`
+	// LowerCaseTerms are those of Terms that only an index of AnalyzerLowerCase may match.
+	LowerCaseTerms map[Term]bool `cbor:"5,keyasint,omitempty"`
 }
 
-// ConvertToLowerCase returns q for an index of AnalyzerLowerCase. The terms keep their order and their weights.
-func (q *Query) ConvertToLowerCase() *Query {
-	converted := &Query{Terms: slices.Clone(q.Terms), MeanLength: q.MeanLength}
-	for index := range converted.Terms {
-		if term, isMapped := q.LowerCaseTerms[q.Terms[index].Term]; isMapped {
-			converted.Terms[index].Term = term
+// AddLowerCaseTerms extends a query of AnalyzerCaseFold for text by the terms that only AnalyzerLowerCase has for it.
+func (q *Query) AddLowerCaseTerms(text []byte) {
+	if isASCII(text) {
+		return
+	}
+	isListed := make(map[Term]bool, len(q.Terms))
+	for _, listed := range q.Terms {
+		isListed[listed.Term] = true
+	}
+	q.LowerCaseTerms = map[Term]bool{}
+	for term := range AnalyzerLowerCase.IterateTerms(text) {
+		if !isListed[term] {
+			q.Terms, isListed[term], q.LowerCaseTerms[term] = append(q.Terms, WeightedTerm{Term: term, Weight: 1}), true, true
+		}
+	}
+}
+
+// ConvertToAnalyzer returns q for an index of analyzer. The terms keep their order, to which Statistics are parallel.
+func (q *Query) ConvertToAnalyzer(analyzer Analyzer) *Query {
+	if analyzer == q.Analyzer && len(q.LowerCaseTerms) == 0 {
+		return q
+	}
+	converted := &Query{Terms: slices.Clone(q.Terms), MeanLength: q.MeanLength, Analyzer: analyzer}
+	for index, listed := range converted.Terms {
+		if analyzer != AnalyzerLowerCase && q.LowerCaseTerms[listed.Term] {
+			converted.Terms[index].Term = ^listed.Term // The complement of a hash matches no token, except by a collision.
 		}
 	}
 	return converted

@@ -178,7 +178,7 @@ func (p *Parser) analyzeText(read textQuery, analyzer text.Analyzer) {
 		}
 	}
 	if analyzer == text.AnalyzerCaseFold {
-		query.LowerCaseTerms = text.MapLowerCaseTerms(read.text)
+		query.AddLowerCaseTerms(read.text)
 	}
 	p.addArenaBytes(termBytes * (len(query.Terms) + len(query.LowerCaseTerms)))
 }

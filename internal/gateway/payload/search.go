@@ -84,7 +84,7 @@ func (r *SearchRequest) checkTotals() error {
 		retrieverCount, filterBytes = retrieverCount+len(search.Retrievers), filterBytes+len(search.Filter)
 		for _, retriever := range search.Retrievers {
 			if candidateCount += retriever.Limit; retriever.Terms != nil {
-				termCount += len(retriever.Terms.Terms)
+				termCount += len(retriever.Terms.Terms) - len(retriever.Terms.LowerCaseTerms)
 			}
 		}
 	}
