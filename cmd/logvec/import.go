@@ -70,7 +70,7 @@ func newImportCommand() *cobra.Command {
 	flags.IntVar(&options.BatchSize, "batch-size", transfer.DefaultBatchSize, "most records in one request")
 	// Off by default because it changes the insertion order; it gains throughput. See journal/decisions/import-export.md.
 	flags.IntVar(&options.Concurrency, "concurrency", 1, "requests in flight; above 1, only the writes of one ID keep the file's order")
-	flags.DurationVar(&client.RetryTimeout, "retry-timeout", 10*time.Minute, "time for which one request is retried after 429, 503, 504 or a network error")
+	flags.DurationVar(&client.RetryTimeout, "retry-timeout", 10*time.Minute, "time for which one request is retried after 429, 502, 503, 504 or a network error")
 	flags.BoolVar(&isDryRun, "dry-run", false, "only validate the file")
 	chroma.addFlags(flags)
 	configureClient := func(bar *progressBar) error {

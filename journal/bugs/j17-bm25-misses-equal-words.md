@@ -33,3 +33,6 @@ That alone would make `acme` miss `Acme™`, which `7af6b8b` found, so the words
 A segment that stores the earlier index now answers from it until its rewrite, and the query carries the earlier term of each word that differs (`TestSegmentAnswersFromItsEarlierTextIndexUntilItIsRewritten`). All 1,745 searches of the script then got 200.
 The cost: J17 lasts in those segments until the rewrite, and scores of the words that differ can change with it. Keeping the earlier analyzer for the whole collection was rejected: each rewritten partition would have to store both
 indexes, or build the earlier one in memory.
+
+**A regression of that fix,** found by an independent test of it, by a model. The map had one earlier term per new term. So a Thai word with U+0E33, whose boundaries the normalization moves, missed its identical document,
+and `Strasse Straße` missed `Strasse`. The query now has the terms of both analyzers, and a rewritten segment ignores those of the earlier one. The same test has both cases, and fails without it.

@@ -8,3 +8,10 @@ A listing now reads its page again if a collection is missing. It describes each
 That is still null if the source gets its first record during the fork, and the fork is deleted before its response. The cost is one more catalog read per page with a missing collection.
 
 Tests: `gateway` `TestListingBesideADeletionOmitsNoDimension` and `TestForkThatIsDeletedBeforeItsResponseHasItsDimension`.
+
+## Regression: listings starved
+
+An independent test of the fix, by a model, had 32 clients create and delete collections in a database of 3,000. Listings took 4.5 to 10 s, and one got 503, because each repetition found other missing collections.
+A page is now repeated at most once, and the slowest listing took 1.1 s. `TestListingRepeatsAPageOnceBesideContinualDeletions` fails without that.
+
+**What remains.** A collection that is created, written and deleted within one listing can still have a null dimension in it. A complete fix needs the dimension in the catalog, and so a catalog commit in each first write.
