@@ -76,3 +76,24 @@ func TestBackupsAndDeletionsWaitForTheCommitRecordOfAnyMember(t *testing.T) {
 		c.createBackup(time.Hour)
 	})
 }
+
+func TestDeletionsFreeAStoreThatRefusesAllUploads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, nil, backup.Policy{})
+		c.writeRecords("notes", 0, 10, "first")
+		time.Sleep(10 * time.Second)
+		initialKeys := c.listKeys(collection.SegmentKeyPrefix)
+		c.Store.SetInterceptor(func(_ context.Context, method objectstore.Method, _ string, execute func() error) error {
+			if method == objectstore.MethodPut {
+				return errors.New("the bucket is at its quota")
+			}
+			return execute()
+		})
+		c.api.SkipsRecycleBin = true
+		c.deleteCollection("notes")
+		time.Sleep(30 * time.Second)
+		if keys := c.listKeys(collection.SegmentKeyPrefix); len(initialKeys) == 0 || len(keys) > 0 {
+			t.Errorf("keys=%v remain of initial_keys=%v, expected none", keys, initialKeys)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package compactor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -12,7 +13,11 @@ import (
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
-const deletionConcurrency = 16
+const (
+	deletionConcurrency = 16
+	// uploadProbeBytes exceeds the size of a commit record.
+	uploadProbeBytes = 1 << 20
+)
 
 var errLeaseUnconfirmed = errors.New("the shard has confirmed no renewal of the deletion job within its lease")
 
@@ -22,8 +27,7 @@ func (r *jobRun) deleteObjects(ctx context.Context) error {
 	if err := rollback.CheckStoredNotice(ctx, r.config.Store); err != nil {
 		return err
 	}
-	// After an undetected rollback to before this job, the keys could belong to live blobs.
-	if err := r.shards.WaitForCommitRecord(ctx, r.job.Shard); err != nil {
+	if err := r.waitForCommitRecord(ctx); err != nil {
 		return err
 	}
 	// A return to earlier disks can still follow, so the job deletes only while its shard confirms it.
@@ -32,7 +36,7 @@ func (r *jobRun) deleteObjects(ctx context.Context) error {
 	}
 	jobContext := ctx
 	r.goroutines.Go(func() { r.watchLease(jobContext) })
-	// A deletion job uploads nothing, so this blob does not exist.
+	// No manifest refers to a blob of a deletion job.
 	probe := shardproto.Deletion{Key: r.getObjectID(0).FormatKey(), Size: 1}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(deletionConcurrency)
@@ -48,6 +52,24 @@ func (r *jobRun) deleteObjects(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+// waitForCommitRecord excludes an undetected rollback to before this job, after which its keys could belong to live blobs.
+// It also returns nil if the store refuses this node's uploads too, because only deletions free a bucket at its quota.
+func (r *jobRun) waitForCommitRecord(ctx context.Context) error {
+	err := r.shards.WaitForCommitRecord(ctx, r.job.Shard)
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	key := r.getObjectID(0).FormatKey()
+	probe := objectstore.NewBlobWriter(objectstore.WithoutOverwrite(ctx), r.config.Store, key)
+	_, writeErr := probe.Write(make([]byte, uploadProbeBytes))
+	probeErr := cmp.Or(probe.Close(), writeErr)
+	if probeErr == nil || ctx.Err() != nil || errors.Is(probeErr, objectstore.ErrOtherContent) {
+		return err // The job's revocation deletes the probe.
+	}
+	r.config.Logger.Warn("deleting without a commit record, because the object store refuses uploads", "shard", r.job.Shard, "error", probeErr)
+	return nil
 }
 
 // watchLease ends the retries of running deletions.

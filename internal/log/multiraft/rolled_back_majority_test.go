@@ -46,6 +46,28 @@ func TestMajorityBehindItsOwnRecordsStopsTheGroup(t *testing.T) {
 	}
 }
 
+func TestEmptyDiskCountsTowardARolledBackMajority(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+		restoreEarlierDisk := copyDisks(c.nodes[0])
+		c.writeToAllGroups(1, 64)
+		time.Sleep(2 * rollback.UploadInterval)
+		c.isStoreDown.Store(true)
+		c.cutPowerOfNodes(c.nodes[2])
+		c.writeToAllGroups(1, 64)
+		c.cutPowerOfNodes(c.nodes[:2]...)
+		c.isStoreDown.Store(false)
+		restoreEarlierDisk()
+		c.restartOnEmptyDisks(c.nodes[1])
+		c.startNodes(c.nodes[0], c.nodes[2])
+		c.checkNoWriteSucceeds()
+		c.checkWaitReason(c.nodes[2], WaitForLostEntries)
+		c.stopAllNodes()
+		c.acceptDataLoss()
+		c.startNodes(c.nodes...)
+		c.writeToAllGroups(1, 64)
+	})
+}
+
 // One disk is rolled back, and another loses the unsynced entries that its replica has applied.
 func TestUnsyncedEntriesAreNoEvidenceOfARollback(t *testing.T) {
 	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {

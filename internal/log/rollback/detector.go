@@ -104,15 +104,20 @@ func (d *Detector) GetRecordedConfig(shard statemachine.ShardID) (_ raftgroup.Co
 
 // IsMajorityRolledBack reports whether a majority of the voters in round lack the entries of their own records, which they
 // had synced. That majority may have acknowledged later entries, which no other log and no record has.
-// With NeedsEveryVoter, the records cover all of those.
+// With NeedsEveryVoter, the records cover all of those. A voter without its replica counts, but a majority of such
+// voters elects no leader anyway.
 func (d *Detector) IsMajorityRolledBack(shard statemachine.ShardID, config raftgroup.Config, round Round) bool {
-	return !d.NeedsEveryVoter && config.HasMajority(func(m raftgroup.Member) bool {
-		answer := round.Answers[m.Name]
+	hasEarlierCopy := false
+	hasMajority := config.HasMajority(func(m raftgroup.Member) bool {
+		answer, recorded := round.Answers[m.Name], d.pointsByNode[m.Name][shard].Entry
 		if m.Name == round.NodeName {
 			answer = round.Own
 		}
-		return answer.ReplicaID == m.ReplicaID && answer.LastEntry.CompareTo(d.pointsByNode[m.Name][shard].Entry) < 0
+		isEarlierCopy := answer.ReplicaID == m.ReplicaID && answer.LastEntry.CompareTo(recorded) < 0
+		hasEarlierCopy = hasEarlierCopy || isEarlierCopy
+		return isEarlierCopy || answer.ReplicaID < m.ReplicaID && recorded != raftgroup.Position{}
 	})
+	return hasMajority && hasEarlierCopy && !d.NeedsEveryVoter
 }
 
 // RecordedEntries are committed entries of one shard.
