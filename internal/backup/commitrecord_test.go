@@ -97,3 +97,19 @@ func TestDeletionsFreeAStoreThatRefusesAllUploads(t *testing.T) {
 		}
 	})
 }
+
+func TestHoldOfAnExportNeedsNoCommitRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var refusedNodes sync.Map
+		c := startCluster(t, nil, backup.Policy{}, func(config *node.LogConfig) {
+			config.Store = recordRefusingStore{config.Store, config.Name, &refusedNodes}
+		})
+		time.Sleep(10 * time.Second)
+		for _, name := range c.Names[:3] {
+			refusedNodes.Store(name, true)
+		}
+		release, err := c.backups.HoldShard(t.Context(), 1, time.Minute, func(backup.Hold) error { return nil })
+		release()
+		requireNoError(t, err)
+	})
+}

@@ -230,9 +230,9 @@ func (c Cluster) sealHolds(ctx context.Context, manifest *Manifest) error {
 	shards := shardclient.NewClient(c.Log)
 	return manifest.visitShards(ctx, statemachine.SystemShard+1, func(ctx context.Context, shardID statemachine.ShardID) error {
 		if err := shards.SealHold(ctx, shardID, shardproto.HoldID(manifest.ID)); err != nil {
-			return fmt.Errorf("seal the hold, which needs a log node of shard=%d to write its commit record: %w", shardID, err)
+			return err
 		}
-		return nil
+		return shards.WaitForCommitRecord(ctx, shardID)
 	})
 }
 

@@ -41,6 +41,10 @@ The script's earlier form, with copies from before a restart, still showed the l
 **Cost.** A shard whose other replica has everything no longer recovers by itself from the rollback of a majority, because it cannot know that. It needs `accept-loss`, or one of the latest disks.
 A clean stop waits up to 0.5 s for a sync. No format changes. A record of an earlier release may have an unsynced entry, and can then count as one rolled-back disk.
 
+**Corrections.** An independent test, by a model, found a missed case and a false alarm.
+A voter without its replica did not count, so one empty and one rolled-back disk still lost writes (`TestEmptyDiskCountsTowardARolledBackMajority`).
+A deposed leader records the entry of a refused receipt, which its log never had, and so counted as rolled back. A record now marks such an entry, in an optional field that earlier releases ignore (`TestEntryOfAReceiptIsNoEvidenceAgainstItsRecorder`).
+
 ## An outage of the store stays open
 
 No write path and no check at a start can close it while two promises hold: writes are acknowledged during an outage of the store, and a cluster of servers resumes by itself after a power loss of all of them.

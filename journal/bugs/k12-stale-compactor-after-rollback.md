@@ -30,7 +30,14 @@ The command is `CommandNoOperation` with a body that earlier releases ignore, so
 **Tests.** `TestBackupsAndDeletionsWaitForTheCommitRecordOfAnyMember` fails without the wait, for both the deletion and the backup. The finder's cases `delayed` and `paused` pass, and in its case `backup` the backup is now refused.
 `TestStaleCompactors` paused in the upload of the identity nonce, so it tested no late segment. It now pauses in that of a segment.
 
-**Cost.** One log entry and up to one PUT per deletion job, and per shard of a backup or an export. While no log node of a shard can write its record, its deletions wait, and backups and exports fail. A new RPC serves the other members' uploads.
+**Cost.** One log entry and up to one PUT per deletion job, and per shard of a backup. While no log node of a shard can write its record, its deletions wait, and backups fail. A new RPC serves the other members' uploads.
+
+**Two regressions.** An independent test, by a model, found both in a bucket at its quota, which refuses every PUT.
+
+- No deletion ran, so the bucket stayed full. After a failed wait, a job now tries an upload of its own, and deletes without a record if that fails too. `TestDeletionsFreeAStoreThatRefusesAllUploads` fails without that. Each such job takes 10 to 20 s longer.
+- Exports failed, because every seal waited. Only a backup waits now (`TestHoldOfAnExportNeedsNoCommitRecord`).
+
+**What remains.** The deletions in such a bucket have no record, so an undetected rollback can still return to before them.
 
 **Rejected.**
 

@@ -109,13 +109,14 @@ func (d *Detector) GetRecordedConfig(shard statemachine.ShardID) (_ raftgroup.Co
 func (d *Detector) IsMajorityRolledBack(shard statemachine.ShardID, config raftgroup.Config, round Round) bool {
 	hasEarlierCopy := false
 	hasMajority := config.HasMajority(func(m raftgroup.Member) bool {
-		answer, recorded := round.Answers[m.Name], d.pointsByNode[m.Name][shard].Entry
+		answer, recorded := round.Answers[m.Name], d.pointsByNode[m.Name][shard]
 		if m.Name == round.NodeName {
 			answer = round.Own
 		}
-		isEarlierCopy := answer.ReplicaID == m.ReplicaID && answer.LastEntry.CompareTo(recorded) < 0
+		isEarlierCopy := answer.ReplicaID == m.ReplicaID && recorded.Entry != recorded.ReceiptEntry &&
+			answer.LastEntry.CompareTo(recorded.Entry) < 0
 		hasEarlierCopy = hasEarlierCopy || isEarlierCopy
-		return isEarlierCopy || answer.ReplicaID < m.ReplicaID && recorded != raftgroup.Position{}
+		return isEarlierCopy || answer.ReplicaID < m.ReplicaID && recorded.Entry != raftgroup.Position{}
 	})
 	return hasMajority && hasEarlierCopy && !d.NeedsEveryVoter
 }

@@ -49,6 +49,8 @@ type Point struct {
 	Config raftgroup.Config
 	// LostEntry is the entry of a Receipt that the shard has skipped. Entry may belong to the log without it.
 	LostEntry raftgroup.Position `cbor:",omitzero"`
+	// ReceiptEntry is the latest Entry that came from a Receipt, so that the node's log need not have had it.
+	ReceiptEntry raftgroup.Position `cbor:",omitzero"`
 	// VoidConfig is the last one of an earlier history. It is no evidence, and only names the disks that had replicas.
 	VoidConfig raftgroup.Config `cbor:",omitzero"`
 }
@@ -69,10 +71,11 @@ func (p Points) mergePoints(other Points) (isChanged bool) {
 	for shard, point := range other {
 		own := p[shard]
 		merged := Point{
-			Entry:      raftgroup.SelectLaterPosition(own.Entry, point.Entry),
-			Config:     raftgroup.SelectNewerConfig(own.Config, point.Config),
-			LostEntry:  cmp.Or(own.LostEntry, point.LostEntry),
-			VoidConfig: raftgroup.SelectNewerConfig(own.VoidConfig, point.VoidConfig),
+			Entry:        raftgroup.SelectLaterPosition(own.Entry, point.Entry),
+			Config:       raftgroup.SelectNewerConfig(own.Config, point.Config),
+			LostEntry:    cmp.Or(own.LostEntry, point.LostEntry),
+			ReceiptEntry: raftgroup.SelectLaterPosition(own.ReceiptEntry, point.ReceiptEntry),
+			VoidConfig:   raftgroup.SelectNewerConfig(own.VoidConfig, point.VoidConfig),
 		}
 		hasNewConfig := merged.Config.GetVersion() != own.Config.GetVersion() ||
 			merged.VoidConfig.GetVersion() != own.VoidConfig.GetVersion()

@@ -5,7 +5,7 @@ import "github.com/nerola/logvec/internal/statemachine"
 // CommitRecordBody is the body of a CommandNoOperation that waits for a commit record. Leaders up to 7af6b8b ignore it.
 const CommitRecordBody = "record"
 
-// NeedsCommitRecord is statemachine.Service.NeedsCommitRecord. The seal of a backup's hold follows its checkpoint.
+// NeedsCommitRecord is statemachine.Service.NeedsCommitRecord.
 func NeedsCommitRecord(kind statemachine.Kind, body []byte) bool {
-	return kind == CommandSealHold || kind == CommandNoOperation && string(body) == CommitRecordBody
+	return kind == CommandNoOperation && string(body) == CommitRecordBody
 }
