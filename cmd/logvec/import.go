@@ -152,7 +152,7 @@ func newImportCommand() *cobra.Command {
 			if client.SkipsExisting = options.SkipsExisting; options.SkipsExisting {
 				verb = "Added or skipped"
 			} else if !merges {
-				destination = &transfer.ExclusiveWriter{Client: &client}
+				destination = transfer.NewExclusiveWriter(&client)
 			}
 		}
 		recordCount, err := transfer.Import(ctx, source, destination, &options)

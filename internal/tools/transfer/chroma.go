@@ -175,7 +175,7 @@ func (m *Migration) CopyCollection(ctx context.Context, source *ChromaCollection
 	if err != nil {
 		return result, err
 	}
-	exclusiveWriter := &ExclusiveWriter{Client: m.Destination}
+	exclusiveWriter := NewExclusiveWriter(m.Destination)
 	if m.writer = exclusiveWriter; m.Merges || m.DeletesMissing {
 		m.writer = m.Destination
 	}

@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
 )
@@ -22,10 +24,17 @@ type ExclusiveWriter struct {
 	*Client
 	// expectsRewrites says that an absent record may be one that it has written and another client has deleted.
 	expectsRewrites bool
-	// mutex is held for reading by each insertion, and exclusively while operationCount is compared.
-	mutex sync.RWMutex
+	// requests has a weight of 1 for each insertion, and all of its weight while operationCount is compared.
+	requests *semaphore.Weighted
 	// operationCount is the number of its applied operations, which is the collection's log offset without other writers.
 	operationCount atomic.Int64
+}
+
+const exclusiveWeight = math.MaxInt32
+
+// NewExclusiveWriter takes a client whose collection is open.
+func NewExclusiveWriter(client *Client) *ExclusiveWriter {
+	return &ExclusiveWriter{Client: client, requests: semaphore.NewWeighted(exclusiveWeight)}
 }
 
 // UpsertRecords implements Destination.
@@ -36,9 +45,11 @@ func (w *ExclusiveWriter) UpsertRecords(ctx context.Context, body []byte) error 
 func (w *ExclusiveWriter) sendWrite(ctx context.Context, route string, body []byte) error {
 	ids, err := listWrittenIDs(body), errConcurrentWrite
 	if route == "upsert" && !w.expectsRewrites {
-		w.mutex.RLock()
+		if err := w.requests.Acquire(ctx, 1); err != nil {
+			return err
+		}
 		err = w.sendConditionalWrite(ctx, route, body, make([]uint64, len(ids)))
-		w.mutex.RUnlock()
+		w.requests.Release(1)
 	}
 	if errors.Is(err, errConcurrentWrite) {
 		err = w.rewriteRecords(ctx, route, body, ids)
@@ -52,8 +63,10 @@ func (w *ExclusiveWriter) sendWrite(ctx context.Context, route string, body []by
 
 // rewriteRecords may change existing records, so it requires that the collection has had no other writer.
 func (w *ExclusiveWriter) rewriteRecords(ctx context.Context, route string, body []byte, ids []string) error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	if err := w.requests.Acquire(ctx, exclusiveWeight); err != nil {
+		return err
+	}
+	defer w.requests.Release(exclusiveWeight)
 	var existing struct {
 		IDs      []string
 		Versions []uint64

@@ -32,7 +32,7 @@ func TestImportWithoutMergeKeepsConcurrentWrites(t *testing.T) {
 					requireNoError(t, client.sendWrite(t.Context(), "upsert", []byte(test.body)))
 				}
 			}}
-			err := importBytes(t.Context(), FormatJSONLines, lines, &ExclusiveWriter{Client: client}, options)
+			err := importBytes(t.Context(), FormatJSONLines, lines, NewExclusiveWriter(client), options)
 			stored, readErr := client.getLines(t.Context(), []string{"b"})
 			if requireNoError(t, readErr); !errors.Is(err, test.expectedErr) || !strings.Contains(string(stored["b"]), test.expectedVector) {
 				t.Errorf("file_ids=%s: error = %v, record = %s", test.fileIDs, err, stored["b"])
@@ -47,7 +47,7 @@ func TestConcurrentBatchesWithRepeatedIDsAreNoConflict(t *testing.T) {
 		for index := range 200 {
 			lines = fmt.Appendf(lines, `{"id":"%d","embedding":[1],"metadata":{"logvec:expires_at":%d}}`+"\n", index%70, 4e9*int64(index%3))
 		}
-		writer := &ExclusiveWriter{Client: startCluster(t).openCollection("notes", "")}
+		writer := NewExclusiveWriter(startCluster(t).openCollection("notes", ""))
 		requireNoError(t, importBytes(t.Context(), FormatJSONLines, lines, writer, ImportOptions{BatchSize: 7, Concurrency: 4}))
 	})
 }
