@@ -15,10 +15,12 @@ import (
 func TestScheduledBackupWithADamagedSegmentIsReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const interval = 10 * time.Second
-		var registries []*prometheus.Registry
+		registries := map[string]*prometheus.Registry{}
+		for _, name := range logNodeNames {
+			registries[name] = prometheus.NewRegistry()
+		}
 		c := startCluster(t, nil, backup.Policy{Interval: interval}, func(config *node.LogConfig) {
-			registry := prometheus.NewRegistry()
-			config.Registerer, registries = registry, append(registries, registry)
+			config.Registerer = registries[config.Name]
 		})
 		requireDamageCount := func(expected float64) {
 			t.Helper()
