@@ -152,7 +152,11 @@ func newImportCommand() *cobra.Command {
 			if client.SkipsExisting = options.SkipsExisting; options.SkipsExisting {
 				verb = "Added or skipped"
 			} else if !merges {
-				destination = transfer.NewExclusiveWriter(&client)
+				writer := transfer.NewExclusiveWriter(&client)
+				if err := writer.ReadInitialOffset(ctx); err != nil {
+					return err
+				}
+				destination = writer
 			}
 		}
 		recordCount, err := transfer.Import(ctx, source, destination, &options)

@@ -37,3 +37,17 @@ If they are equal, it is the only writer, and sends the batch with those version
 **Tests.** `TestImportWithoutMergeKeepsConcurrentWrites`, `TestFirstMigrationKeepsConcurrentWrites`, `TestConcurrentBatchesWithRepeatedIDsAreNoConflict`, `running_import_overwrites_later_write.py`.
 
 **Cost.** A query node now looks up each ID. A million records of 96 dimensions took 20.2 s instead of 18.6 s, and 20.9 s instead of 13.4 s with `--concurrency 4`, in one run each on four shared cores. `--merge` has the earlier speed.
+
+## A deleted record with a repeated ID, and false conflicts
+
+An independent test of the conditional writes, by a model, found three bugs.
+
+| Symptom | Cause and fix | Test |
+|---|---|---|
+| The import wrote `a`, the application deleted it, and a later line restored it | Version 0 also matches a deleted record. The writer keeps a 64-bit hash of each sent ID, and compares `total_ops` at each repeated one. That replaces the special case of a copy's later passes | `TestRepeatedIDDoesNotRestoreADeletedRecord`, `TestClusterWithoutConditionalWritesAcceptsRepeatedIDs` |
+| A first copy from Chroma stopped if a record expired meanwhile (a regression) | Each pass sent the expired records again, and `total_ops` counts expiries. They are sent once | `TestExpiryDuringAFirstMigrationIsNoConflict` |
+| A repeated ID stopped an import after an earlier delete in the empty collection (a regression) | The count started at 0. It starts at the offset, if no record exists after that was read | `TestInitialOffsetIncludesOnlyOperationsThatLeftNoRecord` |
+
+**Rejected.** A Bloom filter bounds the memory, but once it is saturated any expiry stops a large import.
+
+**Cost.** One more request at the start. The hashes take an estimated 11 to 23 bytes per ID, and up to twice that before a garbage collection. `--merge` keeps none.

@@ -119,6 +119,8 @@ type Migration struct {
 		Destination
 		sendWrite(ctx context.Context, route string, body []byte) error
 	}
+	// hasSentID reports whether the ExclusiveWriter has sent id.
+	hasSentID func(id string) bool
 }
 
 // DetectRepetition precedes the copy of collections. If one of them has had records in Destination, a client may have deleted
@@ -176,12 +178,14 @@ func (m *Migration) CopyCollection(ctx context.Context, source *ChromaCollection
 		return result, err
 	}
 	exclusiveWriter := NewExclusiveWriter(m.Destination)
-	if m.writer = exclusiveWriter; m.Merges || m.DeletesMissing {
+	if m.writer, m.hasSentID = exclusiveWriter, exclusiveWriter.hasSentID; m.Merges || m.DeletesMissing {
 		m.writer = m.Destination
+	} else if err := exclusiveWriter.ReadInitialOffset(ctx); err != nil {
+		return result, err
 	}
-	for passIndex := range maxPassCount {
+	for range maxPassCount {
 		previous := result
-		m.extraRecordErr, exclusiveWriter.expectsRewrites = nil, passIndex > 0
+		m.extraRecordErr = nil
 		if err := m.runPass(ctx, &result); err != nil {
 			return result, err
 		}
@@ -242,7 +246,7 @@ func (m *Migration) copyRecords(ctx context.Context, ids []string, result *Migra
 		case err != nil:
 			return fmt.Errorf("record %.80q: %w", id, err)
 		case isExpired && destinationLine == nil:
-			if mayWrite {
+			if mayWrite && !m.hasSentID(id) {
 				expiredIDs = append(expiredIDs, id)
 			}
 		case sourceLine != nil && !mayWrite && !m.Destination.HasHadRecords():

@@ -2,39 +2,97 @@ package transfer
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
+	"github.com/nerola/logvec/internal/model/collection"
 )
 
-var errConcurrentWrite = errors.New("another client has written to the collection since the import began, and this request could undo that; " +
-	"stop that client and import into a new collection, or set --merge to overwrite its records")
+var errConcurrentWrite = errors.New("another client has written to the collection since the import began, or a record has expired, " +
+	"and this request could undo that; stop any such client and import into a new collection, or set --merge to overwrite its records")
 
 // ExclusiveWriter is the Destination for a collection without earlier records. It replaces only records that it has written
 // itself, and returns errConcurrentWrite if it cannot show that.
 type ExclusiveWriter struct {
 	*Client
-	// expectsRewrites says that an absent record may be one that it has written and another client has deleted.
-	expectsRewrites bool
 	// requests has a weight of 1 for each insertion, and all of its weight while operationCount is compared.
 	requests *semaphore.Weighted
-	// operationCount is the number of its applied operations, which is the collection's log offset without other writers.
+	// operationCount is the initial log offset plus its applied operations, which is the log offset without other writers.
 	operationCount atomic.Int64
+	// lacksConditions is set by the first unconditional write, which operationCount omits.
+	lacksConditions atomic.Bool
+
+	mutex sync.Mutex // guards sentIDs
+	// sentIDs distinguishes a new record from one that it has written and another client has deleted.
+	sentIDs map[idHash]struct{}
+}
+
+// idHash is an array because a map of uint64 pads each entry to 16 bytes.
+type idHash [8]byte
+
+func computeIDHash(id string) (hash idHash) {
+	binary.LittleEndian.PutUint64(hash[:], collection.HashRecordID([]byte(id)))
+	return hash
 }
 
 const exclusiveWeight = math.MaxInt32
 
 // NewExclusiveWriter takes a client whose collection is open.
 func NewExclusiveWriter(client *Client) *ExclusiveWriter {
-	return &ExclusiveWriter{Client: client, requests: semaphore.NewWeighted(exclusiveWeight)}
+	return &ExclusiveWriter{Client: client, requests: semaphore.NewWeighted(exclusiveWeight), sentIDs: map[idHash]struct{}{}}
+}
+
+// ReadInitialOffset precedes the first write. A collection without records can have operations, such as deletes of absent IDs.
+func (w *ExclusiveWriter) ReadInitialOffset(ctx context.Context) error {
+	offset, err := w.readLogOffset(ctx)
+	if err != nil || offset == 0 {
+		return err
+	}
+	// The records are read after the offset, so none from another client precedes an accepted offset.
+	page, err := w.getRecords(ctx, map[string]any{"include": []string{}, "limit": 1})
+	if err == nil && len(page.IDs) == 0 {
+		w.operationCount.Store(offset)
+	}
+	return err
+}
+
+func (w *ExclusiveWriter) readLogOffset(ctx context.Context) (int64, error) {
+	var status struct {
+		OperationCount int64 `json:"total_ops"`
+	}
+	response, err := w.sendRequest(ctx, &apiRequest{method: http.MethodGet, path: w.formatPath("indexing_status"), isRead: true})
+	if err == nil {
+		err = json.Unmarshal(response, &status)
+	}
+	return status.OperationCount, err
+}
+
+func (w *ExclusiveWriter) hasSentID(id string) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	_, isSent := w.sentIDs[computeIDHash(id)]
+	return isSent
+}
+
+// addSentIDs reports whether an earlier call had one of ids.
+func (w *ExclusiveWriter) addSentIDs(ids []string) bool {
+	hasRepeatedID := slices.ContainsFunc(ids, w.hasSentID)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, id := range ids {
+		w.sentIDs[computeIDHash(id)] = struct{}{}
+	}
+	return hasRepeatedID
 }
 
 // UpsertRecords implements Destination.
@@ -44,7 +102,9 @@ func (w *ExclusiveWriter) UpsertRecords(ctx context.Context, body []byte) error 
 
 func (w *ExclusiveWriter) sendWrite(ctx context.Context, route string, body []byte) error {
 	ids, err := listWrittenIDs(body), errConcurrentWrite
-	if route == "upsert" && !w.expectsRewrites {
+	if w.lacksConditions.Load() {
+		return w.Client.sendWrite(ctx, route, body)
+	} else if route == "upsert" && !w.addSentIDs(ids) {
 		if err := w.requests.Acquire(ctx, 1); err != nil {
 			return err
 		}
@@ -56,6 +116,7 @@ func (w *ExclusiveWriter) sendWrite(ctx context.Context, route string, body []by
 	}
 	// A cluster whose version is below version.ConditionalWrites cannot check the condition.
 	if hasStatus(err, http.StatusNotImplemented) {
+		w.lacksConditions.Store(true)
 		return w.Client.sendWrite(ctx, route, body)
 	}
 	return err
@@ -77,16 +138,9 @@ func (w *ExclusiveWriter) rewriteRecords(ctx context.Context, route string, body
 		return fmt.Errorf("the response has %d IDs, but %d versions", len(existing.IDs), len(existing.Versions))
 	}
 	// The offset is read after the versions, so it counts every write that they reflect.
-	var status struct {
-		OperationCount int64 `json:"total_ops"`
-	}
-	response, err := w.sendRequest(ctx, &apiRequest{method: http.MethodGet, path: w.formatPath("indexing_status"), isRead: true})
-	if err == nil {
-		err = json.Unmarshal(response, &status)
-	}
-	if err != nil {
+	if offset, err := w.readLogOffset(ctx); err != nil {
 		return err
-	} else if status.OperationCount != w.operationCount.Load() {
+	} else if offset != w.operationCount.Load() {
 		return errConcurrentWrite
 	}
 	versionsByID, versions := map[string]uint64{}, make([]uint64, len(ids))

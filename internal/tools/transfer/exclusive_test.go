@@ -3,9 +3,11 @@ package transfer
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestImportWithoutMergeKeepsConcurrentWrites(t *testing.T) {
@@ -68,4 +70,58 @@ func TestFirstMigrationKeepsConcurrentWrites(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestRepeatedIDDoesNotRestoreADeletedRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := startCluster(t).openCollection("notes", "")
+		writer, lines := NewExclusiveWriter(client), []byte(`{"id":"a","embedding":[1]}`)
+		requireNoError(t, importBytes(t.Context(), FormatJSONLines, lines, writer, ImportOptions{}))
+		requireNoError(t, client.sendWrite(t.Context(), "delete", []byte(`{"ids":["a"]}`)))
+		err := importBytes(t.Context(), FormatJSONLines, lines, writer, ImportOptions{})
+		ids, readErr := client.listIDs(t.Context())
+		if requireNoError(t, readErr); !errors.Is(err, errConcurrentWrite) || len(ids) != 0 {
+			t.Errorf("error = %v, ids = %q", err, ids)
+		}
+	})
+}
+
+func TestInitialOffsetIncludesOnlyOperationsThatLeftNoRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		for route, body := range map[string]string{"delete": `{"ids":["a"]}`, "upsert": `{"ids":["a"],"embeddings":[[2]]}`} {
+			writer := NewExclusiveWriter(c.openCollection("notes-"+route, ""))
+			requireNoError(t, writer.Client.sendWrite(t.Context(), route, []byte(body)))
+			requireNoError(t, writer.ReadInitialOffset(t.Context()))
+			lines := []byte(strings.Repeat(`{"id":"a","embedding":[1]}`+"\n", 2))
+			err := importBytes(t.Context(), FormatJSONLines, lines, writer, ImportOptions{BatchSize: 1})
+			if expected := map[string]error{"upsert": errConcurrentWrite}[route]; !errors.Is(err, expected) {
+				t.Errorf("after the %s: error = %v, expected %v", route, err, expected)
+			}
+		}
+	})
+}
+
+func TestExpiryDuringAFirstMigrationIsNoConflict(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		line := fmt.Sprintf(`{"id":"a","embedding":[1],"metadata":{"logvec:literal:expires_at":%d}}`, time.Now().Unix()+20)
+		migration := Migration{Source: c.fillCollection("source", "l2", line), Progress: func(_, _, _ int64) { time.Sleep(time.Minute) }}
+		destination, result, err := c.copyAsL2(migration, "copy", "null")
+		ids, readErr := destination.listIDs(t.Context())
+		if requireNoError(t, readErr); err != nil || result.WrittenCount != 1 || len(ids) != 0 {
+			t.Errorf("result=%+v ids=%q error=%v", result, ids, err)
+		}
+	})
+}
+
+func TestClusterWithoutConditionalWritesAcceptsRepeatedIDs(t *testing.T) {
+	transport := frontEndTransport{status: http.StatusNotImplemented, body: `{"error":"UnimplementedError","message":"finalize"}`}
+	writer := NewExclusiveWriter(&Client{HTTPClient: &http.Client{Transport: &transport}, Endpoints: []string{"http://query-0"}})
+	for range 2 {
+		requireNoError(t, writer.UpsertRecords(t.Context(), []byte(`{"ids":["a"]}`)))
+	}
+	if transport.writeCount != 2 {
+		t.Errorf("request_count=%d after status 501, expected 2 writes and no read", transport.writeCount)
+	}
 }

@@ -6,7 +6,7 @@
 //     writing every earlier record and no later one.
 //  2. Two writes of one ID reach the cluster in the order of the file.
 //  3. An export is the collection at one log offset, in insertion order.
-//  4. Memory does not depend on the size of the file.
+//  4. Memory does not depend on the size of the file, except for ExclusiveWriter's hash of each ID.
 package transfer
 
 import (
