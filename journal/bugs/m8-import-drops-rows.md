@@ -27,6 +27,8 @@ An independent test of this fix, by a model, found dumps that `7af6b8b` imported
 The reader matched lines inside literals, and gave each `INHERITS` to the last ordinary table. It now tracks quotes and dollar quotes (`pgdump_quotes.go`), ends a definition at the next `CREATE`, and takes a typed table's columns from its type.
 So a second table with embeddings is reported before any write. `TestDumpIgnoresStatementsInLiteralsAndReadsTypedTables` reads a dump of PostgreSQL 15.
 
+A test of that fix, by a model, found that a line break in any column's name hid its table's `COPY`, so the rows were read as SQL. Lines are now joined within a quoted identifier (`TestDumpWithLineBreaksInIdentifiersIsImported`).
+
 ## Files that end with a whole line
 
 An export wrote whole pages of lines, so `logvec export - | logvec import -` imported a part with exit status 0 if the export failed. Each write now ends before a record's closing brace (`TestInterruptedExportIsNotAValidFile`).

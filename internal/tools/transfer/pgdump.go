@@ -9,10 +9,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/nerola/logvec/internal/gateway/payload"
 )
 
 var (
-	copyLine     = regexp.MustCompile(`^COPY (` + qualifiedNamePattern + `) +(?:\((.*)\) )?FROM (stdin|'.*');$`)
+	copyLine     = regexp.MustCompile(`(?s)^COPY (` + qualifiedNamePattern + `) +(?:\((.*)\) )?FROM (stdin|'.*');$`)
 	encodingLine = regexp.MustCompile(`^SET client_encoding = '(.*)';$`)
 	// copyEscapes has the sequences that COPY TO writes.
 	copyEscapes = strings.NewReplacer(`\\`, `\`, `\b`, "\b", `\f`, "\f", `\n`, "\n", `\r`, "\r", `\t`, "\t", `\v`, "\v")
@@ -111,12 +113,19 @@ func (r *dumpReader) readShortLine() ([]byte, error) {
 }
 
 // readStatementLine returns the next line that does not start inside a literal, such as a comment or a function's body.
+// A line break in a quoted identifier does not end it.
 func (r *dumpReader) readStatementLine() (string, error) {
 	for {
-		text, err := r.appendLine(nil)
-		line, isQuoted := string(text), r.openQuote != ""
-		if r.openQuote = findOpenQuote(line, r.openQuote); err != nil || !isQuoted {
-			return line, err
+		isQuoted := r.openQuote != ""
+		text, err := r.appendRawLine(nil)
+		r.openQuote = findOpenQuote(string(text), r.openQuote)
+		for err == nil && r.openQuote == `"` && len(text) <= payload.MaxBodyBytes {
+			lineStart := len(text)
+			text, err = r.appendRawLine(text)
+			r.openQuote = findOpenQuote(string(text[lineStart:]), r.openQuote)
+		}
+		if err != nil || !isQuoted {
+			return string(bytes.TrimRight(text, "\r\n")), err
 		}
 	}
 }

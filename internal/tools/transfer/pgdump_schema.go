@@ -15,7 +15,7 @@ import (
 const (
 	identifierPattern    = `(?:"(?:[^"]|"")+"|[^\s",()]+)`
 	qualifiedNamePattern = `(?:"[^"]*"|[^" ,()])+`
-	typePattern          = `(.+?)(?: (?:DEFAULT|NOT NULL|COLLATE|GENERATED|CONSTRAINT)\b.*)?`
+	typePattern          = `(?s:(.+?)(?: (?:DEFAULT|NOT NULL|COLLATE|GENERATED|CONSTRAINT)\b.*)?)`
 )
 
 var (
@@ -23,7 +23,7 @@ var (
 	createTypeLine   = regexp.MustCompile(`^CREATE TYPE (` + qualifiedNamePattern + `) AS \($`)
 	columnLine       = regexp.MustCompile(`^(?:    |\t)(` + identifierPattern + `) ` + typePattern + `,?$`)
 	createDomainLine = regexp.MustCompile(`^CREATE DOMAIN (` + qualifiedNamePattern + `) AS ` + typePattern + `;?$`)
-	inheritsLine     = regexp.MustCompile(`^INHERITS \((.*)\)`)
+	inheritsLine     = regexp.MustCompile(`(?s)^INHERITS \((.*)\)`)
 	attachLine       = regexp.MustCompile(`^ALTER TABLE ONLY (` + qualifiedNamePattern + `) ATTACH PARTITION (` + qualifiedNamePattern + `) `)
 	identifier       = regexp.MustCompile(identifierPattern)
 	qualifiedName    = regexp.MustCompile(qualifiedNamePattern)

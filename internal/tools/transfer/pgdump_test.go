@@ -16,3 +16,31 @@ func TestDumpInAnotherEncodingIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestDumpWithLineBreaksInIdentifiersIsImported(t *testing.T) {
+	const dump = `--
+CREATE TABLE public.items (
+    name text,
+    "unit
+price" integer
+);
+CREATE TABLE public.notes (
+    id text,
+    embedding real[],
+    "row
+count" integer
+);
+COPY public.items (name, "unit
+price") FROM stdin;
+men's shirt	20
+\.
+COPY public.notes (id, embedding, "row
+count") FROM stdin;
+a	{1}	2
+\.
+` + dumpTrailer
+	const expected = `{"id":"a","embedding":[1.0],"metadata":{"row\ncount":2}}` + "\n"
+	if records, err := importText(t, dump, ImportOptions{}); err != nil || records != expected {
+		t.Errorf("error = %v, records = %s, expected %s", err, records, expected)
+	}
+}
