@@ -15,3 +15,10 @@
 **Test.** `test_abandoned_write_cannot_follow_the_next_one`.
 
 **Cost.** One request after such a failure.
+
+## What the first fix missed
+
+An independent test of the fix, by a model, delivered the late write in three more cases. Only `send_write` cancelled.
+
+- A repeated first page of `copy_changes` checked that the target was empty before anything had cancelled the earlier `add`, and a page without records never cancelled it. Each call now cancels first (`test_repeated_copy_cancels_the_abandoned_first_page`).
+- The next write came from the wrapped chromadb collection. An abandoned write now adds a request hook to that client's session (`test_abandoned_write_cannot_follow_a_write_of_chromadb`). chromadb's methods on another client, like another process, do not cancel.

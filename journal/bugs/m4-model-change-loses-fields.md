@@ -19,3 +19,5 @@ No response showed the difference, so a page of the feed now has `literal_expiry
 **Cost.** None.
 
 M19's tests are `test_documented_swap_leaves_a_collection_key_that_works` and `test_mem0_uses_the_tenant_of_its_key`. The second showed that the sample also needs a key of one database, or `default_database`, which it now says.
+
+A developer noticed that the copy got 400 for a record that updates had grown above 4,096 keys or 16 MiB. Such a page is now one upsert that repeats the ID with parts of the metadata, as in an import (`test_copy_keeps_metadata_above_the_limits_of_one_write`).

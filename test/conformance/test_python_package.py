@@ -367,6 +367,64 @@ def test_abandoned_write_cannot_follow_the_next_one(
     assert collection.count() == 0
 
 
+def delay_first_add(client: Any) -> list[httpx.Request]:
+    """Let the first add time out unsent. Return a list that receives its request."""
+    delayed_requests: list[httpx.Request] = []
+
+    def delay_add(request: httpx.Request) -> None:
+        if request.url.path.endswith("/add") and not delayed_requests:
+            delayed_requests.append(request)
+            raise httpx.ReadTimeout("delayed")
+
+    client._server._session.event_hooks["request"].append(delay_add)
+    return delayed_requests
+
+
+def test_abandoned_write_cannot_follow_a_write_of_chromadb(client: Any) -> None:
+    collection = client.create_collection("notes", embedding_function=None)
+    delayed_requests = delay_first_add(client)
+    with pytest.raises(logvec.UnknownOutcomeError):
+        logvec.Collection(collection, 0).add_records(ids=["a"], embeddings=[[1.0]])
+    collection.delete(ids=["a"])
+    assert not client._server._session.send(delayed_requests[0]).is_success
+    assert collection.count() == 0
+
+
+def test_repeated_copy_cancels_the_abandoned_first_page(client: Any) -> None:
+    source, target = (create_collection(client, name) for name in ("old", "new"))
+    source.add_records(ids=["a"], embeddings=[[1.0]])
+    delayed_requests = delay_first_add(client)
+    with pytest.raises(logvec.UnknownOutcomeError):
+        source.copy_changes(logvec.Collection(target._collection, 0), embed_as_seven)
+    source.delete_records(ids=["a"])
+    source.copy_changes(target, embed_as_seven)
+    assert not client._server._session.send(delayed_requests[0]).is_success
+    assert target.count_records() == 0
+
+
+@pytest.mark.parametrize(("key_count", "value_bytes"), [(5000, 1), (18, 1_000_000)])
+def test_copy_keeps_metadata_above_the_limits_of_one_write(
+    client: Any, key_count: int, value_bytes: int
+) -> None:
+    settings = {"metadata": {"logvec:ttl_seconds": 3600}}
+    source, target = (create_collection(client, n, **settings) for n in ("old", "new"))
+    for first_index in (0, 1):
+        indexes = range(first_index, key_count, 2)
+        metadata = {f"key{index}": "x" * value_bytes for index in indexes}
+        source.upsert_records(
+            ids=["large", "small"],
+            embeddings=[[7.0]] * 2,
+            documents=["text", None],
+            uris=["file:a", None],
+            metadatas=[metadata | {"logvec:expires_at": None}, None],
+        )
+    source.copy_changes(target, embed_as_seven)
+    copied, expected = read_fields(target), read_fields(source)
+    # pytest would compute a difference of megabytes.
+    is_equal = copied == expected
+    assert is_equal and len(copied["large"][3]) == key_count
+
+
 def test_documented_swap_leaves_a_collection_key_that_works(
     client: Any, http_client: httpx.Client
 ) -> None:

@@ -24,6 +24,7 @@ from logvec.transport import (
     Json,
     RequestError,
     Transport,
+    encode_json,
     sleep_before_retry,
 )
 
@@ -77,6 +78,9 @@ class Page:
 RECORD_COLUMNS = ["versions", "documents", "metadatas"]
 EXPIRY_KEY, TTL_KEY = "logvec:expires_at", "logvec:ttl_seconds"
 RESERVED_PREFIX, LITERAL_PREFIX = "logvec:", "logvec:literal:"
+EXPIRY_KEYS = (EXPIRY_KEY, LITERAL_PREFIX + "expires_at")
+# With an expiry key, these stay within the limits of one written record. A byte of JSON takes at most 5 in binary form.
+MAX_PART_KEY_COUNT, MAX_PART_JSON_BYTES = 4095, 3 << 20
 
 
 def escape_metadata(metadata: Json, has_literal_expiry: bool) -> Json:
@@ -91,6 +95,45 @@ def escape_metadata(metadata: Json, has_literal_expiry: bool) -> Json:
         else:
             escaped[key] = value
     return escaped
+
+
+def split_metadata(metadata: Json) -> list[Json]:
+    """Return parts that an upsert merges into metadata. Each has the expiry key, or the target would apply its TTL."""
+    if (
+        len(metadata) <= MAX_PART_KEY_COUNT
+        and len(encode_json(metadata)) <= MAX_PART_JSON_BYTES
+    ):
+        return [metadata]
+    expiry = {key: metadata[key] for key in EXPIRY_KEYS if key in metadata}
+    parts, part_bytes = [dict(expiry)], 0
+    for key, value in metadata.items():
+        field_bytes = len(encode_json({key: value}))
+        part_bytes += field_bytes
+        if len(parts[-1]) >= MAX_PART_KEY_COUNT or part_bytes > MAX_PART_JSON_BYTES:
+            parts.append(dict(expiry))
+            part_bytes = field_bytes
+        parts[-1][key] = value
+    return parts
+
+
+def split_large_records(body: Json) -> Json:
+    """Repeat each record whose metadata has grown above the limits of one write, with a part of it each time."""
+    rows = [
+        (record_index, part_index, part)
+        for record_index, metadata in enumerate(body["metadatas"])
+        for part_index, part in enumerate(split_metadata(metadata))
+    ]
+    split_body = {"metadatas": [part for _, _, part in rows]}
+    for name in ("ids", "embeddings"):
+        split_body[name] = [body[name][record_index] for record_index, _, _ in rows]
+    optional_columns = {
+        name: [
+            None if part_index else body[name][record_index]
+            for record_index, part_index, _ in rows
+        ]
+        for name in ("documents", "uris")
+    }
+    return split_body | optional_columns
 
 
 def parse_records(result: Json) -> list[Record]:
@@ -199,6 +242,8 @@ class Collection:
         """
         if target._collection.id == self._collection.id:
             raise ValueError("expected another collection as the target")
+        # A late write of an earlier call must not follow the check, or a page without records.
+        target._transport.cancel_abandoned_writes()
         if cursor is None:
             self._check_copy_target(target)
         page = self.get_changes(cursor, limit)
@@ -232,7 +277,9 @@ class Collection:
         if cursor is not None and (ids or page.deleted_ids):
             target.delete_records(ids=ids + page.deleted_ids)
         if ids:
-            target._transport.send_write("add", body)
+            split_body = split_large_records(body)
+            route = "add" if len(split_body["ids"]) == len(ids) else "upsert"
+            target._transport.send_write(route, split_body)
         return page
 
     def _check_copy_target(self, target: "Collection") -> None:

@@ -6,6 +6,7 @@ import re
 import time
 import uuid
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from typing import Any
 
 import httpx
@@ -19,6 +20,7 @@ REFUSING_SERVER_STATUSES = {501, 503}
 # This exceeds the server's request timeout.
 ATTEMPT_TIMEOUT_SECONDS = 30.0
 MAX_BACKOFF_SECONDS = 1.0
+CHROMADB_WRITE_ROUTES = {"add", "upsert", "update", "delete", "conditional/commit"}
 
 # The issue times of this process's writes that have failed and may still arrive, by collection ID and idempotency key.
 abandoned_writes: dict[tuple[str, str], str] = {}
@@ -106,6 +108,7 @@ class Transport:
 
     def __init__(self, session: httpx.Client, url: str, timeout_seconds: float) -> None:
         self.session, self.url, self.timeout_seconds = session, url, timeout_seconds
+        self.collection_id = url.rpartition("/")[2]
         self.issue_time = ""
 
     def send_read(self, route: str, body: Json | None) -> Any:
@@ -128,8 +131,7 @@ class Transport:
 
     def send_write(self, route: str, body: Json) -> Any:
         """Send a write with an idempotency key and an issue time. No failed write of this process can follow it."""
-        collection_id = self.url.rpartition("/")[2]
-        self.cancel_abandoned_writes(collection_id)
+        self.cancel_abandoned_writes()
         while True:
             issue_time = (
                 self.issue_time or self.send_read("issue_time", {})["issue_time"]
@@ -140,7 +142,10 @@ class Transport:
                     route, body, create_key_headers(key, issue_time)
                 )
             except BaseException:
-                abandoned_writes[collection_id, key] = issue_time
+                abandoned_writes[self.collection_id, key] = issue_time
+                hook = CancellationHook(self.session, self.url, self.timeout_seconds)
+                if hook not in self.session.event_hooks["request"]:
+                    self.session.event_hooks["request"].append(hook)
                 raise
             if (
                 response.status_code != 412
@@ -149,9 +154,9 @@ class Transport:
                 return parse_response(response)
             self.issue_time = ""
 
-    def cancel_abandoned_writes(self, collection_id: str) -> None:
+    def cancel_abandoned_writes(self) -> None:
         for (owner_id, key), issue_time in abandoned_writes.copy().items():
-            if owner_id != collection_id:
+            if owner_id != self.collection_id:
                 continue
             headers = create_key_headers(key, issue_time)
             response = self.repeat_request("cancel", {}, headers)[0]
@@ -217,3 +222,19 @@ class Transport:
                     f"{route} has no definite outcome after timeout_seconds={self.timeout_seconds}"
                 ) from failure
             attempt_index += 1
+
+
+@dataclass(frozen=True)
+class CancellationHook:
+    """A request hook of session that cancels the collection's abandoned writes before chromadb's own writes to it."""
+
+    session: httpx.Client
+    url: str
+    timeout_seconds: float
+
+    def __call__(self, request: httpx.Request) -> None:
+        transport = Transport(self.session, self.url, self.timeout_seconds)
+        route = request.url.path.partition(f"/{transport.collection_id}/")[2]
+        # A request with a key is from send_write, which has cancelled them.
+        if route in CHROMADB_WRITE_ROUTES and "Idempotency-Key" not in request.headers:
+            transport.cancel_abandoned_writes()
