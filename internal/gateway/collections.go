@@ -169,7 +169,7 @@ func (g *Gateway) forkCollection(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
-	finishFork, err := g.config.Tenants.AdmitFork(owner)
+	finishFork, err := g.config.Tenants.AdmitFork(ctx, owner)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"context"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,8 @@ const (
 	measurementInterval = 2 * time.Second
 	// firstMeasurementTimeout bounds the time for which an unavailable shard delays a tenant's first writes on a node.
 	firstMeasurementTimeout = 500 * time.Millisecond
+	// forkQueueTimeout leaves a fork the time for two measurements beside an unavailable shard.
+	forkQueueTimeout = 4 * time.Second
 	// A tenant at its quota is also measured every repeatInterval, until repeatPeriod after its last write.
 	repeatInterval = 30 * time.Second
 	repeatPeriod   = 2 * time.Hour
@@ -94,8 +97,8 @@ func (c *Client) AdmitWrite(tenant *Tenant) error {
 }
 
 // AdmitFork is AdmitWrite for a fork, which can add a whole collection. It waits for the tenant's previous fork on this node, and
-// then for a new measurement. Both waits have a timeout, because a shard may be unavailable. The caller calls finish after the fork.
-func (c *Client) AdmitFork(tenant *Tenant) (finish func(), err error) {
+// then for a new measurement. After a nil error, the caller calls finish once the fork has ended.
+func (c *Client) AdmitFork(ctx context.Context, tenant *Tenant) (finish func(), err error) {
 	finish = func() {}
 	if tenant.Quota.MaxStoredBytes == 0 || c.config.GetStoredBytes == nil {
 		return finish, nil
@@ -105,16 +108,17 @@ func (c *Client) AdmitFork(tenant *Tenant) (finish func(), err error) {
 	select {
 	case slot <- struct{}{}:
 		finish = func() { <-slot }
-	case <-time.After(measurementInterval):
+	case <-time.After(forkQueueTimeout):
+		return nil, errcode.Errorf(errcode.Overloaded, "the forks of a tenant with max_stored_bytes take turns, and this one has waited for %s", forkQueueTimeout)
 	}
-	startTime, timeout := time.Now(), time.After(firstMeasurementTimeout)
-	for isDone := false; !isDone; {
+	for startTime, isDone := time.Now(), false; !isDone; {
 		select {
 		case result := <-c.startMeasurement(tenant):
 			storage, _ := result.Val.(*storageUsage)
 			isDone = !storage.startTime.Before(startTime)
-		case <-timeout:
-			isDone = true
+		case <-ctx.Done():
+			finish()
+			return nil, errcode.Errorf(errcode.Unavailable, "measure the tenant's stored bytes before the fork: %v", ctx.Err())
 		}
 	}
 	if err = c.AdmitWrite(tenant); err != nil {

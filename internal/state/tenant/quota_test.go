@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -48,6 +49,29 @@ func TestWritesShareOneTimeoutForTheFirstMeasurement(t *testing.T) {
 		}
 		if duration := time.Since(startTime); duration != 500*time.Millisecond {
 			t.Errorf("three writes took %v, expected 500ms", duration)
+		}
+	})
+}
+
+// An unavailable shard makes each measurement take 2 s.
+func TestNoForkIsAdmittedWithoutAMeasurementOfTheEarlierOnes(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		client, tenant := f.startSlowClient(t, 2*time.Second), newLimitedTenant(1)
+		f.storedBytes.Store(600)
+		var forks sync.WaitGroup
+		for range 20 {
+			forks.Go(func() {
+				finish, err := client.AdmitFork(t.Context(), tenant)
+				if err == nil {
+					f.storedBytes.Add(600)
+					finish()
+				} else if code := errcode.GetCode(err); code != errcode.QuotaExceeded && code != errcode.Overloaded {
+					t.Error(err)
+				}
+			})
+		}
+		if forks.Wait(); f.storedBytes.Load() != 1200 {
+			t.Errorf("stored_bytes=%d, expected 1200 after one fork", f.storedBytes.Load())
 		}
 	})
 }
