@@ -14,3 +14,9 @@ The backend of reads now answers those with 502, which is repeated.
 **Test.** `TestHAProxyServesRequestsWhileAllHandshakesAreSlow`. On real processes, all 3,000 requests of three bursts and all of the other tenant got 200.
 
 **Cost.** With TLS, a write that needs a new connection to a node that has just become silent waits 15 s instead of 0.5 s. A read for which no node is left can get 502 instead of 503.
+
+## A regression with M13
+
+An independent test of the fix, by a model, paused two of three servers. The third became unready, so `force-persist` selected each owner, and 14 of 24 requests got 502 after 60 s instead of 503 after 10 s.
+
+While no node is ready, requests now go to the backend `live_nodes`, which checks only that a node answers (`TestHAProxyAvoidsASilentNodeWhileNoNodeIsReady`). That costs a third list of servers, and two more checks per node and second.

@@ -43,3 +43,36 @@ func TestHAProxyServesRequestsWhileAllHandshakesAreSlow(t *testing.T) {
 		}
 	}
 }
+
+// Without a quorum no node is ready, and the owner may be one of the silent ones.
+func TestHAProxyAvoidsASilentNodeWhileNoNodeIsReady(t *testing.T) {
+	t.Parallel()
+	var hasLostQuorum atomic.Bool
+	var missedCheckCount atomic.Int64
+	c := &mockCluster{}
+	c.startNodes(t, 2, httptest.NewServer, func(index int, request *http.Request) {
+		if hasLostQuorum.Load() && index == 0 {
+			<-t.Context().Done()
+		} else if hasLostQuorum.Load() && request.URL.Path == "/readyz" {
+			missedCheckCount.Add(1)
+			panic(http.ErrAbortHandler)
+		}
+	})
+	c.table.Store(&Table{Version: 1, Ranges: [][]string{c.names}})
+	url, paths := c.startHAProxy(t), []string{recordsPath + "/add", recordsPath + "/query"}
+	findNode := func(path string) string {
+		select {
+		case response := <-startRequest(t, http.MethodPost, url+path, 2):
+			return response.body
+		case <-time.After(time.Second):
+			return ""
+		}
+	}
+	c.waitUntilRouted(t, paths, "", findNode)
+	hasLostQuorum.Store(true)
+	// By then, both backends that check readiness have marked the running node down.
+	for deadline := time.Now().Add(time.Minute); missedCheckCount.Load() < 15 && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	c.waitUntilRouted(t, paths, c.names[0], findNode)
+}

@@ -28,7 +28,7 @@ def start_haproxy(
     text, list_count = re.subn(
         r"(    server server-. .*\n)+", server_lines, path.read_text()
     )
-    require(list_count == 2 and "10.0.0." not in text, "both server lists are replaced")
+    require(list_count == 3 and "10.0.0." not in text, "all server lists are replaced")
     path.write_text(text)
     environment = create_environment(
         LOGVEC_ADMIN_KEY=admin_key,
