@@ -21,5 +21,11 @@ func TestLargeFloatsOfJavaScriptAreAcceptedOnlyFromFetch(t *testing.T) {
 		requireFetchResponse("/get", selection, 200, `"ids":["a"]`, `"k":1.8446744073709552e`)
 		requireFetchResponse("/delete", `{"where":{"k":18446744073709552001}}`, 400, "float64 would round")
 		s.requireResponse(testAdminKey, "POST", path+"/delete", selection, 400, "float64 would round")
+		// This is the text of 2^62.
+		const array = `{"ids":["d"],"embeddings":[[1]],"metadatas":[{"k":[4611686018427388000,0.5]}]}`
+		s.requireResponse(testAdminKey, "POST", path+"/add", array, 400, "float64 would round")
+		requireFetchResponse("/add", strings.Replace(array, "8000", "8001", 1), 400, "float64 would round")
+		requireFetchResponse("/add", array, 201)
+		requireFetchResponse("/get", `{"ids":["d"]}`, 200, `"k":[4.611686018427388e`)
 	})
 }
