@@ -11,3 +11,5 @@
 **Tests.** `TestParquetDirectoryGivesItsPartitionsAsFields`, `TestNamedRangeIndexOfPandasIsAField`.
 
 **Cost.** A directory with `NULL` needs the flag, and a file with such an index needs `--other-fields`.
+
+A test of the fix, by a model, found that an index was still dropped if pyarrow had split its rows among files. Nothing says which row has which value, so such a directory is refused (`TestNamedRangeIndexOfADirectoryIsNotDropped`).

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"testing/synctest"
 
 	"github.com/parquet-go/parquet-go"
@@ -205,6 +206,23 @@ func TestNamedRangeIndexOfPandasIsAField(t *testing.T) {
 		err := importBytes(t.Context(), FormatParquet, output.Bytes(), &recorder, ImportOptions{OtherFields: StoreOtherFields})
 		if err != nil || string(recorder.lines) != expected {
 			t.Errorf("index={%s}: error = %v, records:\n%s", index, err, recorder.lines)
+		}
+	}
+}
+
+func TestNamedRangeIndexOfADirectoryIsNotDropped(t *testing.T) {
+	type textRow struct {
+		ID        string `parquet:"id"`
+		Embedding string `parquet:"embedding"`
+	}
+	var output bytes.Buffer
+	description := parquet.KeyValueMetadata("pandas", `{"index_columns":[{"kind":"range","name":"page","start":1,"stop":3,"step":1}]}`)
+	requireNoError(t, parquet.Write(&output, []textRow{{"a", "[1]"}}, description))
+	directory := fstest.MapFS{"part-0.parquet": {Data: output.Bytes()}, "part-1.parquet": {Data: output.Bytes()}}
+	for otherFields, isRefused := range map[OtherFields]bool{RejectOtherFields: true, StoreOtherFields: true, IgnoreOtherFields: false} {
+		_, _, err := OpenParquetDirectory(directory, &ImportOptions{Fields: payload.DefaultLineFields, OtherFields: otherFields})
+		if (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), `index "page"`) {
+			t.Errorf("other_fields=%s: error = %v", otherFields, err)
 		}
 	}
 }

@@ -64,9 +64,11 @@ func openParquetPartition(input io.ReaderAt, size int64, options *ImportOptions,
 	for _, field := range partitionFields {
 		names = append(names, field.name)
 	}
-	pandasIndex := readNamedRangeIndex(file)
+	pandasIndex, omittedIndex := readNamedRangeIndex(file), rangeIndex{}
 	if slices.Contains(names, pandasIndex.Name) || options.OtherFields == IgnoreOtherFields && !slices.Contains(options.Fields[:], pandasIndex.Name) {
 		pandasIndex.Name = ""
+	} else if !pandasIndex.hasLength(file.NumRows()) {
+		pandasIndex, omittedIndex = rangeIndex{}, pandasIndex
 	} else if pandasIndex.Name != "" {
 		names = append(names, pandasIndex.Name)
 	}
@@ -101,7 +103,7 @@ func openParquetPartition(input io.ReaderAt, size int64, options *ImportOptions,
 	})
 	source := &Source{unit: "row", appendLine: reader.appendLine, getPosition: func() int64 { return reader.rowCount }, total: file.NumRows()}
 	source.Space, _ = file.Lookup(spaceKey)
-	source.hasSpaceColumn = slices.Contains(names, spaceKey)
+	source.hasSpaceColumn, source.omittedIndex = slices.Contains(names, spaceKey), omittedIndex
 	source.peekCollectionFields()
 	if text, exists := file.Lookup(settingsKey); exists && (file.NumRows() == 0 || source.settingsText == settingsReference) {
 		source.settingsText = text

@@ -68,8 +68,12 @@ type rangeIndex struct {
 	Start, Stop, Step int64
 }
 
-// readNamedRangeIndex returns the zero value if the file has none. Like pyarrow, it ignores an index of another length than
-// the file's, which describes the rows before a tool has filtered or split them.
+// hasLength reports whether the index describes rowCount rows. Otherwise a tool has filtered or split them.
+func (i rangeIndex) hasLength(rowCount int64) bool {
+	return i.Step != 0 && (i.Stop-i.Start+i.Step-int64(cmp.Compare(i.Step, 0)))/i.Step == rowCount
+}
+
+// readNamedRangeIndex returns the zero value if the file has none.
 func readNamedRangeIndex(file *parquet.File) rangeIndex {
 	var described struct {
 		Indexes []rangeIndex `json:"index_columns"`
@@ -77,7 +81,7 @@ func readNamedRangeIndex(file *parquet.File) rangeIndex {
 	text, _ := file.Lookup("pandas")
 	_ = json.Unmarshal([]byte(text), &described) // An index with a column is a string, and is decoded as the zero value.
 	for _, index := range described.Indexes {
-		if index.Kind == "range" && index.Step != 0 && (index.Stop-index.Start+index.Step-int64(cmp.Compare(index.Step, 0)))/index.Step == file.NumRows() {
+		if index.Kind == "range" {
 			return index
 		}
 	}

@@ -19,6 +19,8 @@ type Source struct {
 	// settingsText is the value of settingsKey, or empty.
 	settingsText   string
 	hasSpaceColumn bool
+	// omittedIndex is a pandas index of another length than the file's, which pyarrow ignores too.
+	omittedIndex rangeIndex
 	// unit is what an error calls a record's position: "line" or "row".
 	unit string
 	// appendLine appends the next record, or returns io.EOF.
