@@ -113,7 +113,7 @@ func TestDistanceLimitOmitsResultsAndTheirFetches(t *testing.T) {
 	}
 	query := Query{Vector: data.queries[0], Count: 40}
 	expected := searchParts(t, nil, query, part)
-	maxFetchedCount := fetchedCount / 4
+	maxFetchedCount := min(fetchedCount/4, 55) // The constant keeps the bound from growing with the search without a limit.
 	query.MergeHints, fetchedCount = MergeHints{DistanceLimit: expected[3].Distance, HasDistanceLimit: true}, 0
 	if results := searchParts(t, nil, query, part); !slices.Equal(results, expected[:3]) || fetchedCount >= maxFetchedCount {
 		t.Errorf("results=%v after fetched_count=%d, expected %v after fewer than %d", results, fetchedCount, expected[:3], maxFetchedCount)
