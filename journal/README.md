@@ -428,6 +428,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [Stages of the test suite](decisions/test-stages.md)
 - Measurement: [Faults that the tests had excluded](measurements/fault-coverage.md)
 - Measurement: [The independent check](measurements/independent-check.md)
+- Measurement: [A review of changed tests and version gates](measurements/review-of-tests-and-gates.md)
 - Measurement: [Mutation checks](measurements/mutation-checks.md)
 - Measurement: [Faults on separate machines](measurements/separate-machine-faults.md)
 - Bug: [A37: the return to the latest disks erased the recovered write](bugs/a37-return-to-latest-disks.md)
