@@ -11,6 +11,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import signal
 import socket
 import subprocess
@@ -88,6 +89,15 @@ def wait_for_cluster(process, cluster_path, log_path):
     return json.loads(cluster_path.read_text())
 
 
+def require_no_exit(process, log_path):
+    """Report the exit of the supervisor or of a node, with the end of that node's log."""
+    output = log_path.read_text()
+    node_log_paths = re.findall(r'msg="node exited".* log=(\S+)', output)
+    if process.poll() is not None or node_log_paths:
+        node_logs = [Path(path).read_text()[-8000:] for path in node_log_paths]
+        pytest.fail("\n".join([f"exit_code={process.returncode}", output, *node_logs]))
+
+
 def stop_cluster(process):
     process.terminate()
     try:
@@ -113,6 +123,7 @@ def run_cluster(flags):
             )
         try:
             yield wait_for_cluster(process, data_directory / "cluster.json", log_path)
+            require_no_exit(process, log_path)
         finally:
             stop_cluster(process)
 

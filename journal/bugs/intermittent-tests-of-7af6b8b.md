@@ -41,3 +41,8 @@ A later `.ci/run` from a fresh clone failed six tests. Only the output of the fi
 On another machine, `TestFixturesOfEarlierReleasesOpen` found the records that expire a minute after the fixture's creation. The fixture has each log node's clock setting, with its boot ID.
 After another boot, without NTP and with a local store, [no clock confirms the time](../decisions/expiry.md#a-reboot-without-an-independent-store) for 10 minutes (J19).
 The test now removes those files from its copy. A setting of another boot is never read, and `wallclock`'s tests cover the reboot. No assertion changed.
+
+## A conformance cluster stopped answering
+
+Once, beside other test clusters, the first query node of the `partitions` cluster refused connections just after its first request. Its logs were not kept, and **the cause is not found**.
+40 further starts passed. The fixture now fails with the exit status and the log of any node that has exited.
