@@ -18,3 +18,15 @@ go test ./internal/engine/index -run '^$' -bench 'Search/(uniform|clustered|weak
 
 The ranges of the CPU per step overlap. That load is light and has separate roles, so its figure is not comparable with the one at capacity. It has no large collection, expiry or version.
 The large queries pay for [the wider margins](../bugs/j11-low-recall-of-single-topics.md): 1.1, 3.3 and 5.0 times the CPU at the median.
+
+## The later fixes
+
+`5fcf15db` and `9f27b721` then ran the first command in the same way, on another such machine. Between them are the fixes of J3, K12, K31, K33 and about 40 others.
+
+| | `5fcf15db` | `9f27b721` |
+|---|---|---|
+| CPU per step, ms | 1.39, 1.29, 1.25 | 1.26, 1.23, 1.20 |
+| Query p99, ms | 11.6, 8.0, 7.7 | 7.4, 6.9, 7.1 |
+| Wrong answers in 785,000 audited keys | 0 | 0 |
+
+That shows no cost in plain use. Both became faster from run to run, so it shows no gain either. Each bug's entry has the cost of its own path.
