@@ -32,6 +32,11 @@ type changeFeed struct {
 	evaluationSlots *semaphore.Weighted
 }
 
+type feedKey struct {
+	reference  collection.Reference
+	historyKey shardproto.HistoryKey
+}
+
 // feedEntry is an element of a list in offset order. Only a subscriber retains past entries, so its deadline bounds the list.
 type feedEntry struct {
 	offsets collection.OffsetRange
@@ -43,12 +48,13 @@ type feedEntry struct {
 func (c *Coordinator) subscribeToChanges(pending *pendingDelete) (unsubscribe func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	feed := c.feeds[pending.reference]
+	key := feedKey{pending.reference, pending.historyKey}
+	feed := c.feeds[key]
 	if feed == nil {
 		ctx, cancel := context.WithCancel(context.Background())
 		feed = &changeFeed{cancel: cancel, evaluationSlots: semaphore.NewWeighted(maxFeedEvaluationCount)}
 		feed.lastEntry.Store(&feedEntry{})
-		c.feeds[pending.reference] = feed
+		c.feeds[key] = feed
 		go func(startOffset collection.Offset) {
 			_ = feed.followLog(ctx, c.shards, pending.reference, startOffset) // After a panic, subscribers read the log themselves.
 		}(pending.validOffset)
@@ -60,7 +66,7 @@ func (c *Coordinator) subscribeToChanges(pending *pendingDelete) (unsubscribe fu
 		defer c.mutex.Unlock()
 		if feed.subscriberCount--; feed.subscriberCount == 0 {
 			feed.cancel()
-			delete(c.feeds, pending.reference)
+			delete(c.feeds, key)
 		}
 	}
 }

@@ -59,6 +59,16 @@ func (c *Coordinator) ReadCodec(ctx context.Context, reference collection.Refere
 	return NewCodec(reference.ID, &description), err
 }
 
+// mayHaveLeftHistory reports whether offsets that were read after historyKey may now name other writes. Call it after the
+// preparation of a round. The shard refuses an append whose preparation preceded its history.
+func (c *Coordinator) mayHaveLeftHistory(ctx context.Context, reference collection.Reference, historyKey shardproto.HistoryKey) bool {
+	if historyKey == (shardproto.HistoryKey{}) {
+		return false
+	}
+	current, err := c.ReadCodec(ctx, reference)
+	return err != nil || current.historyKey != historyKey
+}
+
 func (c *Codec) isActive() bool { return c.historyKey != shardproto.HistoryKey{} }
 
 func (c *Codec) computeMAC(purpose byte, offset collection.Offset) uint64 {

@@ -65,7 +65,7 @@ type Coordinator struct {
 	reader Reader
 
 	mutex sync.Mutex // guards the maps
-	feeds map[collection.Reference]*changeFeed
+	feeds map[feedKey]*changeFeed
 	// queues has a key for each collection with a running group, and holds the deletes that wait for the next one.
 	queues map[collection.Reference][]*pendingDelete
 	// reservationQueues has a key for each collection that another mutation has reserved, or waits to reserve.
@@ -75,7 +75,7 @@ type Coordinator struct {
 // NewCoordinator returns a Coordinator that reads through reader and appends through shards.
 func NewCoordinator(shards *shardclient.Client, reader Reader) *Coordinator {
 	return &Coordinator{
-		shards: shards, reader: reader, feeds: map[collection.Reference]*changeFeed{},
+		shards: shards, reader: reader, feeds: map[feedKey]*changeFeed{},
 		queues:            map[collection.Reference][]*pendingDelete{},
 		reservationQueues: map[collection.Reference]*reservationQueue{},
 	}

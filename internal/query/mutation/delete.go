@@ -20,13 +20,17 @@ func (c *Coordinator) DeleteMatches(
 	if len(selector.Filter) == 0 {
 		return 0, errcode.Errorf(errcode.InvalidArgument, "delete by filter in collection %v has an empty filter", reference.ID)
 	}
+	codec, err := c.ReadCodec(ctx, reference)
+	if err != nil {
+		return 0, err
+	}
 	headOffset, err := c.shards.WaitForEarlierWrites(ctx, reference)
 	if err != nil {
 		return 0, err
 	}
 	pending := &pendingDelete{
 		ctx: ctx, reader: c.reader, reference: reference, selector: selector, limit: limit, validOffset: headOffset, isDone: make(chan struct{}),
-		isFilterCheap: isFilterCheap(selector.Filter), key: key,
+		isFilterCheap: isFilterCheap(selector.Filter), key: key, historyKey: codec.historyKey,
 	}
 	unsubscribe := c.subscribeToChanges(pending)
 	defer unsubscribe()

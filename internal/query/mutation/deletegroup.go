@@ -81,6 +81,10 @@ func (c *Coordinator) takeGroup(reference collection.Reference) []*pendingDelete
 	if keyedIndex := slices.IndexFunc(queue[:groupLength], hasKey); keyedIndex >= 0 {
 		groupLength = max(1, keyedIndex)
 	}
+	hasOtherHistory := func(member *pendingDelete) bool { return member.historyKey != queue[0].historyKey }
+	if otherIndex := slices.IndexFunc(queue[:groupLength], hasOtherHistory); otherIndex >= 0 {
+		groupLength = otherIndex
+	}
 	if c.queues[reference] = queue[groupLength:]; groupLength == 0 {
 		delete(c.queues, reference)
 	}
@@ -140,10 +144,16 @@ type groupDelete struct {
 	coordinator                     *Coordinator
 	members                         []*pendingDelete
 	minReservation, nextReservation time.Duration
+	isRetry                         bool
 }
 
 func (g *groupDelete) buildWrite(ctx context.Context, current *round) (write conditionalWrite, _ error) {
 	c, reference, startTime := g.coordinator, g.members[0].reference, time.Now()
+	if g.isRetry && c.mayHaveLeftHistory(ctx, reference, g.members[0].historyKey) {
+		for _, member := range g.members {
+			member.discardMatches()
+		}
+	}
 	c.refreshGroup(ctx, g.members, current.ReadOffset)
 	write.batch = buildBatch(g.members, current.ReadOffset, func(scan func()) {
 		scanTime := time.Now()
@@ -174,7 +184,7 @@ func (g *groupDelete) appendBatch(
 
 func (g *groupDelete) prepareRetry(_ context.Context, failed *round) (time.Duration, error) {
 	first := g.members[0]
-	if !failAbandonedMembers(g.members) {
+	if g.isRetry = true; !failAbandonedMembers(g.members) {
 		return 0, errcode.Errorf(errcode.Conflict, "no delete of the batch has a caller that waits")
 	}
 	if !failed.isReserved {

@@ -50,6 +50,8 @@ type pendingDelete struct {
 	relaxedFilter *filter.Filter
 	// key is the idempotency key, or nil. A batch has at most one, so a keyed delete is a group of its own.
 	key *shardproto.WriteKey
+	// historyKey was read before the first offset. The members of a group and the subscribers of a feed have the same one.
+	historyKey shardproto.HistoryKey
 
 	// The delete uses the entries of feed after feedStart. feedEvaluationDuration is that of the last step of evaluateFeed.
 	feed                   *changeFeed
@@ -97,6 +99,12 @@ func (p *pendingDelete) isFilterPortable() (isPortable bool) {
 		isPortable = !filter.DependsOnUnicodeTables(p.selector.Filter) && !filter.HasLargeProgram(p.selector.Filter)
 	})
 	return isPortable
+}
+
+// discardMatches returns to offset 0, at which every history of the collection is empty, and stops using the feed.
+func (p *pendingDelete) discardMatches() {
+	p.validOffset, p.matches, p.maxInsertionOffset, p.feedStart = 0, nil, noBound, &feedEntry{}
+	p.areMatchesTracked, p.listedRows, p.removedCount = false, nil, 0
 }
 
 // evaluateAll replaces matches. With a limit, it reads extraCount more.

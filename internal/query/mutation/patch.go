@@ -10,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 const (
@@ -30,6 +31,8 @@ type pendingPatch struct {
 	*Patch
 	coordinator *Coordinator
 	target      Target
+	// historyKey was read with the first offset.
+	historyKey shardproto.HistoryKey
 	// matchIDs is nil before the first round. It is right for the records that no batch from validOffset names.
 	matchIDs    [][]byte
 	validOffset collection.Offset
@@ -40,12 +43,12 @@ type pendingPatch struct {
 
 // PatchMatches applies patch atomically, and returns the number of its matches.
 func (c *Coordinator) PatchMatches(ctx context.Context, target Target, patch *Patch) (int, error) {
-	readOffset, err := c.readHeadOffset(ctx, target.Collection, true)
+	codec, err := c.ReadCodec(ctx, target.Collection)
 	if err != nil {
 		return 0, err
 	}
-	pending := &pendingPatch{Patch: patch, coordinator: c, target: target, request: overload.GetRequest(ctx)}
-	if _, err := c.commitRequest(ctx, target, readOffset, pending.computeWrite); err != nil {
+	pending := &pendingPatch{Patch: patch, coordinator: c, target: target, historyKey: codec.historyKey, request: overload.GetRequest(ctx)}
+	if _, err := c.commitRequest(ctx, target, codec.headOffset, pending.computeWrite); err != nil {
 		return 0, err
 	}
 	return len(pending.matchIDs), nil
@@ -124,7 +127,7 @@ func (p *pendingPatch) narrowSelector(ctx context.Context, readOffset collection
 	if p.Increments != nil {
 		selector.Include = table.IncludeMetadata
 	}
-	if selector.IDs != nil || p.matchIDs == nil {
+	if selector.IDs != nil || p.matchIDs == nil || p.coordinator.mayHaveLeftHistory(ctx, p.target.Collection, p.historyKey) {
 		return selector
 	}
 	offsets := collection.OffsetRange{Start: p.validOffset, End: readOffset}
