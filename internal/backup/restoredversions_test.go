@@ -1,12 +1,15 @@
 package backup_test
 
 import (
+	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -68,6 +71,38 @@ func TestHistoriesWithOneNumberRefuseEachOthersVersions(t *testing.T) {
 			if status, err := c.api.SendRequest(t.Context(), http.MethodPost, notes+"/delete", deletion, nil); status != expected {
 				t.Errorf("version=%d of versions=%v: status=%d error=%v, expected %d", versions[index], versions, status, err, expected)
 			}
+		}
+	})
+}
+
+func TestSlotMoveKeepsVersionsAfterALossBeforeTheFinalization(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startRollbackCluster(t, nil, version.CreationFences)
+		var paths []string
+		for index := range 8 {
+			paths = append(paths, c.api.GetOrCreateCollection(t, fmt.Sprint("notes-", index)))
+			c.writeRecords(fmt.Sprint("notes-", index), 0, 1, "document")
+		}
+		time.Sleep(5 * time.Second)
+		c.acceptRollback(c.disks.cloneDisks())
+		time.Sleep(5 * time.Second)
+		c.restartLogNodes(version.Binary)
+		_, err := membership.NewClient(c.backups.Log).Finalize(t.Context())
+		requireNoError(t, err)
+		time.Sleep(time.Second)
+		readVersions := func() (versions []uint64) {
+			for _, path := range paths {
+				var reply struct{ Versions []uint64 }
+				c.api.RequireSuccess(t, http.MethodPost, path+"/get", object{"include": []string{"versions"}}, &reply)
+				versions = append(versions, reply.Versions...)
+			}
+			return versions
+		}
+		expected := readVersions()
+		c.setShardCount(6)
+		c.waitForSlots(func() { time.Sleep(time.Second) })
+		if versions := readVersions(); len(versions) != len(paths) || !slices.Equal(versions, expected) {
+			t.Errorf("versions=%v, expected %v", versions, expected)
 		}
 	})
 }

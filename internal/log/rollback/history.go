@@ -6,9 +6,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -39,12 +38,17 @@ func StartHistory(
 }
 
 // ReadHistorySalt returns a value that differs between two calls of StartHistory with one result, or 0 without the object.
+// It is also 0 for a damaged object, and for one that release 7af6b8b or an earlier one has written.
 func ReadHistorySalt(ctx context.Context, store objectstore.Store, history statemachine.HistoryNumber) (uint64, error) {
 	data, err := store.GetObject(ctx, formatHistoryKey(history))
 	if errcode.GetCode(err) == errcode.NotFound {
 		return 0, nil
 	}
-	return xxhash.Sum64(data), err
+	var record encodedRecord
+	if wire.Unmarshal(data, &record) != nil {
+		return 0, err
+	}
+	return record.Salt, err
 }
 
 // ReadPoints returns the latest recorded point of each shard, and the current history.

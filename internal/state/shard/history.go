@@ -22,6 +22,14 @@ func (m *Machine) getPendingHistory(query *statemachine.Query) statemachine.Hist
 	return 0
 }
 
+// getUnsaltedHistory returns the started history if it can take a salt and has none, or 0.
+func (m *Machine) getUnsaltedHistory(query *statemachine.Query) statemachine.HistoryNumber {
+	if query.Version >= version.StateValidation && m.blobs.GetHistorySalt() == 0 {
+		return m.blobs.GetHistory()
+	}
+	return 0
+}
+
 // isHistoryPending reports whether the shard may have forgotten a move, so that another shard serves some of its slots.
 func (m *Machine) isHistoryPending(log statemachine.LogStatus) bool {
 	return log.History > m.blobs.GetHistory() && m.config.PrepareHistory != nil
@@ -65,6 +73,8 @@ func (m *Machine) startHistory(salted shardproto.SaltedHistory, command *statema
 		if command.Version >= version.StateValidation {
 			m.writeKeys.RenewGenerations(m.writeKeys.ListCollectionIDs(), m.shardID, history)
 		}
+	} else if history == current && salted.Salt != 0 && m.blobs.GetHistorySalt() == 0 {
+		m.blobs.SetHistorySalt(salted.Salt)
 	}
 	return shardproto.Empty{}, nil
 }

@@ -42,9 +42,10 @@ func (m *Machine) planMaintenance(_ shardproto.Empty, query *statemachine.Query)
 			m.registry.HasExpiredHistory(work.FirstIndex, query.Time) ||
 			m.uploads.HasExpiredUpload(query.Time) || m.trackedWrites.HasExpiredHistory(query.Time) ||
 			m.planner.IsClockEntryDue(query),
-		Gauges:         m.readGauges(query.Time),
-		HasMoveWork:    m.slots.GetMovePlan().Move != nil || m.moveOrder.hasOrder(query.Time) || m.blobs.HasGrants() || m.hasUnusedDatabases(query),
-		PendingHistory: m.getPendingHistory(query),
+		Gauges:          m.readGauges(query.Time),
+		HasMoveWork:     m.slots.GetMovePlan().Move != nil || m.moveOrder.hasOrder(query.Time) || m.blobs.HasGrants() || m.hasUnusedDatabases(query),
+		PendingHistory:  m.getPendingHistory(query),
+		UnsaltedHistory: m.getUnsaltedHistory(query),
 	}, nil
 }
 
@@ -91,6 +92,10 @@ func (r *maintainer) runLeader(ctx context.Context, shardID statemachine.ShardID
 	defer expiries.Wait()
 	startExpiry := sync.OnceFunc(func() { expiries.Go(func() { expiry.RunLeader(ctx, shardID, client) }) })
 	expiries.Go(func() { r.getExpiryRequests(shardID).ServeRequests(ctx, shardID, client, startExpiry) })
+	// addHistorySalt has its own goroutine, so that an unavailable object store delays no maintenance.
+	var salts sync.WaitGroup
+	defer salts.Wait()
+	var saltedHistory statemachine.HistoryNumber
 	for ctx.Err() == nil {
 		// An error means that leadership is in doubt. The next poll, here or on the new leader, finds the same work.
 		reply, err := shardproto.CallControl[shardproto.MaintenanceReply](
@@ -114,6 +119,10 @@ func (r *maintainer) runLeader(ctx context.Context, shardID statemachine.ShardID
 		}
 		if err == nil && reply.PendingHistory != 0 {
 			err = r.startHistory(ctx, client, shardID, reply.PendingHistory)
+		}
+		if history := reply.UnsaltedHistory; history > saltedHistory && r.config.ReadHistorySalt != nil {
+			saltedHistory = history
+			salts.Go(func() { r.addHistorySalt(ctx, client, shardID, history) })
 		}
 		if err == nil && reply.IsDue {
 			if _, err = shardproto.CallControl[shardproto.Empty](
@@ -145,4 +154,12 @@ func (r *maintainer) startHistory(ctx context.Context, client statemachine.Clien
 		return err
 	}
 	return shardclient.NewClient(client).StartSaltedHistory(ctx, shardID, shardproto.SaltedHistory{Number: history, Salt: salt})
+}
+
+// addHistorySalt gives a history that started below version.StateValidation the salt that shards get at a later start.
+// A slot move between the two would otherwise change the shardproto.HistoryKey of its collections.
+func (r *maintainer) addHistorySalt(ctx context.Context, client statemachine.Client, shardID statemachine.ShardID, history statemachine.HistoryNumber) {
+	for ctx.Err() == nil && r.startHistory(ctx, client, shardID, history) != nil {
+		clock.SleepFor(ctx, time.Second)
+	}
 }

@@ -13,6 +13,9 @@ func (t *Table) GetHistory() statemachine.HistoryNumber { return t.history.Numbe
 // GetHistorySalt returns checkpoint.History.Salt.
 func (t *Table) GetHistorySalt() uint64 { return t.history.Salt }
 
+// SetHistorySalt sets checkpoint.History.Salt.
+func (t *Table) SetHistorySalt(salt uint64) { t.history.Salt, t.changes.isHeaderDirty = salt, true }
+
 // StartHistory holds every existing blob, including the queued ones, until the backup service releases the hold.
 // No job may be running. The orphan sweep finds the queued uploads again after that release.
 func (t *Table) StartHistory(history statemachine.HistoryNumber, salt uint64, now statemachine.Time) {

@@ -29,6 +29,8 @@ type MaintenanceReply struct {
 	HasMoveWork bool `cbor:",omitempty"`
 	// PendingHistory, if not 0, is the argument of a due CommandStartHistory.
 	PendingHistory statemachine.HistoryNumber `cbor:",omitempty"`
+	// UnsaltedHistory, if not 0, has started without a salt, which CommandStartSaltedHistory can add.
+	UnsaltedHistory statemachine.HistoryNumber `cbor:",omitempty"`
 }
 
 const GaugeCount = 7
