@@ -32,12 +32,23 @@ Every version changes once at the finalization, so the conditional writes and tr
 
 ## Two histories with one number
 
-A bucket that returned to one copy twice gave both histories the same number, and so the same key. A history's object now has a random value. Each shard stores the object's hash at the start of the history, and that is part of the key.
+A bucket that returned to one copy twice gave both histories the same number, and so the same key. A history's object now has a random value. Each shard stores that salt at the start of the history, and that is part of the key.
 It costs one GET per shard, at a step that already needed the store. A salt per shard would have changed all versions at each slot move, and random numbers for histories would have put backup IDs beyond 2^53.
-A history that starts below version 23 has no salt. `TestHistoriesWithOneNumberRefuseEachOthersVersions` fails without the fix, and the script on real processes passed 3 of 3 runs.
+`TestHistoriesWithOneNumberRefuseEachOthersVersions` fails without the fix, and the script on real processes passed 3 of 3 runs.
+
+**A regression.** An independent test of this fix, by a model, accepted a loss before the finalization and then added a shard. Only that shard had a salt, so each slot move to it changed versions, and voided cursors and read tokens.
+A leader now adds the salt when its shard has version 23 and a history without one. The object of a release has no salt, so its key stays. Salting only in finalized clusters was rejected, because an accepted loss can also undo the finalization in some shards.
+`TestSlotMoveKeepsVersionsAfterALossBeforeTheFinalization` fails without the fix, and the script on real processes passed 3 of 3 runs.
+If this release accepted the loss before the finalization, versions change a second time, within 0.5 s of the first or when the store answers. A history of an earlier release costs one GET and one entry per election.
 
 ## An append in flight across an accepted loss
 
 Its condition was only an offset, which the new history issues again. For 30 s from its first conditional write in a history, a leader now admits only senders that have prepared with it. The others get a conflict, prepare and read again, as after any conflict.
-That covers patches and deletes by filter too, and changes no command. In a cluster that has ever accepted a loss, conditional writes take that further round for 30 s after each election.
+That changes no command. In a cluster that has ever accepted a loss, conditional writes take that further round for 30 s after each election.
 `TestConditionalAppendDoesNotCrossAnAcceptedLoss` fails without the fix. This case was found by reading, and was not shown on real processes.
+
+**Patches and deletes by filter.** An independent test of that fix, by a model, saw a delete remove a record that had matched only in the lost history. After a conflict, both kept their matches and applied only the log since their offset.
+They now read the history key before their first offset and after each preparation, and scan again if it differs. Deletes share a group or a change feed only if their keys are equal.
+A request keeps its first key, because the history can also start between a preparation and the read of the key. Scanning again after every conflict was rejected, because reservations would then cover whole scans.
+`TestWriteByFilterReadsAgainAfterAnAcceptedLoss` fails without the fix, and the script on real processes passed 3 of 3 runs of each kind.
+It costs one quorum read per request, which replaces a read without a quorum in a patch, and one per further round. Below version 23 there is no key, and the bug remains.

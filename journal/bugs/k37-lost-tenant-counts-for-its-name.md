@@ -13,3 +13,7 @@
 **Cost.** Each reconciliation reads the bin of every recycled tenant, and sends each data shard one command per 512 entries.
 
 **Limit.** If the name was in use again before the reconciliation, `records_written` has the writes of both tenants.
+An independent test of the fix, by a model, showed that with a data shard that had lost the unlock (`operations/recreated_tenant_inherits_usage_after_loss.py`). It is open.
+
+**Failed attempt.** The command also reset the count if it took a name's last database on the shard. The script still failed for tenants in the recycle bin, and the attempt was removed.
+An unconditional reset would drop the writes of the new tenant. An exact fix needs counts by the tenant's incarnation, which data shards do not know.
