@@ -23,6 +23,7 @@ KNOWN_ISSUES = {
     "Q17": "writes/grown_record_exceeds_memory_budget.py",
     "E22": "search/large_scans_exceed_half_of_processors.py",
     "J10": "operations/unfinalized_fork_key_reads_deleted_records.py",
+    "K37": "operations/recreated_tenant_inherits_usage_after_loss.py",
     "M8": "operations/truncated_export_imports_part.py",
     "A1": "writes/late_request_resurrects_deleted_record.py",
 }
