@@ -45,4 +45,4 @@ The test now removes those files from its copy. A setting of another boot is nev
 ## A conformance cluster stopped answering
 
 Once, beside other test clusters, the first query node of the `partitions` cluster refused connections just after its first request. Its logs were not kept, and **the cause is not found**.
-At least 30 further starts passed. The fixture now fails with the exit status and the log of any node that has exited.
+At least 26 further starts passed. The fixture now fails with the exit status and the log of any node that has exited.
