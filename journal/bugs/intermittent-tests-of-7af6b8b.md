@@ -46,3 +46,8 @@ The test now removes those files from its copy. A setting of another boot is nev
 
 Once, beside other test clusters, the first query node of the `partitions` cluster refused connections just after its first request. Its logs were not kept, and **the cause is not found**.
 At least 26 further starts passed. The fixture now fails with the exit status and the log of any node that has exited.
+
+## A crashed process of the simulation discarded its disk
+
+Seed 198 of `TestSimulation` once reported the discard of an undamaged disk. The process had crashed at 1.54 s, and its shutdown ran in the background until 11.54 s. At 1.81 s it received a heartbeat for its successor,
+with entries that only that had acknowledged, and discarded its own detached copy of the disk. The check now counts a crashed process's discards at its crash.
