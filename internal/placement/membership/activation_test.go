@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -111,6 +112,36 @@ func TestFinalizeAfterAnElectionWaitsForTheReportsOfBinaries(t *testing.T) {
 			t.Fatalf("version=%d error=%v, expected version=%d", active, err, version.Binary)
 		}
 	})
+}
+
+func TestFinalizeFailsIfReportsAreMissingAtItsDeadline(t *testing.T) {
+	// With the restart delay 0, the command never sees a report of newBuild.
+	for _, restartDelay := range []time.Duration{0, LivenessTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startUpgradeCluster(t, ManualFinalization)
+			c.restartNodes(newBuild, 0, 1, 2)
+			c.restartNodes(version.Build{Release: "previous", BinaryVersion: version.CreationFences}, 3)
+			if err := statemachine.RaiseVersion(t.Context(), c, statemachine.SystemShard, version.CreationFences); err != nil {
+				t.Fatal(err)
+			}
+			discardReports := func() {
+				for index := range 3 {
+					c.members[index].Close()
+				}
+				c.Restart()
+			}
+			if restartDelay == 0 {
+				discardReports()
+			} else {
+				time.AfterFunc(restartDelay, discardReports)
+			}
+			active, err := NewClient(c).Finalize(t.Context())
+			expectedText := fmt.Sprintf("cannot activate cluster_version=%d", version.Binary)
+			if errcode.GetCode(err) != errcode.VersionNotActive || !strings.Contains(err.Error(), expectedText) {
+				t.Fatalf("restart_delay=%s: version=%d error=%v, expected text=%q", restartDelay, active, err, expectedText)
+			}
+		})
+	}
 }
 
 func TestFinalizeReportsItsTimeoutAndNoRunningNodeAsSilent(t *testing.T) {

@@ -85,12 +85,15 @@ func (c *Client) waitForEqualBinaries(ctx context.Context) (version.Version, err
 		}
 		awaitedNodes := status.formatAwaitedNodes(target, maxHeartbeatAge)
 		// A node without a report may have a newer binary than target.
-		isTargetKnown := status.Version >= version.Binary || time.Now().After(deadline) ||
+		isTargetKnown := status.Version >= version.Binary ||
 			!slices.ContainsFunc(status.Nodes, func(node NodeStatus) bool { return node.Release == "" })
 		if awaitedNodes == "" || status.Version >= target && isTargetKnown {
 			return max(target, status.Version), nil
 		}
 		if time.Now().After(deadline) {
+			if status.Version >= target { // Only the missing reports can name a later version.
+				target = version.Binary
+			}
 			return version.Base, errcode.Errorf(errcode.VersionNotActive,
 				"cannot activate cluster_version=%d before these nodes report it: %s; start them with the new binary, "+
 					"or remove a replaced log node with 'logvec cluster remove'", target, awaitedNodes)
