@@ -82,11 +82,16 @@ func (g *rollbackGuard) runLocked(function func()) {
 }
 
 func (g *rollbackGuard) CapturePoints() rollback.Points {
-	points := rollback.Points{}
+	points, config := rollback.Points{}, g.session.config
+	hasSyncedEntry := config.MayRecordSyncedEntry != nil && config.MayRecordSyncedEntry()
 	g.runLocked(func() {
 		for group, r := range g.session.replicas {
 			if entry := r.captureSyncedEntry(); entry.Term != 0 {
-				points[group] = rollback.Point{Entry: entry, Config: r.config}
+				point := rollback.Point{Entry: entry, Config: r.config}
+				if hasSyncedEntry {
+					point.SyncedEntry = entry
+				}
+				points[group] = point
 			}
 		}
 	})

@@ -100,17 +100,17 @@ func TestRecordKeyNamesItsNodeAndHistory(t *testing.T) {
 
 func TestEntryOfAReceiptIsNoEvidenceAgainstItsRecorder(t *testing.T) {
 	earlier, latest := makePosition(2, 10), makePosition(3, 12)
-	for receiptEntry, expected := range map[raftgroup.Position]bool{{}: true, earlier: true, latest: false} {
+	for syncedEntry, expected := range map[raftgroup.Position]bool{{}: false, earlier: false, latest: true} {
 		detector := Detector{NodeName: "log1"}
 		detector.ObserveListing(&Listing{Records: []Record{
-			{NodeName: "log1", Points: Points{1: {Entry: latest, ReceiptEntry: receiptEntry}}},
-			{NodeName: "log2", Points: Points{1: {Entry: latest}}},
+			{NodeName: "log1", Points: Points{1: {Entry: latest, SyncedEntry: syncedEntry}}},
+			{NodeName: "log2", Points: Points{1: {Entry: latest, SyncedEntry: latest}}},
 		}})
 		round := Round{NodeName: "log1", Own: Answer{ReplicaID: 1, LastEntry: earlier}, Answers: map[string]Answer{
 			"log2": {ReplicaID: 2, LastEntry: earlier}, "log3": {ReplicaID: 3, LastEntry: latest},
 		}}
 		if actual := detector.IsMajorityRolledBack(1, makeConfig(), round); actual != expected {
-			t.Errorf("receipt_entry=%v: is_rolled_back=%t, expected %t", receiptEntry, actual, expected)
+			t.Errorf("synced_entry=%v: is_rolled_back=%t, expected %t", syncedEntry, actual, expected)
 		}
 	}
 }

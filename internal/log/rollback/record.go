@@ -49,8 +49,9 @@ type Point struct {
 	Config raftgroup.Config
 	// LostEntry is the entry of a Receipt that the shard has skipped. Entry may belong to the log without it.
 	LostEntry raftgroup.Position `cbor:",omitzero"`
-	// ReceiptEntry is the latest Entry that came from a Receipt, so that the node's log need not have had it.
-	ReceiptEntry raftgroup.Position `cbor:",omitzero"`
+	// SyncedEntry is the latest committed entry that the node's own log had synced. It needs version.StateValidation.
+	// Entry proves nothing about that log, because it may come from a Receipt, or be unsynced.
+	SyncedEntry raftgroup.Position `cbor:",omitzero"`
 	// VoidConfig is the last one of an earlier history. It is no evidence, and only names the disks that had replicas.
 	VoidConfig raftgroup.Config `cbor:",omitzero"`
 }
@@ -71,15 +72,15 @@ func (p Points) mergePoints(other Points) (isChanged bool) {
 	for shard, point := range other {
 		own := p[shard]
 		merged := Point{
-			Entry:        raftgroup.SelectLaterPosition(own.Entry, point.Entry),
-			Config:       raftgroup.SelectNewerConfig(own.Config, point.Config),
-			LostEntry:    cmp.Or(own.LostEntry, point.LostEntry),
-			ReceiptEntry: raftgroup.SelectLaterPosition(own.ReceiptEntry, point.ReceiptEntry),
-			VoidConfig:   raftgroup.SelectNewerConfig(own.VoidConfig, point.VoidConfig),
+			Entry:       raftgroup.SelectLaterPosition(own.Entry, point.Entry),
+			Config:      raftgroup.SelectNewerConfig(own.Config, point.Config),
+			LostEntry:   cmp.Or(own.LostEntry, point.LostEntry),
+			SyncedEntry: raftgroup.SelectLaterPosition(own.SyncedEntry, point.SyncedEntry),
+			VoidConfig:  raftgroup.SelectNewerConfig(own.VoidConfig, point.VoidConfig),
 		}
 		hasNewConfig := merged.Config.GetVersion() != own.Config.GetVersion() ||
 			merged.VoidConfig.GetVersion() != own.VoidConfig.GetVersion()
-		if merged.Entry != own.Entry || hasNewConfig || merged.LostEntry != own.LostEntry {
+		if merged.Entry != own.Entry || hasNewConfig || merged.LostEntry != own.LostEntry || merged.SyncedEntry != own.SyncedEntry {
 			p[shard], isChanged = merged, true
 		}
 	}

@@ -306,7 +306,7 @@ func (r *Recorder) verifyReceipts(ctx context.Context) error {
 			r.voidIDs[receipt.RecordID] = true
 			continue
 		}
-		point := Point{Entry: receipt.GetEntry(), ReceiptEntry: receipt.GetEntry()}
+		point := Point{Entry: receipt.GetEntry()}
 		if receipt.hasSkippedEntry(point.Entry) {
 			point.LostEntry = point.Entry
 		}
