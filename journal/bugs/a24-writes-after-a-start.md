@@ -39,11 +39,14 @@ What remains needs copies that are as new as their nodes' last records.
 The script's earlier form, with copies from before a restart, still showed the loss in 2 of 3 runs, presumably because its nodes had not yet uploaded since that start. It now copies the disks during the outage.
 
 **Cost.** A shard whose other replica has everything no longer recovers by itself from the rollback of a majority, because it cannot know that. It needs `accept-loss`, or one of the latest disks.
-A clean stop waits up to 0.5 s for a sync. No format changes. A record of an earlier release may have an unsynced entry, and can then count as one rolled-back disk.
+A clean stop waits up to 0.5 s for a sync. A record has one more position per shard. Below cluster version 23 the rule is off, as in `7af6b8b`.
 
 **Corrections.** An independent test, by a model, found a missed case and a false alarm.
 A voter without its replica did not count, so one empty and one rolled-back disk still lost writes (`TestEmptyDiskCountsTowardARolledBackMajority`).
-A deposed leader records the entry of a refused receipt, which its log never had, and so counted as rolled back. A record now marks such an entry, in an optional field that earlier releases ignore (`TestEntryOfAReceiptIsNoEvidenceAgainstItsRecorder`).
+A deposed leader records the entry of a refused receipt, which its log never had, and so counted as rolled back. A first fix marked such an entry in a field `ReceiptEntry`, which no cluster version gated.
+Gating that mark would have brought the false alarm back below the version, and a record of `7af6b8b` has unmarked receipts and unsynced entries anyway.
+So the field is inverted: from `StateValidation`, a record has the `SyncedEntry` of its node's own log, and the rule reads only that. It needs no version at a start, where a rolled-back disk may not know it.
+`TestEntryOfAReceiptIsNoEvidenceAgainstItsRecorder` and `TestRecordedReceiptIsNoEvidenceOfARollbackAtAnyVersion` fail if the rule reads `Entry`, and `TestCommitRecordsHaveASyncedEntryOnlyFromStateValidation` without the gate.
 
 ## An outage of the store stays open
 

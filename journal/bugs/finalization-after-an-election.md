@@ -9,3 +9,8 @@
 **Fix.** Below its own binary's version, `Finalize` waits until every node has reported, for at most two liveness timeouts. A first fix repeated the call in `logvec up` only, and is removed.
 
 **Test.** `TestFinalizeAfterAnElectionWaitsForTheReportsOfBinaries` fails without it.
+
+**A missed case.** An independent test, by a model, crashed the leader just before the end of that wait. The deadline made the missing reports count as known, so the command again exited with 0.
+It now fails, and names the nodes without a report. `TestFinalizeFailsIfReportsAreMissingAtItsDeadline` fails without that.
+
+**Cost.** A newer command also fails in a cluster that runs only the earlier release, if a node has not reported to its leader.
