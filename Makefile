@@ -91,6 +91,7 @@ SEED_COUNT ?= 400
 test-simulation:
 	go test -count=1 -timeout 0 ./test/simulation -run '^TestSimulation$$' -seed-count $(SEED_COUNT)
 	go test -count=1 -timeout 0 ./test/simulation -run '^Test(ReadsDuringSplitsMatchModel|UpgradeUnderFaults)$$' -seed-count 32
+	go test -count=1 -timeout 0 ./test/simulation -run '^TestRecoveryUnderFaults$$' -seed-count 3
 
 test-mutations:
 	go test -count=1 -timeout 0 -parallel 5 -v ./test/simulation -run 'MutationsAreDetected$$' -mutations $(MUTATION_FLAGS)

@@ -425,6 +425,7 @@ Each file records one design decision, bug or measurement, with the options that
 ## Tests
 
 - Decision: [Whole-cluster simulation](decisions/simulation.md)
+- Decision: [Restores and accepted losses in the simulation](decisions/recovery-simulation.md)
 - Decision: [Stages of the test suite](decisions/test-stages.md)
 - Measurement: [Faults that the tests had excluded](measurements/fault-coverage.md)
 - Measurement: [The independent check](measurements/independent-check.md)

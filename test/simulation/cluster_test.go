@@ -111,15 +111,21 @@ func runCluster(t *testing.T, random *rand.Rand, totals *counters, run func(*clu
 		if random.IntN(8) == 0 {
 			c.crashDuringCreation(deriveRandom(random))
 		}
-		c.waitUntil(c.checkReadiness)
-		client, err := logclient.Connect(t.Context(), logclient.Config{Seeds: c.seeds, Network: c.network.GetHost(clientHost)})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer client.Close()
-		c.log, c.shards, c.membership = client, shardclient.NewClient(client), membership.NewClient(client)
+		c.connectToLog()
+		defer func() { c.log.Close() }()
 		run(c)
 	})
+}
+
+// connectToLog waits until every node is ready, and replaces the clients of the log.
+func (c *cluster) connectToLog() {
+	c.waitUntil(c.checkReadiness)
+	client, err := logclient.Connect(c.t.Context(), logclient.Config{Seeds: c.seeds, Network: c.network.GetHost(clientHost)})
+	requireNoError(c.t, err)
+	if c.log != nil {
+		c.log.Close()
+	}
+	c.log, c.shards, c.membership = client, shardclient.NewClient(client), membership.NewClient(client)
 }
 
 func createLogger(output *bytes.Buffer, startTime time.Time) *slog.Logger {
@@ -163,6 +169,10 @@ func (c *cluster) startHosts() {
 		c.initial.LogNodes = append(c.initial.LogNodes, membership.Node{Name: name, Address: name + rpcPort, Zone: name})
 		c.seeds = append(c.seeds, name+rpcPort)
 	}
+	c.addFoundingHosts()
+}
+
+func (c *cluster) addFoundingHosts() {
 	for range c.LogNodeCount {
 		c.addHost(membership.RoleLog)
 	}

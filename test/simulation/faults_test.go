@@ -36,6 +36,8 @@ type faultKind struct {
 	inject func(*fault)
 	// isExclusive faults run alone.
 	isExclusive bool
+	// changesDisks faults damage, add or remove a log disk.
+	changesDisks bool
 	// enable, if not nil, changes a scenario so that inject has an effect.
 	enable func(*scenario)
 }
@@ -49,11 +51,11 @@ var faultKinds = []faultKind{
 	{name: "crash of a compactor", inject: func(f *fault) { f.crashAtStep(f.pickHosts(membership.RoleCompactor, 1), 20) }},
 	{name: "crash during recovery", inject: (*fault).crashDuringRecovery},
 	{name: "graceful restart", inject: (*fault).restartGracefully},
-	{name: "empty disk", inject: (*fault).eraseDisk},
-	{name: "rolled-back disk", inject: (*fault).rollBackDisk},
-	{name: "damaged last batch", inject: (*fault).damageLastBatch},
-	{name: "damage in a minimal quorum", inject: (*fault).damageMinimalQuorum, isExclusive: true},
-	{name: "corrupt disk", inject: (*fault).corruptDisk},
+	{name: "empty disk", inject: (*fault).eraseDisk, changesDisks: true},
+	{name: "rolled-back disk", inject: (*fault).rollBackDisk, changesDisks: true},
+	{name: "damaged last batch", inject: (*fault).damageLastBatch, changesDisks: true},
+	{name: "damage in a minimal quorum", inject: (*fault).damageMinimalQuorum, changesDisks: true, isExclusive: true},
+	{name: "corrupt disk", inject: (*fault).corruptDisk, changesDisks: true},
 	{name: "full disk", inject: (*fault).fillDisks},
 	{name: "slow disk", inject: (*fault).slowDownDisk},
 	{name: "failed fsync", inject: (*fault).failSync},
@@ -67,9 +69,9 @@ var faultKinds = []faultKind{
 	{name: "backlog overflow", inject: (*fault).overflowBacklog, enable: func(s *scenario) { s.Policy.MaxBacklogRecords = overflowBacklogRecords }},
 	{name: "object store failures", inject: (*fault).failStoreRequests},
 	{name: "compactor pause", inject: (*fault).pauseJobs},
-	{name: addedLogNodeName, inject: func(f *fault) { f.addLogNode() }},
-	{name: "drained log node", inject: (*fault).drainLogNode},
-	{name: "destroyed log node", inject: (*fault).destroyLogNode, enable: func(s *scenario) { s.ReplacementDelay = shortReplacementDelay }},
+	{name: addedLogNodeName, inject: func(f *fault) { f.addLogNode() }, changesDisks: true},
+	{name: "drained log node", inject: (*fault).drainLogNode, changesDisks: true},
+	{name: "destroyed log node", inject: (*fault).destroyLogNode, changesDisks: true, enable: func(s *scenario) { s.ReplacementDelay = shortReplacementDelay }},
 }
 
 // injector keeps the faults within the fault model: any number of nodes may be down or unreachable, but a
@@ -85,9 +87,13 @@ type injector struct {
 // injectFaults starts overlapping faults until ctx ends, and returns when all have ended. A seed uses only a
 // few kinds, so that each is frequent and is not masked by the others.
 func (c *cluster) injectFaults(ctx context.Context, random *rand.Rand) {
+	c.injectFaultKinds(ctx, random, faultKinds)
+}
+
+func (c *cluster) injectFaultKinds(ctx context.Context, random *rand.Rand, allowedKinds []faultKind) {
 	var kinds []faultKind
 	for range pickValue(random, 2, 4, 8, 16) {
-		kinds = append(kinds, pickValue(random, faultKinds...))
+		kinds = append(kinds, pickValue(random, allowedKinds...))
 	}
 	meanInterval := pickValue(random, c.FaultPeriod/18, c.FaultPeriod/7)
 	shared := &injector{cluster: c}

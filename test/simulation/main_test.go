@@ -61,13 +61,18 @@ func (c *counters) getCount(name string) int {
 	return c.values[name]
 }
 
+func isRaceDetectorEnabled() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
 // getSeedCount returns the flag's value, or seedsPerCore scaled to the machine and the race detector.
 func getSeedCount(seedsPerCore int) int {
 	if *seedCountFlag > 0 {
 		return *seedCountFlag
 	}
 	seedCount := seedsPerCore * min(runtime.GOMAXPROCS(0), 16)
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if isRaceDetectorEnabled() {
 		return max(seedCount/10, 2)
 	}
 	return seedCount

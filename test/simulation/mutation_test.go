@@ -121,7 +121,7 @@ var (
 
 // TestMutationsMatchTheSource keeps the list current between runs of TestMutationsAreDetected.
 func TestMutationsMatchTheSource(t *testing.T) {
-	for _, m := range slices.Concat(mutations, moveMutations, scriptedMoveMutations, restartMutations) {
+	for _, m := range slices.Concat(mutations, moveMutations, scriptedMoveMutations, restartMutations, recoveryMutations) {
 		t.Run(m.name, func(t *testing.T) { m.writeOverlay(t) })
 	}
 }

@@ -163,15 +163,19 @@ func (r *recyclingClient) runPendingSteps() error {
 // sendRequests runs until ctx ends. Requests may fail during faults.
 func (r *recyclingClient) sendRequests(ctx context.Context) {
 	for clock.SleepFor(ctx, drawDuration(r.random, r.cluster.ThinkTime/2)) {
-		switch draw := r.random.IntN(30); {
-		case r.runPendingSteps() != nil:
-		case r.isUncertain || len(r.rows) == 0 || draw > 3:
-			_ = r.sendRandomRequest()
-		case draw == 0:
-			r.planFork()
-		default:
-			r.planRecycling(pickValue(r.random, []int{2}, []int{1}, []int{0}, []int{2, 1}, []int{2, 1, 0}))
-		}
+		r.runRandomStep()
+	}
+}
+
+func (r *recyclingClient) runRandomStep() {
+	switch draw := r.random.IntN(30); {
+	case r.runPendingSteps() != nil:
+	case r.isUncertain || len(r.rows) == 0 || draw > 3:
+		_ = r.sendRandomRequest()
+	case draw == 0:
+		r.planFork()
+	default:
+		r.planRecycling(pickValue(r.random, []int{2}, []int{1}, []int{0}, []int{2, 1}, []int{2, 1, 0}))
 	}
 }
 
