@@ -91,7 +91,7 @@ A failing run caused each.
 
 ## Open, and only in row R11
 
-The manual states each limit. Nothing shows that the stronger promise is impossible, and no test expects it.
+The manual states each limit. Nothing shows that the stronger promise is impossible, and no test expects it. Three more are [from after `7af6b8b`](#since-7af6b8b).
 
 | Promise | Weaker form | Run | Cause |
 |---|---|---|---|
