@@ -40,13 +40,14 @@ If they are equal, it is the only writer, and sends the batch with those version
 
 ## A deleted record with a repeated ID, and false conflicts
 
-An independent test of the conditional writes, by a model, found three bugs.
+An independent test of the conditional writes, by a model, found four bugs.
 
 | Symptom | Cause and fix | Test |
 |---|---|---|
 | The import wrote `a`, the application deleted it, and a later line restored it | Version 0 also matches a deleted record. The writer keeps a 64-bit hash of each sent ID, and compares `total_ops` at each repeated one. That replaces the special case of a copy's later passes | `TestRepeatedIDDoesNotRestoreADeletedRecord`, `TestClusterWithoutConditionalWritesAcceptsRepeatedIDs` |
 | A first copy from Chroma stopped if a record expired meanwhile (a regression) | Each pass sent the expired records again, and `total_ops` counts expiries. They are sent once | `TestExpiryDuringAFirstMigrationIsNoConflict` |
 | A repeated ID stopped an import after an earlier delete in the empty collection (a regression) | The count started at 0. It starts at the offset, if no record exists after that was read | `TestInitialOffsetIncludesOnlyOperationsThatLeftNoRecord` |
+| A finalization stopped an import with repeated IDs (a regression) | It changes the versions between their read and the upsert. The comparison and the upsert now have five attempts | `TestChangeOfVersionsWithoutAWriteIsNoConflict` |
 
 **Rejected.** A Bloom filter bounds the memory, but once it is saturated any expiry stops a large import.
 

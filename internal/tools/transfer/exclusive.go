@@ -45,7 +45,7 @@ func computeIDHash(id string) (hash idHash) {
 	return hash
 }
 
-const exclusiveWeight = math.MaxInt32
+const exclusiveWeight, maxRewriteAttemptCount = math.MaxInt32, 5
 
 // NewExclusiveWriter takes a client whose collection is open.
 func NewExclusiveWriter(client *Client) *ExclusiveWriter {
@@ -111,7 +111,8 @@ func (w *ExclusiveWriter) sendWrite(ctx context.Context, route string, body []by
 		err = w.sendConditionalWrite(ctx, route, body, make([]uint64, len(ids)))
 		w.requests.Release(1)
 	}
-	if errors.Is(err, errConcurrentWrite) {
+	// A finalization changes every version without a write. Each attempt compares the offset again.
+	for attemptCount := 0; errors.Is(err, errConcurrentWrite) && attemptCount < maxRewriteAttemptCount; attemptCount++ {
 		err = w.rewriteRecords(ctx, route, body, ids)
 	}
 	// A cluster whose version is below version.ConditionalWrites cannot check the condition.

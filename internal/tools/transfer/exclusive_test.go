@@ -125,3 +125,31 @@ func TestClusterWithoutConditionalWritesAcceptsRepeatedIDs(t *testing.T) {
 		t.Errorf("request_count=%d after status 501, expected 2 writes and no read", transport.writeCount)
 	}
 }
+
+// conflictingTransport answers one upsert with 409, as a cluster does whose finalization has changed every version.
+type conflictingTransport struct {
+	http.RoundTripper
+	remainingUpsertCount int
+}
+
+func (c *conflictingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.HasSuffix(request.URL.Path, "/upsert") {
+		if c.remainingUpsertCount--; c.remainingUpsertCount == 0 {
+			return (&frontEndTransport{status: http.StatusConflict, body: `{"error":"ConditionalWriteConflictError","message":"stale"}`}).RoundTrip(request)
+		}
+	}
+	return c.RoundTripper.RoundTrip(request)
+}
+
+func TestChangeOfVersionsWithoutAWriteIsNoConflict(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := startCluster(t).openCollection("notes", "")
+		client.HTTPClient = &http.Client{Transport: &conflictingTransport{client.HTTPClient.Transport, 2}}
+		lines := []byte(`{"id":"a","embedding":[1]}` + "\n" + `{"id":"a","embedding":[2]}`)
+		requireNoError(t, importBytes(t.Context(), FormatJSONLines, lines, NewExclusiveWriter(client), ImportOptions{BatchSize: 1}))
+		stored, err := client.getLines(t.Context(), []string{"a"})
+		if requireNoError(t, err); !strings.Contains(string(stored["a"]), "[2.0]") {
+			t.Errorf("record = %s, expected the second embedding", stored["a"])
+		}
+	})
+}
