@@ -49,6 +49,8 @@ An independent test of the conditional writes, by a model, found four bugs.
 | A repeated ID stopped an import after an earlier delete in the empty collection (a regression) | The count started at 0. It starts at the offset, if no record exists after that was read | `TestInitialOffsetIncludesOnlyOperationsThatLeftNoRecord` |
 | A finalization stopped an import with repeated IDs (a regression) | It changes the versions between their read and the upsert. The comparison and the upsert now have five attempts | `TestChangeOfVersionsWithoutAWriteIsNoConflict` |
 
+The same test noticed that the first of these fixes let a copy's later pass restore a record that the application had written equally and then deleted. The IDs that a copy reads in logvec now count as sent (`TestFirstMigrationKeepsTheDeleteOfARecordThatItFoundEqual`).
+
 **Rejected.** A Bloom filter bounds the memory, but once it is saturated any expiry stops a large import.
 
 **Cost.** One more request at the start. The hashes take an estimated 11 to 23 bytes per ID, and up to twice that before a garbage collection. `--merge` keeps none.

@@ -119,8 +119,8 @@ type Migration struct {
 		Destination
 		sendWrite(ctx context.Context, route string, body []byte) error
 	}
-	// hasSentID reports whether the ExclusiveWriter has sent id.
-	hasSentID func(id string) bool
+	// exclusiveWriter has no IDs unless it is writer.
+	exclusiveWriter *ExclusiveWriter
 }
 
 // DetectRepetition precedes the copy of collections. If one of them has had records in Destination, a client may have deleted
@@ -177,10 +177,10 @@ func (m *Migration) CopyCollection(ctx context.Context, source *ChromaCollection
 	if err != nil {
 		return result, err
 	}
-	exclusiveWriter := NewExclusiveWriter(m.Destination)
-	if m.writer, m.hasSentID = exclusiveWriter, exclusiveWriter.hasSentID; m.Merges || m.DeletesMissing {
+	m.exclusiveWriter = NewExclusiveWriter(m.Destination)
+	if m.writer = m.exclusiveWriter; m.Merges || m.DeletesMissing {
 		m.writer = m.Destination
-	} else if err := exclusiveWriter.ReadInitialOffset(ctx); err != nil {
+	} else if err := m.exclusiveWriter.ReadInitialOffset(ctx); err != nil {
 		return result, err
 	}
 	for range maxPassCount {
@@ -235,6 +235,10 @@ func (m *Migration) copyRecords(ctx context.Context, ids []string, result *Migra
 	if err != nil {
 		return err
 	}
+	if m.writer == m.exclusiveWriter {
+		// A record that another client has written counts as sent, so that no later pass undoes its deletion.
+		m.exclusiveWriter.addSentIDs(slices.Collect(maps.Keys(destinationLines)))
+	}
 	mayWrite := m.Merges || m.DeletesMissing || m.copiedName == "" && !m.Destination.HasHadRecords()
 	var writtenIDs, changedIDs, expiredIDs, extraIDs []string
 	for _, id := range ids {
@@ -246,7 +250,7 @@ func (m *Migration) copyRecords(ctx context.Context, ids []string, result *Migra
 		case err != nil:
 			return fmt.Errorf("record %.80q: %w", id, err)
 		case isExpired && destinationLine == nil:
-			if mayWrite && !m.hasSentID(id) {
+			if mayWrite && !m.exclusiveWriter.hasSentID(id) {
 				expiredIDs = append(expiredIDs, id)
 			}
 		case sourceLine != nil && !mayWrite && !m.Destination.HasHadRecords():

@@ -153,3 +153,24 @@ func TestChangeOfVersionsWithoutAWriteIsNoConflict(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstMigrationKeepsTheDeleteOfARecordThatItFoundEqual(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		var lines []byte
+		for index := range recordPageLength {
+			lines = fmt.Appendf(lines, `{"id":"%d","embedding":[1]}`+"\n", index)
+		}
+		// The application writes the last record after the first page, and deletes it after the second.
+		application, writes := c.openCollection("copy", ""), [][2]string{{"upsert", `{"ids":["z"],"embeddings":[[1]]}`}, {"delete", `{"ids":["z"]}`}}
+		migration := Migration{Source: c.fillCollection("source", "l2", string(lines)+`{"id":"z","embedding":[1]}`), Progress: func(_, _, _ int64) {
+			if len(writes) > 0 {
+				requireNoError(t, application.sendWrite(t.Context(), writes[0][0], []byte(writes[0][1])))
+				writes = writes[1:]
+			}
+		}}
+		if _, result, err := c.copyAsL2(migration, "copy", "null"); !errors.Is(err, errConcurrentWrite) || result.WrittenCount != recordPageLength {
+			t.Errorf("result=%+v error=%v", result, err)
+		}
+	})
+}
