@@ -16,3 +16,5 @@
 **Limits.** A collection that an earlier release created, or a restore of its tenant, has only `hnsw`. Use that name in `modify`.
 
 **Cost.** None.
+
+**Open.** The status page has no source for the state of the object store. `status_page_ignores_paused_store.py` shows it.
