@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -175,5 +177,79 @@ func TestRestoredClusterCreatesItsOwnRevocationList(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		_, err := restored.Store.GetObject(t.Context(), tenant.RevocationListKey)
 		requireNoError(t, err)
+	})
+}
+
+// clientWithoutFenceRetries makes errcode.Fenced final, as it is for the tenant cache of release 7af6b8b.
+type clientWithoutFenceRetries struct{ statemachine.Client }
+
+func (c clientWithoutFenceRetries) ReadBulk(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	reply, err := c.Client.ReadBulk(ctx, address, body)
+	if errcode.GetCode(err) == errcode.Fenced {
+		return nil, errcode.Errorf(errcode.Internal, "%v", err)
+	}
+	return reply, err
+}
+
+func TestRollingUpgradeAfterAnAcceptedLossDoesNotWaitForTheList(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := objectstore.NewMemory()
+		c := startRollbackCluster(t, store, version.CreationFences)
+		c.acceptRollback(c.disks)
+		time.Sleep(5 * time.Second)
+		c.restartLogNodes(version.CreationFences)
+		store.SetInterceptor(func(ctx context.Context, _ objectstore.Method, key string, execute func() error) error {
+			if key == tenant.RevocationListKey {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			return execute()
+		})
+		defer store.SetInterceptor(nil)
+		var isUpgraded atomic.Bool
+		var reader sync.WaitGroup
+		reader.Go(func() {
+			for ; !isUpgraded.Load(); time.Sleep(100 * time.Millisecond) {
+				if _, _, err := tenant.ReadAllTenants(t.Context(), clientWithoutFenceRetries{c.backups.Log}); err != nil {
+					t.Errorf("read the tenants: %v", err)
+					return
+				}
+			}
+		})
+		c.restartLogNodes(version.Binary)
+		time.Sleep(time.Second)
+		isUpgraded.Store(true)
+		reader.Wait()
+	})
+}
+
+// The expected status is 200.
+func TestKnownIssueRollbackToBeforeTheFinalizationUndoesAResumption(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startRollbackCluster(t, nil, version.CreationFences)
+		key := c.createTenantWithKey("acme")
+		c.api.RequireSuccess(t, http.MethodPost, "/tenants/acme/suspend", object{}, nil)
+		c.restartLogNodes(version.Binary)
+		earlierDisks := c.disks.cloneDisks()
+		_, err := membership.NewClient(c.backups.Log).Finalize(t.Context())
+		requireNoError(t, err)
+		c.api.RequireSuccess(t, http.MethodPost, "/tenants/acme/resume", object{}, nil)
+		c.acceptRollback(earlierDisks)
+		time.Sleep(20 * time.Second)
+		c.requireKeyStatus(key, http.StatusForbidden)
+	})
+}
+
+// The expected status of the tenant is 404.
+func TestKnownIssueRollbackOfAllShardsReturnsADeletedTenantWithoutItsKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startRollbackCluster(t, nil, version.Binary)
+		key := c.createTenantWithKey("acme")
+		earlierDisks := c.disks.cloneDisks()
+		c.api.RequireSuccess(t, http.MethodDelete, "/tenants/acme", nil, nil)
+		c.acceptRollback(earlierDisks)
+		time.Sleep(20 * time.Second)
+		c.requireKeyStatus(key, http.StatusUnauthorized)
+		c.api.RequireSuccess(t, http.MethodGet, "/tenants/acme", nil, nil)
 	})
 }

@@ -104,6 +104,8 @@ type LogStatus struct {
 	// RestartTerm is the term that followed the last restart of a majority, or 0. It changes with every rollback, also
 	// with one that no commit record reveals.
 	RestartTerm uint64
+	// HasJoinedRestart is set if the replica has entered such a term since its start. A rolling restart does not set it.
+	HasJoinedRestart bool
 }
 
 // HistoryNumber counts the losses of committed entries that the operator has accepted (docs/operations/rollback.md).

@@ -49,8 +49,25 @@ At first a tenant's deletion did not wait for the upload, and the list had no re
 A restored cluster kept its source's checked term, and so created no list until its first revocation, as an independent test by a model noticed. The restore now clears that state (`TestRestoredClusterCreatesItsOwnRevocationList`).
 Rollbacks across the finalization are [K32](k32-rollback-across-the-finalization.md).
 
+## A listed resumption ended a repeated suspension
+
+**Found by** an independent test of the listed resumptions, by a model. No release has it.
+
+**Symptom.** A node started on a copy with a suspended tenant during an outage of the store, and the operator resumed the cluster. A suspension got 200. When the store returned, the list's resumption ended it.
+
+**Cause.** A command that changed nothing recorded nothing, so the request did not wait for the list.
+
+**Fix.** Every suspension and resumption is recorded, so it gets 504 in that outage. That response says that the change is in effect, so the pending change also stores the last restart term in which the list was unreachable.
+It overrides the suspensions and resumptions of a list from an earlier term, but never a deletion. At first it did override one, if the skip of versions preceded it, so the second test failed intermittently.
+
+**Tests.** `TestRepeatedSuspensionInAnOutageOverridesTheList` and `TestResumptionInAnOutageDoesNotOverrideAListedDeletion` fail without the fix.
+
+**Cost.** A suspension or resumption that changes nothing also takes one GET and one PUT.
+
 ## What remains
 
+- If the catalog has lost a tenant's deletion too, the tenant is live again with its records, and only its keys stay invalid (`TestKnownIssueRollbackOfAllShardsReturnsADeletedTenantWithoutItsKeys`). The same independent test found it.
+  No fix was attempted. An accepted loss may return deleted data, and the list does not say whether the deletion was permanent.
 - Below `StateValidation`, only revoked and rotated keys are listed, from the replicas' memory, and each new leader revokes them again with the old command (`TestRevocationBeforeTheFinalizationIsRepeatedAfterARollback`).
   No request waits, so a key can work for a moment after a rollback, and one that was revoked in an outage of the store can return. A suspension is not listed, because a leader of `7af6b8b` would not remove it at the resumption.
 - K9 remains for a backup from before the finalization. Only `api-keys/valid` has the revocations that `7af6b8b` made.

@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nerola/logvec/internal/log/raftstore"
+	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/log/wal"
 )
 
@@ -90,6 +91,9 @@ func (r *Replica) writeEntry(entry *raftpb.Entry) (location wal.Location) {
 
 // writeVote sets the term and the vote, and appends them to the WAL without waiting for it.
 func (r *Replica) writeVote(term, vote uint64) {
+	if r.term != 0 && term >= r.term+rollback.MinRestartTermIncrease {
+		r.hasJoinedRestart.Store(true)
+	}
 	r.term, r.vote = term, vote
 	record := raftstore.Record{Kind: raftstore.RecordVote, Instance: r.instance, Term: term, Vote: vote}
 	_, r.walSequence = r.session.wal.Append(record.AppendPrefix(nil), nil)

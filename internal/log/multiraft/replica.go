@@ -32,6 +32,8 @@ type Replica struct {
 	status            atomic.Pointer[Status]
 	// termChanges is replicaState.TermChanges as of appliedIndex. The slice is immutable.
 	termChanges atomic.Pointer[rollback.TermChanges]
+	// hasJoinedRestart is LogStatus.HasJoinedRestart.
+	hasJoinedRestart atomic.Bool
 	// The published LogStatus. diskUsageBits holds a float64.
 	statusFirstIndex, statusReclaimIndex, diskUsageBits atomic.Uint64
 
@@ -118,6 +120,8 @@ func (r *Replica) GetLogStatus() statemachine.LogStatus {
 		HasRollback:  !r.session.allowsDeletions.Load(),
 		History:      r.session.guard.Load().history,
 		RestartTerm:  r.termChanges.Load().GetRestartTerm(),
+
+		HasJoinedRestart: r.hasJoinedRestart.Load(),
 	}
 }
 

@@ -63,6 +63,9 @@ func (p *revocationPublisher) repeatEarlyRevocations(ctx context.Context, client
 	storeContext, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	list, err := ReadRevocationList(storeContext, p.GetStore(client))
+	if ctx.Err() != nil { // The end of the leadership is no failure of the store.
+		return false, ctx.Err()
+	}
 	p.isRepeatingFinalization.Store(err == nil && list.origin != nil)
 	if p.hasTriedList.Store(true); err != nil || len(list.statuses) == 0 && list.origin == nil {
 		return false, err

@@ -239,7 +239,11 @@ func (m *machine) updateTenant(kind statemachine.Kind, arguments *request, clust
 		return nil, errcode.Errorf(errcode.Internal, "unknown tenant command kind=%d", kind)
 	}
 	m.storeTenant(&updated)
-	m.recordAccessChange(current, &updated, clusterVersion)
+	if kind == commandSetSuspended && clusterVersion >= version.StateValidation {
+		m.recordSuspension(&updated) // Also if IsSuspended is unchanged, because the list may differ from a rolled-back state.
+	} else {
+		m.recordAccessChange(current, &updated, clusterVersion)
+	}
 	return result, nil
 }
 

@@ -118,7 +118,9 @@ func (p *revocationPublisher) synchronizeList(ctx context.Context, client statem
 	storeContext, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	list, err := ReadRevocationList(storeContext, p.GetStore(client))
-	if err != nil {
+	if ctx.Err() != nil { // The end of the leadership is no failure of the store.
+		return ctx.Err()
+	} else if err != nil {
 		if p.hasTriedList.Store(true); earlier.NeedsCheck && !earlier.IsListUnreachable && errcode.GetCode(err) != errcode.Corruption {
 			// Later leaders of this restart term then need not wait for a timeout of their own.
 			failure := request{RestartTerm: earlier.RestartTerm, IsStoreUnreachable: true}

@@ -90,6 +90,8 @@ type pendingStatus struct {
 	Status accessStatus `cbor:"1,keyasint,omitempty"`
 	// Version is the machine's version after the change.
 	Version uint64 `cbor:"2,keyasint"`
+	// UnreachableTerm is that of the revocationState at the change, or 0. The change follows every list of an earlier term.
+	UnreachableTerm uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 func (s *revocationState) isChecked(restartTerm uint64) bool {
@@ -109,14 +111,24 @@ func (s *revocationState) precedesList(origin *listOrigin) bool {
 
 // omitSupersededStatuses returns a list's statuses without those that a pending change follows, such as an undelete.
 // Versions order the two only within one restart term, in which the list comes from this machine's own history.
-func (s *revocationState) omitSupersededStatuses(statuses accessStatuses, origin *listOrigin) accessStatuses {
-	if origin == nil || !s.isChecked(origin.RestartTerm) {
+func (m *machine) omitSupersededStatuses(statuses accessStatuses, origin *listOrigin) accessStatuses {
+	if origin == nil {
 		return statuses
 	}
 	remaining := maps.Clone(statuses)
 	maps.DeleteFunc(remaining, func(id subjectID, status accessStatus) bool {
-		return status != statusRevoked && s.Pending[id].Version > origin.Version
+		pending := m.revocations.Pending[id]
+		if (status == statusSuspended || status == statusResumed) && pending.UnreachableTerm > origin.RestartTerm {
+			return true
+		}
+		return status != statusRevoked && m.revocations.isChecked(origin.RestartTerm) && pending.Version > origin.Version
 	})
+	// An undelete changes the incarnation, so no pending change ends the deletion of a live one.
+	for _, live := range m.live.Values() {
+		if id := subjectID(live.Incarnation); statuses[id] == statusDeleted {
+			remaining[id] = statusDeleted
+		}
+	}
 	return remaining
 }
 
@@ -143,8 +155,9 @@ func (m *machine) mayHaveRevokedKeys(log statemachine.LogStatus) bool {
 	case m.publisher == nil:
 		return false
 	case m.revocations.CheckedTerm == nil:
-		// An accepted loss may have included the finalization. hasTriedList is set last, so it is read first.
-		return log.History > 0 && !m.publisher.hasTriedList.Load() || m.publisher.isRepeatingFinalization.Load()
+		// An accepted loss may have included the finalization. A rolling upgrade must not wait, because release 7af6b8b does
+		// not repeat the read. hasTriedList is set last, so it is read first.
+		return log.History > 0 && log.HasJoinedRestart && !m.publisher.hasTriedList.Load() || m.publisher.isRepeatingFinalization.Load()
 	default:
 		return !m.revocations.isChecked(log.RestartTerm) && (!log.HasRollback || !m.revocations.isListUnreachable(log.RestartTerm))
 	}
@@ -154,8 +167,12 @@ func (m *machine) setPendingStatus(status accessStatus, ids ...subjectID) {
 	if m.revocations.Pending == nil {
 		m.revocations.Pending = map[subjectID]pendingStatus{}
 	}
+	pending := pendingStatus{Status: status, Version: m.version}
+	if m.revocations.UnreachableTerm != nil {
+		pending.UnreachableTerm = *m.revocations.UnreachableTerm
+	}
 	for _, id := range ids {
-		m.revocations.Pending[id] = pendingStatus{Status: status, Version: m.version}
+		m.revocations.Pending[id] = pending
 	}
 	m.revocations.LatestVersion = m.version
 	if m.areRevocationsDirty = true; m.publisher != nil {
@@ -186,8 +203,8 @@ func (m *machine) recordRemovedKeys(previous, current *Tenant) {
 	}
 }
 
-// recordAccessChange is step 1. It follows the recordChange in which current replaced previous. current is nil after a
-// deletion, and has another incarnation after an undelete.
+// recordAccessChange is step 1, as is recordSuspension. It follows the recordChange in which current replaced previous.
+// current is nil after a deletion, and has another incarnation after an undelete.
 func (m *machine) recordAccessChange(previous, current *Tenant, clusterVersion version.Version) {
 	switch {
 	case clusterVersion < version.StateValidation:
@@ -199,8 +216,6 @@ func (m *machine) recordAccessChange(previous, current *Tenant, clusterVersion v
 		m.setPendingStatus(statusDeleted, previous.listSubjectIDs()...)
 	case current.Incarnation != previous.Incarnation:
 		m.setPendingStatus(statusEnabled, subjectID(previous.Incarnation))
-		m.recordSuspension(current)
-	case current.IsSuspended != previous.IsSuspended:
 		m.recordSuspension(current)
 	default:
 		m.recordRemovedKeys(previous, current)
@@ -226,7 +241,7 @@ func (m *machine) applyRevocations(arguments *request) {
 	}
 	if m.revocations.CheckedTerm == nil || arguments.ListID != m.revocations.ListID {
 		// The list may describe a lost history, so it gets the state of each tenant that differs from it.
-		statuses := m.revocations.omitSupersededStatuses(arguments.Statuses, arguments.ListOrigin)
+		statuses := m.omitSupersededStatuses(arguments.Statuses, arguments.ListOrigin)
 		precedesList := m.revocations.precedesList(arguments.ListOrigin)
 		for _, previous := range m.live.Values() {
 			current := previous

@@ -304,3 +304,91 @@ func TestPendingUndeleteDoesNotOverrideALaterDeletion(t *testing.T) {
 		requireAuthentication(t, f.local, secret, errcode.Unauthenticated)
 	})
 }
+
+// The disks already have the requested state, and the list has the earlier, opposite change.
+func TestRepeatedSuspensionInAnOutageOverridesTheList(t *testing.T) {
+	for isSuspended, expected := range map[bool]errcode.Code{true: errcode.PermissionDenied, false: errcode.OK} {
+		for _, restartsAgain := range []bool{false, true} {
+			runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+				ctx, owner := t.Context(), &Tenant{Name: "acme"}
+				_, secret := f.createTenantWithKey(t, owner.Name, false)
+				requireCode(t, f.local.SetSuspended(ctx, owner, isSuspended), errcode.OK)
+				disks := f.cluster.CopyDisks()
+				f.restartMajority(disks)
+				requireCode(t, f.local.SetSuspended(ctx, owner, !isSuspended), errcode.OK)
+				f.setStoreOutage(true)
+				f.restartMajority(disks)
+				f.cluster.SetRollback(true) // The node has not read the commit records.
+				requireCode(t, f.local.SetSuspended(ctx, owner, isSuspended), errcode.UnknownOutcome)
+				if restartsAgain {
+					f.restartMajority(f.cluster.CopyDisks())
+				}
+				f.setStoreOutage(false)
+				time.Sleep(time.Minute)
+				requireAuthentication(t, f.local, secret, expected)
+				f.restartMajority(disks)
+				requireAuthentication(t, f.local, secret, expected)
+			})
+		}
+	}
+}
+
+func TestResumptionInAnOutageDoesNotOverrideAListedDeletion(t *testing.T) {
+	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+		ctx, owner := t.Context(), &Tenant{Name: "acme"}
+		_, secret := f.createTenantWithKey(t, owner.Name, false)
+		disks := f.cluster.CopyDisks()
+		requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
+		f.setStoreOutage(true)
+		f.restartMajority(disks)
+		f.cluster.SetRollback(true) // The node has not read the commit records.
+		// After commandSkipVersions, the resumption has a higher version than the list.
+		time.Sleep(5 * time.Second)
+		requireCode(t, f.local.SetSuspended(ctx, owner, false), errcode.UnknownOutcome)
+		f.setStoreOutage(false)
+		time.Sleep(time.Minute)
+		requireAuthentication(t, f.local, secret, errcode.Unauthenticated)
+	})
+}
+
+// The expected code is errcode.Unauthenticated from the first request on.
+func TestKnownIssueUnfinalizedLeaderServesKeysBeforeItHasReadTheList(t *testing.T) {
+	runWithList(t, version.CreationFences, func(t *testing.T, f *listFixture) {
+		key, secret := f.createTenantWithKey(t, "acme", false)
+		disks := f.cluster.CopyDisks()
+		requireCode(t, f.local.RevokeKey(t.Context(), &Tenant{Name: "acme"}, key.ID), errcode.OK)
+		time.Sleep(2 * publicationPollInterval)
+		f.store.SetInterceptor(func(_ context.Context, _ objectstore.Method, _ string, execute func() error) error {
+			time.Sleep(2 * time.Second)
+			return execute()
+		})
+		f.restartMajority(disks)
+		requireAuthentication(t, f.local, secret, errcode.OK)
+		time.Sleep(time.Minute)
+		requireAuthentication(t, f.local, secret, errcode.Unauthenticated)
+	})
+}
+
+func TestReadCanceledByALostLeadershipIsNoAttemptToReadTheList(t *testing.T) {
+	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+		getStore := func(statemachine.Client) ListStore { return f.store }
+		publisher := &revocationPublisher{RevocationConfig: RevocationConfig{GetStore: getStore}}
+		f.store.SetInterceptor(func(ctx context.Context, _ objectstore.Method, _ string, _ func() error) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		for name, readList := range map[string]func(context.Context){
+			"early":     func(ctx context.Context) { _, _ = publisher.repeatEarlyRevocations(ctx, f.cluster) },
+			"finalized": func(ctx context.Context) { _ = publisher.synchronizeList(ctx, f.cluster) },
+		} {
+			for leadershipDuration, expected := range map[time.Duration]bool{listTimeout / 2: false, 2 * listTimeout: true} {
+				publisher.hasTriedList.Store(false)
+				ctx, cancel := context.WithTimeout(t.Context(), leadershipDuration)
+				readList(ctx)
+				if cancel(); publisher.hasTriedList.Load() != expected {
+					t.Errorf("read=%s leadership_duration=%v: has_tried_list=%t, expected %t", name, leadershipDuration, !expected, expected)
+				}
+			}
+		}
+	})
+}
