@@ -18,3 +18,6 @@
 **Cost.** None.
 
 **Open.** The status page has no source for the state of the object store. `status_page_ignores_paused_store.py` shows it.
+
+An independent test of the `spann` fix, by a model, found two more cases. After `modify`, chromadb's copy of the schema has a setting beside the empty `hnsw`, and a creation with it got 400.
+A schema is now ambiguous only if both indexes have settings (`TestSchemaMayHaveSettingsInOnlyOneOfItsIndexes`). The other case is open: an export does not keep the name `spann`.

@@ -239,18 +239,22 @@ func (s *indexSettings) updateConfiguration(current []byte, metadataSpace string
 // readConfiguration reads a configuration object, or the config of a schema's vector index, which has
 // the space beside hnsw and spann.
 func (p *Parser) readConfiguration(settings *indexSettings, isInSchema bool) {
-	// The schema of a response can have both names without a setting.
-	var isAmbiguous, hasIndex, hasSetting bool
+	// The schema of a response can have both names, and chromadb's modify adds settings to one.
+	var indexCount, configuredIndexCount int
 	for name := range p.decoder.IterateObject() {
 		switch {
 		case p.decoder.SkipNull():
 		case string(name) == "hnsw" || string(name) == "spann":
-			isAmbiguous, hasIndex, settings.isSPANN = hasIndex, true, settings.isSPANN || string(name) == "spann"
+			settings.isSPANN = settings.isSPANN || string(name) == "spann"
+			hasSetting := false
 			for settingName := range p.decoder.IterateObject() {
 				p.readSetting(settingName, settings)
 				hasSetting = true
 			}
-			if isAmbiguous && (hasSetting || !isInSchema) {
+			if indexCount++; hasSetting {
+				configuredIndexCount++
+			}
+			if configuredIndexCount > 1 || indexCount > 1 && !isInSchema {
 				p.decoder.Failf("hnsw and spann cannot both be set")
 			}
 		case string(name) == "schema" && p.omitsInvalidSettings:

@@ -28,3 +28,16 @@ func TestSchemaOfASPANNCollectionHasBothIndexes(t *testing.T) {
 		body = `{"name":"notes","schema":` + string(described.Schema) + `}`
 	}
 }
+
+// chromadb's modify adds the setting to its copy of the schema.
+func TestSchemaMayHaveSettingsInOnlyOneOfItsIndexes(t *testing.T) {
+	for indexes, isValid := range map[string]bool{
+		`"hnsw":{},"spann":{"ef_search":50}`: true, `"hnsw":{"ef_search":50},"spann":{}`: true,
+		`"hnsw":{"ef_search":50},"spann":{"ef_search":60}`: false,
+	} {
+		body := `{"name":"notes","schema":{"defaults":{"float_list":{"vector_index":{"enabled":false,"config":{` + indexes + `}}}},"keys":{}}}`
+		if _, err := new(Parser).ParseCreateCollection([]byte(body)); (err == nil) != isValid {
+			t.Errorf("indexes=%s: error = %v, expected valid=%t", indexes, err, isValid)
+		}
+	}
+}
