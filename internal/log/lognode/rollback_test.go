@@ -92,6 +92,26 @@ func TestNewHistoryVoidsReceipts(t *testing.T) {
 	})
 }
 
+func TestHistoriesKeepTheReceiptsOfAnOmittedShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, store := loseUnrecordedWrite(t)
+		startHistory := func(acceptedShard statemachine.ShardID) {
+			isLossAccepted := func(shard statemachine.ShardID) bool { return shard == acceptedShard }
+			_, err := rollback.StartHistory(t.Context(), store, slog.Default(), isLossAccepted)
+			checkCode(t, err, errcode.OK)
+		}
+		startHistory(statemachine.SystemShard)
+		startHistory(statemachine.SystemShard)
+		cluster.restartAllNodes()
+		checkShardUnavailable(t, cluster.Client)
+		// The second history must not make the receipt valid again.
+		startHistory(dataShard)
+		startHistory(statemachine.SystemShard)
+		cluster.restartAllNodes()
+		cluster.checkValues("kept")
+	})
+}
+
 func TestSynchronousCommitRecordsCoverEveryAcknowledgedWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := &objectstoretest.RevocableStore{Store: objectstore.NewMemory()}

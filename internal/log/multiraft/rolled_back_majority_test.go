@@ -126,3 +126,30 @@ func TestRecordedReceiptIsNoEvidenceOfARollbackAtAnyVersion(t *testing.T) {
 		})
 	}
 }
+
+// The third node is down while the losses of other groups are accepted.
+func TestHistoriesKeepTheRolledBackMajorityOfAnOmittedGroup(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+		restoreEarlierDisks := copyDisks(c.nodes[:2]...)
+		c.writeToAllGroups(1, 64)
+		time.Sleep(2 * rollback.UploadInterval)
+		c.isStoreDown.Store(true)
+		c.cutPowerOfNodes(c.nodes[2])
+		c.writeToAllGroups(1, 64)
+		c.cutPowerOfNodes(c.nodes[:2]...)
+		c.isStoreDown.Store(false)
+		restoreEarlierDisks()
+		c.startNodes(c.nodes[:2]...)
+		for range 2 {
+			c.announceHistory(1)
+			time.Sleep(2 * rollback.UploadInterval)
+		}
+		c.startNodes(c.nodes[2])
+		c.checkNoWriteSucceeds()
+		for _, n := range c.nodes {
+			c.checkWaitReason(n, WaitForLostEntries)
+		}
+		c.announceHistory(0)
+		c.writeToAllGroups(1, 64)
+	})
+}

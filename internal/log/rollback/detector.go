@@ -26,6 +26,8 @@ type Detector struct {
 	// recordedPoints merges all records, and pointsByNode those of each node.
 	recordedPoints Points
 	pointsByNode   map[string]Points
+	// historyPoints is the unmerged content of the history object.
+	historyPoints Points
 	// loadedNodes has the nodes whose records are in recordedEntries, and unreadNodes the other listed ones.
 	loadedNodes, unreadNodes                        map[string]bool
 	hasReadFailed, isOverridden, isOwnRecordMissing bool
@@ -54,6 +56,9 @@ func (d *Detector) ObserveListing(listing *Listing) Points {
 			continue
 		}
 		d.loadedNodes[record.NodeName] = true
+		if record.NodeName == historyOwner {
+			d.historyPoints = record.Points
+		}
 		points.mergePoints(record.Points)
 		d.recordedPoints.mergePoints(record.Points)
 		if d.pointsByNode[record.NodeName] == nil {
@@ -110,6 +115,7 @@ func (d *Detector) IsMajorityRolledBack(shard statemachine.ShardID, config raftg
 	hasEarlierCopy := false
 	hasMajority := config.HasMajority(func(m raftgroup.Member) bool {
 		answer, syncedEntry := round.Answers[m.Name], d.pointsByNode[m.Name][shard].SyncedEntry
+		syncedEntry = raftgroup.SelectLaterPosition(syncedEntry, d.historyPoints[shard].SyncedEntries[m.Name])
 		if m.Name == round.NodeName {
 			answer = round.Own
 		}

@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 
+	"github.com/nerola/logvec/internal/log/raftgroup"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -15,22 +18,30 @@ import (
 // AcceptAllLosses selects every shard for StartHistory.
 func AcceptAllLosses(statemachine.ShardID) bool { return true }
 
-// StartHistory voids all commit records and receipts, and returns the number of the new history. Its object keeps the
-// recorded points of the shards that isLossAccepted does not select, so a loss in one of those is still detected.
+// StartHistory voids all commit records, and returns the number of the new history. Its object keeps the recorded points
+// and the receipts of the shards that isLossAccepted does not select, so a loss in one of those is still detected.
 // Of two concurrent calls, one fails.
 func StartHistory(
 	ctx context.Context, store objectstore.Store, logger *slog.Logger, isLossAccepted func(statemachine.ShardID) bool,
 ) (statemachine.HistoryNumber, error) {
-	points, history, err := ReadPoints(ctx, store, logger)
+	listing, err := readListing(ctx, store, logger)
 	if err != nil {
 		return 0, err
+	}
+	points, history := listing.mergeRecords(), listing.History+1
+	// The system shard may have no leader, but only a node at version.StateValidation records a SyncedEntry.
+	hasStateValidation := false
+	for _, point := range points {
+		hasStateValidation = hasStateValidation || point.SyncedEntry != raftgroup.Position{}
 	}
 	for shard, point := range points {
 		if isLossAccepted(shard) {
 			points[shard] = Point{VoidConfig: point.GetLastConfig()}
+		} else if hasStateValidation {
+			point.SyncedEntries, point.RecordIDs = listing.collectSyncedEntries(shard), listing.collectRecordIDs(shard)
+			points[shard] = point
 		}
 	}
-	history++
 	if _, err := store.PutObjectIfMatch(ctx, formatHistoryKey(history), encodeSaltedRecord(0, rand.Uint64(), points), ""); err != nil {
 		return 0, fmt.Errorf("create key=%q: %w", formatHistoryKey(history), err)
 	}
@@ -53,17 +64,64 @@ func ReadHistorySalt(ctx context.Context, store objectstore.Store, history state
 
 // ReadPoints returns the latest recorded point of each shard, and the current history.
 func ReadPoints(ctx context.Context, store objectstore.Store, logger *slog.Logger) (Points, statemachine.HistoryNumber, error) {
+	listing, err := readListing(ctx, store, logger)
+	if err != nil {
+		return nil, 0, err
+	}
+	return listing.mergeRecords(), listing.History, nil
+}
+
+func readListing(ctx context.Context, store objectstore.Store, logger *slog.Logger) (*Listing, error) {
 	listing, err := recordReader{store: store, logger: logger}.readRecords(ctx, func(*Listing) {})
 	if listing == nil {
-		return nil, 0, fmt.Errorf("list the commit records: %w", err)
+		return nil, fmt.Errorf("list the commit records: %w", err)
 	}
 	if err != nil {
 		// One object that is permanently unreadable must not prevent the recovery.
 		logger.Warn("the new history omits the points of an unreadable commit record", "error", err)
 	}
+	return listing, nil
+}
+
+func (l *Listing) mergeRecords() Points {
 	points := Points{}
-	for _, record := range listing.Records {
+	for _, record := range l.Records {
 		points.mergePoints(record.Points)
 	}
-	return points, listing.History, nil
+	return points
+}
+
+// getHistoryPoints returns the points of the history object, or nil if that is absent or unread.
+func (l *Listing) getHistoryPoints() Points {
+	for _, record := range l.Records {
+		if record.NodeName == historyOwner {
+			return record.Points
+		}
+	}
+	return nil
+}
+
+// collectSyncedEntries returns the Point.SyncedEntries of shard for the next history.
+func (l *Listing) collectSyncedEntries(shard statemachine.ShardID) map[string]raftgroup.Position {
+	entries := map[string]raftgroup.Position{}
+	maps.Copy(entries, l.getHistoryPoints()[shard].SyncedEntries)
+	for _, record := range l.Records {
+		entry := record.Points[shard].SyncedEntry
+		if record.NodeName != historyOwner && entry.CompareTo(entries[record.NodeName]) > 0 {
+			entries[record.NodeName] = entry
+		}
+	}
+	return entries
+}
+
+// collectRecordIDs returns the Point.RecordIDs of shard for the next history. A receipt may have the ID of any node.
+func (l *Listing) collectRecordIDs(shard statemachine.ShardID) []uint64 {
+	recordIDs := slices.Clone(l.getHistoryPoints()[shard].RecordIDs)
+	for _, record := range l.Records {
+		if record.id != 0 {
+			recordIDs = append(recordIDs, record.id)
+		}
+	}
+	slices.Sort(recordIDs)
+	return slices.Compact(recordIDs)
 }

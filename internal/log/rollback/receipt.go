@@ -8,7 +8,7 @@ import (
 
 // The commit records lack the entries since their last upload. A process that outlives a rollback still knows those: a
 // client keeps the receipt of its last write, and a replica reports one in its poll answers. A receipt that a replica's
-// log contradicts counts as a commit record, unless a new history has started since.
+// log contradicts counts as a commit record, unless a loss of its shard was accepted since.
 
 // maxPolledReceiptCount bounds what one replica adds to a poll request.
 const maxPolledReceiptCount = 4
@@ -17,7 +17,7 @@ const maxPolledReceiptCount = 4
 type Receipt struct {
 	Term, Index uint64
 	// RecordID is the ID of a record that existed before the receipt. The receipt is void unless that record belongs
-	// to the latest history.
+	// to the latest history, or is among the shard's Point.RecordIDs.
 	RecordID uint64
 }
 

@@ -10,7 +10,7 @@
 //     them stops a shard that has an intact majority.
 //  2. A restarted majority is not confirmed before its node has read the records, unless the operator overrides that.
 //  3. A node confirms no replica while another of its replicas reports a loss.
-//  4. Only a new history voids evidence. The absence of a record does not.
+//  4. Only a new history voids evidence, and only that of the accepted shards. The absence of a record does not.
 package rollback
 
 import (
@@ -54,6 +54,14 @@ type Point struct {
 	SyncedEntry raftgroup.Position `cbor:",omitzero"`
 	// VoidConfig is the last one of an earlier history. It is no evidence, and only names the disks that had replicas.
 	VoidConfig raftgroup.Config `cbor:",omitzero"`
+
+	// Only a history object has the fields below, from version.StateValidation, and mergePoints omits them.
+	// They cover all histories since the last accepted loss of the shard.
+
+	// SyncedEntries has the SyncedEntry of each node, by name.
+	SyncedEntries map[string]raftgroup.Position `cbor:",omitempty"`
+	// RecordIDs has each Receipt.RecordID that stays valid for the shard.
+	RecordIDs []uint64 `cbor:",omitempty"`
 }
 
 // GetLastConfig returns Config, or VoidConfig if the shard has recorded nothing in its history.

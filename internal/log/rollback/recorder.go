@@ -77,11 +77,13 @@ type Recorder struct {
 	deletionQueue chan []string
 	syncQueue     syncQueue
 
-	receiptMutex sync.Mutex // guards refusedReceipts and voidIDs
+	receiptMutex sync.Mutex // guards refusedReceipts, voidIDs and historyPoints
 	// refusedReceipts has the last one of each shard, until verifyReceipts has looked for its record.
 	refusedReceipts map[statemachine.ShardID]*refusedReceipt
 	// voidIDs has each Receipt.RecordID that no record of the history has.
 	voidIDs map[uint64]bool
+	// historyPoints has the exceptions to voidIDs, in Point.RecordIDs. It is set before the first of voidIDs.
+	historyPoints Points
 
 	uploadLock chan struct{} // guards the fields below
 	own        *ownRecord
@@ -269,14 +271,14 @@ func (r *Recorder) ReportRefusedReceipt(
 ) (isVoid bool) {
 	r.receiptMutex.Lock()
 	defer r.receiptMutex.Unlock()
-	if receipt.RecordID == 0 || r.voidIDs[receipt.RecordID] {
+	if receipt.RecordID == 0 || r.voidIDs[receipt.RecordID] && !slices.Contains(r.historyPoints[shard].RecordIDs, receipt.RecordID) {
 		return true
 	}
 	r.refusedReceipts[shard] = &refusedReceipt{receipt, hasSkippedEntry}
 	return false
 }
 
-// verifyReceipts adds the refused receipts whose records belong to this history to own and verifiedEntries.
+// verifyReceipts adds the refused receipts that are not void to own and verifiedEntries.
 func (r *Recorder) verifyReceipts(ctx context.Context) error {
 	r.receiptMutex.Lock()
 	receipts := maps.Clone(r.refusedReceipts)
@@ -294,8 +296,12 @@ func (r *Recorder) verifyReceipts(ctx context.Context) error {
 	}
 	r.receiptMutex.Lock()
 	defer r.receiptMutex.Unlock()
+	if points := listing.getHistoryPoints(); points != nil {
+		r.historyPoints = points
+	}
 	for shard, receipt := range receipts {
-		hasRecord := slices.ContainsFunc(listing.Records, func(record Record) bool { return record.id == receipt.RecordID })
+		hasRecord := slices.Contains(r.historyPoints[shard].RecordIDs, receipt.RecordID) ||
+			slices.ContainsFunc(listing.Records, func(record Record) bool { return record.id == receipt.RecordID })
 		if !hasRecord && err != nil {
 			continue
 		}
