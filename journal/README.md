@@ -50,6 +50,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K3: a backup with frozen slots could not be restored](bugs/k3-backup-with-frozen-slots.md)
 - Bug: [K19: a restored cluster kept a deleted tenant for as long as its source had run](bugs/k19-restored-cluster-keeps-deleted-tenant.md)
 - Bug: [K20: `verify --backup` passed backups that could not be restored](bugs/k20-verify-omits-steps-of-the-restore.md)
+- Bug: [`accept-loss` voided the evidence of the shards that it omitted](bugs/accept-loss-voids-other-shards.md)
 - Bug: [K23: `accept-loss` omitted the cells without a seed](bugs/k23-accept-loss-omits-cells.md)
 - Bug: [K24: a backup beside a swap restored a state that never existed](bugs/k24-backup-beside-swap.md)
 - Bug: [K33: backups failed beside sustained writes](bugs/k33-backups-fail-beside-writes.md)
