@@ -64,6 +64,19 @@ It overrides the suspensions and resumptions of a list from an earlier term, but
 
 **Cost.** A suspension or resumption that changes nothing also takes one GET and one PUT.
 
+## A resumption ended a suspension under another incarnation
+
+**Found by** an independent test of the listed resumptions, by a model. No release lists resumptions.
+
+**Symptom.** A tenant was deleted and undeleted. The disk returned to a copy from before that, and the tenant was suspended. After the return to the latest disk, its key worked.
+
+**Cause.** The entry of a resumed incarnation overrode every suspended key, also one that was suspended later under the earlier incarnation.
+
+**Fix.** A suspension also lists each pair of a key and the incarnation, until a resumption with that key. A resumed incarnation overrides only the keys that have such a pair.
+`TestSuspensionUnderAnEarlierIncarnationOverridesAResumption` fails without that.
+
+**Cost.** 12 more bytes per key of a suspended tenant. The list still has no order, so by reading, a key that has missed a resumption and is then suspended under another incarnation stays enabled on the first one.
+
 ## What remains
 
 - If the catalog has lost a tenant's deletion too, the tenant is live again with its records, and only its keys stay invalid (`TestKnownIssueRollbackOfAllShardsReturnsADeletedTenantWithoutItsKeys`). The same independent test found it.

@@ -23,7 +23,7 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// subjectID is a tenant's incarnation, or the first eight bytes of a KeyHash.
+// subjectID is a tenant's incarnation, the first eight bytes of a KeyHash, or a result of getSuspensionID.
 type subjectID uint64
 
 func (k *Key) getSubjectID() subjectID { return subjectID(binary.BigEndian.Uint64(k.Hash[:])) }
@@ -33,6 +33,18 @@ func (t *Tenant) listSubjectIDs() []subjectID {
 	ids := []subjectID{subjectID(t.Incarnation)}
 	for index := range t.Keys {
 		ids = append(ids, t.Keys[index].getSubjectID())
+	}
+	return ids
+}
+
+// getSuspensionID has statusSuspended from a suspension of this incarnation with key until a resumption with key.
+func (t *Tenant) getSuspensionID(key Key) subjectID {
+	return key.getSubjectID() ^ subjectID(t.Incarnation)
+}
+
+func (t *Tenant) listSuspensionIDs() (ids []subjectID) {
+	for _, key := range t.Keys {
+		ids = append(ids, t.getSuspensionID(key))
 	}
 	return ids
 }
@@ -59,11 +71,16 @@ func (statuses accessStatuses) hasStatus(current *Tenant, status accessStatus) b
 
 // restrictTenant returns current itself if statuses disable nothing of it.
 func (statuses accessStatuses) restrictTenant(current *Tenant, isInBin bool) *Tenant {
-	// A key keeps statusSuspended if a rollback had removed it before the resumption.
-	isSuspended := statuses[subjectID(current.Incarnation)] != statusResumed && statuses.hasStatus(current, statusSuspended)
+	tenantStatus := statuses[subjectID(current.Incarnation)]
+	isSuspended := tenantStatus == statusSuspended || slices.ContainsFunc(current.Keys, func(key Key) bool {
+		// A key keeps statusSuspended if a rollback had removed it before the resumption. That resumption does not end
+		// a suspension under another incarnation, which may be the later change.
+		isResumed := tenantStatus == statusResumed && statuses[current.getSuspensionID(key)] == statusSuspended
+		return statuses[key.getSubjectID()] == statusSuspended && !isResumed
+	})
 	isRemoved := func(key Key) bool {
 		status := statuses[key.getSubjectID()]
-		return status == statusRevoked || !isInBin && (status == statusDeleted || statuses[subjectID(current.Incarnation)] == statusDeleted)
+		return status == statusRevoked || !isInBin && (status == statusDeleted || tenantStatus == statusDeleted)
 	}
 	if (!isSuspended || current.IsSuspended) && !slices.ContainsFunc(current.Keys, isRemoved) {
 		return current
@@ -181,10 +198,11 @@ func (m *machine) setPendingStatus(status accessStatus, ids ...subjectID) {
 }
 
 func (m *machine) recordSuspension(current *Tenant) {
-	status := statusResumed
+	status, suspensionStatus := statusResumed, statusEnabled
 	if current.IsSuspended {
-		status = statusSuspended
+		status, suspensionStatus = statusSuspended, statusSuspended
 	}
+	m.setPendingStatus(suspensionStatus, current.listSuspensionIDs()...)
 	m.setPendingStatus(status, current.listSubjectIDs()...)
 }
 
@@ -309,9 +327,10 @@ func (m *machine) findPendingVersion(maxVersion uint64) (latest uint64) {
 
 func (m *machine) listSubjectIDs() (ids []subjectID) {
 	for _, live := range m.live.Values() {
-		ids = append(ids, live.listSubjectIDs()...)
+		ids = append(append(ids, live.listSubjectIDs()...), live.listSuspensionIDs()...)
 	}
 	for _, recycled := range m.bin {
+		ids = append(ids, recycled.Tenant.listSuspensionIDs()...)
 		if ids = append(ids, recycled.Tenant.listSubjectIDs()...); recycled.Successor != nil {
 			ids = append(ids, subjectID(recycled.Successor.Incarnation))
 		}

@@ -392,3 +392,24 @@ func TestReadCanceledByALostLeadershipIsNoAttemptToReadTheList(t *testing.T) {
 		}
 	})
 }
+
+func TestSuspensionUnderAnEarlierIncarnationOverridesAResumption(t *testing.T) {
+	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+		ctx, owner := t.Context(), &Tenant{Name: "acme"}
+		_, secret := f.createTenantWithKey(t, owner.Name, false)
+		earlierDisks := f.cluster.CopyDisks()
+		requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
+		f.undeleteTenant(owner.Name)
+		for _, isSuspended := range []bool{true, false} {
+			requireCode(t, f.local.SetSuspended(ctx, owner, isSuspended), errcode.OK)
+		}
+		latestDisks := f.cluster.CopyDisks()
+		f.restartMajority(earlierDisks)
+		requireCode(t, f.local.SetSuspended(ctx, owner, true), errcode.OK)
+		f.restartMajority(latestDisks)
+		requireAuthentication(t, f.local, secret, errcode.PermissionDenied)
+		requireCode(t, f.local.SetSuspended(ctx, owner, false), errcode.OK)
+		f.restartMajority(latestDisks)
+		requireAuthentication(t, f.local, secret, errcode.OK)
+	})
+}
