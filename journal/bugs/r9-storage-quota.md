@@ -12,4 +12,9 @@ The cost is one read of every shard per fork. Each query node can still admit on
 At first the two waits ended after 2 s and 0.5 s, and admitted the fork. An independent test of the fix, by a model, then reached 13 times the quota beside an unavailable shard, and 377 of 200 forks without a fault.
 A fork now always waits for its measurement, which takes 2 s beside such a shard, and gets 429 after 4 s in the queue. `TestNoForkIsAdmittedWithoutAMeasurementOfTheEarlierOnes` fails without that.
 
+That refused 68 of 150 concurrent forks of a nearly empty tenant in a healthy cluster, as the next independent test found, because each turn takes a measurement of 50 ms.
+A fork now reserves twice the tenant's stored bytes, in 64ths of the quota, and the forks that fit share a measurement. If that shows the reservation to be too small, or lacks a shard, the fork queues again.
+A collection that grows between the measurement and its forks can so be copied 32 times unmeasured. `TestForksFarBelowTheQuotaRunConcurrently` fails without the change, and `TestConcurrentForksExceedTheQuotaByAtMostOne` checks the bound.
+From a quarter of the quota the forks still take turns (`TestKnownIssueForkBurstAtHalfOfTheQuotaIsRefused`). A tighter reservation needs the size of the source.
+
 Tests: `gateway` `TestForksExceedTheStorageQuotaByAtMostOne` and `TestQuotasCoverConditionalWritesAndForks`.

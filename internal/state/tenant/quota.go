@@ -2,10 +2,12 @@ package tenant
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -18,6 +20,8 @@ const (
 	firstMeasurementTimeout = 500 * time.Millisecond
 	// forkQueueTimeout leaves a fork the time for two measurements beside an unavailable shard.
 	forkQueueTimeout = 4 * time.Second
+	// forkShareCount is the number of equal shares of a storage quota that the running forks of a node reserve.
+	forkShareCount = 64
 	// A tenant at its quota is also measured every repeatInterval, until repeatPeriod after its last write.
 	repeatInterval = 30 * time.Second
 	repeatPeriod   = 2 * time.Hour
@@ -34,8 +38,8 @@ type usage struct {
 	storage             atomic.Pointer[storageUsage]
 	nextMeasurementTime atomic.Int64
 	isRepeatScheduled   atomic.Bool
-	// forkSlot has an element while a fork runs. It is created by the first one.
-	forkSlot atomic.Pointer[chan struct{}]
+	// forkShares has forkShareCount units. It is created by the first fork.
+	forkShares atomic.Pointer[semaphore.Weighted]
 }
 
 // Measurement has a tenant's stored bytes in each part of the cluster that can fail separately.
@@ -60,6 +64,19 @@ type storageUsage struct {
 	storedBytes int64
 	// confirmedBytes is the sum of the parts that answered this measurement.
 	confirmedBytes int64
+	// isComplete is set if every part answered.
+	isComplete bool
+}
+
+// countForkShares returns the shares of quota that exceed the size of any collection, or all of them. s may be nil.
+func (s *storageUsage) countForkShares(quota Quota) int64 {
+	switch {
+	case s == nil:
+		return 1
+	case !s.isComplete || s.reachesQuota(quota):
+		return forkShareCount
+	}
+	return min(forkShareCount, 1+int64(forkShareCount*float64(s.storedBytes)/float64(quota.MaxStoredBytes)))
 }
 
 // reachesQuota is false for a nil s, which precedes the first measurement.
@@ -96,35 +113,47 @@ func (c *Client) AdmitWrite(tenant *Tenant) error {
 	}
 }
 
-// AdmitFork is AdmitWrite for a fork, which can add a whole collection. It waits for the tenant's previous fork on this node, and
-// then for a new measurement. After a nil error, the caller calls finish once the fork has ended.
+// AdmitFork is AdmitWrite for a fork, which can add a whole collection. It reserves the tenant's stored bytes, and then waits for a
+// new measurement. The forks on this node that the measurement lacks hold reservations, so they stay below the quota together.
+// After a nil error, the caller calls finish once the fork has ended.
 func (c *Client) AdmitFork(ctx context.Context, tenant *Tenant) (finish func(), err error) {
-	finish = func() {}
 	if tenant.Quota.MaxStoredBytes == 0 || c.config.GetStoredBytes == nil {
-		return finish, nil
+		return func() {}, nil
 	}
-	tenant.usage.forkSlot.CompareAndSwap(nil, new(make(chan struct{}, 1)))
-	slot := *tenant.usage.forkSlot.Load()
-	select {
-	case slot <- struct{}{}:
-		finish = func() { <-slot }
-	case <-time.After(forkQueueTimeout):
-		return nil, errcode.Errorf(errcode.Overloaded, "the forks of a tenant with max_stored_bytes take turns, and this one has waited for %s", forkQueueTimeout)
+	tenant.usage.forkShares.CompareAndSwap(nil, semaphore.NewWeighted(forkShareCount))
+	shares := tenant.usage.forkShares.Load()
+	for storage := tenant.usage.storage.Load(); ; {
+		// The factor covers the growth by the forks that precede this one in the queue.
+		shareCount := min(forkShareCount, 2*storage.countForkShares(tenant.Quota))
+		queueContext, cancel := context.WithTimeout(ctx, forkQueueTimeout)
+		err = shares.Acquire(queueContext, shareCount)
+		if cancel(); err != nil {
+			return nil, errcode.Errorf(errcode.Overloaded, "the forks of a tenant with max_stored_bytes take turns, and this one has waited for up to %s", forkQueueTimeout)
+		}
+		if storage, err = c.waitForNewMeasurement(ctx, tenant); err == nil {
+			err = c.AdmitWrite(tenant)
+		}
+		if err == nil && storage.countForkShares(tenant.Quota) <= shareCount {
+			return func() { shares.Release(shareCount) }, nil
+		}
+		if shares.Release(shareCount); err != nil {
+			return nil, err
+		}
 	}
-	for startTime, isDone := time.Now(), false; !isDone; {
+}
+
+// waitForNewMeasurement returns a measurement that has started after the call.
+func (c *Client) waitForNewMeasurement(ctx context.Context, tenant *Tenant) (*storageUsage, error) {
+	for startTime := time.Now(); ; {
 		select {
 		case result := <-c.startMeasurement(tenant):
-			storage, _ := result.Val.(*storageUsage)
-			isDone = !storage.startTime.Before(startTime)
+			if storage, _ := result.Val.(*storageUsage); !storage.startTime.Before(startTime) {
+				return storage, nil
+			}
 		case <-ctx.Done():
-			finish()
 			return nil, errcode.Errorf(errcode.Unavailable, "measure the tenant's stored bytes before the fork: %v", ctx.Err())
 		}
 	}
-	if err = c.AdmitWrite(tenant); err != nil {
-		finish()
-	}
-	return finish, err
 }
 
 // waitForFirstMeasurement returns at the latest firstMeasurementTimeout after the write that made the measurement due.
@@ -143,6 +172,7 @@ func (c *Client) startMeasurement(tenant *Tenant) <-chan singleflight.Result {
 		startTime := time.Now()
 		parts := c.config.GetStoredBytes(c.lifetime, tenant)
 		storage := &storageUsage{startTime: startTime, finishTime: time.Now(), parts: parts, confirmedBytes: parts.SumKnownBytes()}
+		storage.isComplete = !slices.Contains(parts, UnknownBytes)
 		if previous := tenant.usage.storage.Load(); previous != nil {
 			for index := range min(len(parts), len(previous.parts)) {
 				if parts[index] == UnknownBytes {

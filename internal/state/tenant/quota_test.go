@@ -75,3 +75,57 @@ func TestNoForkIsAdmittedWithoutAMeasurementOfTheEarlierOnes(t *testing.T) {
 		}
 	})
 }
+
+// runForkBurst sends 150 concurrent forks of forkBytes each, with measurements of 50 ms, and counts their results.
+func (f *fixture) runForkBurst(t *testing.T, maxStoredBytes, forkBytes int64) map[errcode.Code]int {
+	client, tenant := f.startSlowClient(t, 50*time.Millisecond), newLimitedTenant(1)
+	tenant.Quota.MaxStoredBytes = maxStoredBytes
+	codes, counts := make(chan errcode.Code), map[errcode.Code]int{}
+	for range 150 {
+		go func() {
+			finish, err := client.AdmitFork(t.Context(), tenant)
+			if err == nil {
+				time.Sleep(time.Millisecond)
+				f.storedBytes.Add(forkBytes)
+				finish()
+			}
+			codes <- errcode.GetCode(err)
+		}()
+	}
+	for range 150 {
+		counts[<-codes]++
+	}
+	return counts
+}
+
+func TestForksFarBelowTheQuotaRunConcurrently(t *testing.T) {
+	for _, storedBytes := range []int64{150, 50_000} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.storedBytes.Store(storedBytes)
+			if counts := f.runForkBurst(t, 1_000_000, storedBytes/150); counts[errcode.OK] != 150 {
+				t.Errorf("stored_bytes=%d: counts=%v by code, expected 150 admitted forks", storedBytes, counts)
+			}
+		})
+	}
+}
+
+func TestConcurrentForksExceedTheQuotaByAtMostOne(t *testing.T) {
+	for forkBytes := int64(7); forkBytes < 1000; forkBytes += 8 {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.storedBytes.Store(forkBytes)
+			if f.runForkBurst(t, 1000, forkBytes); f.storedBytes.Load() >= 1000+forkBytes {
+				t.Errorf("fork_bytes=%d: stored_bytes=%d, expected less than %d", forkBytes, f.storedBytes.Load(), 1000+forkBytes)
+			}
+		})
+	}
+}
+
+// The expected result is 150 admitted forks.
+func TestKnownIssueForkBurstAtHalfOfTheQuotaIsRefused(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.storedBytes.Store(500)
+		if counts := f.runForkBurst(t, 1000, 1); counts[errcode.Overloaded] == 0 {
+			t.Errorf("counts=%v by code; remove the known issue R9 from README.md", counts)
+		}
+	})
+}
