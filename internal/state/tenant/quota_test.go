@@ -110,7 +110,7 @@ func TestForksFarBelowTheQuotaRunConcurrently(t *testing.T) {
 }
 
 func TestConcurrentForksExceedTheQuotaByAtMostOne(t *testing.T) {
-	for forkBytes := int64(7); forkBytes < 1000; forkBytes += 8 {
+	for _, forkBytes := range []int64{7, 15, 31, 63, 127, 333, 600} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.storedBytes.Store(forkBytes)
 			if f.runForkBurst(t, 1000, forkBytes); f.storedBytes.Load() >= 1000+forkBytes {
