@@ -19,5 +19,5 @@ and `TestHistoryKeepsEvidenceByNodeOnlyFromStateValidation` fail without the fie
 **Cost.** A receipt can stop an omitted shard right after the command. Its nodes exit, and after their start the operator must repeat the command.
 A history object grows by 9 bytes per omitted shard, log node and history.
 
-**What remains.** Below `StateValidation` the receipts are still void (`TestKnownIssueHistoryBelowStateValidationVoidsTheReceiptsOfAnOmittedShard`).
+**What remains (K38).** Below `StateValidation` the receipts are still void (`TestKnownIssueHistoryBelowStateValidationVoidsTheReceiptsOfAnOmittedShard`).
 By reading, so are those of a shard that no readable record has at all.

@@ -83,6 +83,6 @@ func TestKnownIssueHistoryBelowStateValidationVoidsTheReceiptsOfAnOmittedShard(t
 		t.Fatal(err)
 	}
 	if !recorder.ReportRefusedReceipt(2, receipt, hasSkippedEntry) {
-		t.Error("the receipt of shard 2 is valid; remove this case from the known issue A24 in README.md")
+		t.Error("the receipt of shard 2 is valid; remove the known issue K38 from README.md")
 	}
 }
