@@ -79,6 +79,8 @@ It overrides the suspensions and resumptions of a list from an earlier term, but
 
 ## What remains
 
+- K40: the list names incarnations and keys, and an undelete changes the incarnation. So a suspension misses a copy that shares neither (`TestKnownIssueSuspensionMissesAnIncarnationWithoutACommonKey`).
+  A random test by a model found that, and one undone resumption, both with and without the listed pairs. No fix was attempted: it needs an ID that outlasts an undelete.
 - If the catalog has lost a tenant's deletion too, the tenant is live again with its records, and only its keys stay invalid (`TestKnownIssueRollbackOfAllShardsReturnsADeletedTenantWithoutItsKeys`). The same independent test found it.
   No fix was attempted. An accepted loss may return deleted data, and the list does not say whether the deletion was permanent.
 - Below `StateValidation`, only revoked and rotated keys are listed, from the replicas' memory, and each new leader revokes them again with the old command (`TestRevocationBeforeTheFinalizationIsRepeatedAfterARollback`).

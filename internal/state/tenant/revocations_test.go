@@ -413,3 +413,21 @@ func TestSuspensionUnderAnEarlierIncarnationOverridesAResumption(t *testing.T) {
 		requireAuthentication(t, f.local, secret, errcode.OK)
 	})
 }
+
+// The expected code is errcode.PermissionDenied.
+func TestKnownIssueSuspensionMissesAnIncarnationWithoutACommonKey(t *testing.T) {
+	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+		ctx, owner := t.Context(), &Tenant{Name: "acme"}
+		requireCode(t, f.local.CreateTenant(ctx, owner.Name), errcode.OK)
+		earlierDisks := f.cluster.CopyDisks()
+		requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
+		f.undeleteTenant(owner.Name)
+		_, secret, err := f.local.CreateKey(ctx, owner, KeyOptions{})
+		requireCode(t, err, errcode.OK)
+		latestDisks := f.cluster.CopyDisks()
+		f.restartMajority(earlierDisks)
+		requireCode(t, f.local.SetSuspended(ctx, owner, true), errcode.OK)
+		f.restartMajority(latestDisks)
+		requireAuthentication(t, f.local, secret, errcode.OK)
+	})
+}
