@@ -223,6 +223,8 @@ func (c *cluster) restartHosts(hosts []*host) {
 		h.stopProcess(outage{unsyncedPercent: pickValue(c.noise, 0, 50)})
 	}
 	c.waitUntil(c.checkReadiness)
+	// A crashed process keeps its connections until its shutdown, and never answers on them.
+	c.transport.CloseIdleConnections()
 }
 
 func (c *cluster) listEndpoints() (endpoints []string) {
