@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
@@ -21,6 +22,13 @@ const (
 	// commitRetryDelay is the wait of a flush that is ready before its predecessor.
 	commitRetryDelay = 10 * time.Millisecond
 )
+
+func (m *Machine) applyAcquisition(plan shardproto.JobPlan, command *statemachine.Command) (collection.FencingEpoch, error) {
+	if command.Version < version.StateValidation {
+		plan.DeadRowTime = nil // A rollback can lower the version after the read of the plan.
+	}
+	return m.AcquireJob(plan, command.Time)
+}
 
 // AcquireJob starts the tasks of plan that are still possible. It returns epoch 0 if there are none.
 func (m *Machine) AcquireJob(plan shardproto.JobPlan, now statemachine.Time) (collection.FencingEpoch, error) {
@@ -139,7 +147,7 @@ func (m *Machine) applyCommit(request shardproto.CommitRequest, command *statema
 		return shardproto.CommitResult{}, errcode.Errorf(errcode.Fenced,
 			"commit job: epoch=%d has written the format of an earlier version than shard_version=%d", request.Epoch, command.Version)
 	}
-	result, err := m.CommitJob(request, command.Time)
+	result, err := m.CommitJob(request, command.Time, command.Version)
 	if command.Version < version.ConditionalWrites {
 		// A view that folded these batches later would have other write offsets than their segments. This state is not stored.
 		m.registry.TrimHistory(command.Location.Index, command.Time, math.MaxInt)
@@ -147,7 +155,9 @@ func (m *Machine) applyCommit(request shardproto.CommitRequest, command *statema
 	return result, err
 }
 
-func (m *Machine) CommitJob(request shardproto.CommitRequest, now statemachine.Time) (shardproto.CommitResult, error) {
+func (m *Machine) CommitJob(
+	request shardproto.CommitRequest, now statemachine.Time, shardVersion version.Version,
+) (shardproto.CommitResult, error) {
 	if result, isRepeated := m.jobs.FindCommit(request.Epoch); isRepeated {
 		return result, nil
 	}
@@ -185,6 +195,10 @@ func (m *Machine) CommitJob(request shardproto.CommitRequest, now statemachine.T
 	var result shardproto.CommitResult
 	deadRowTime := job.GetDeadRowTime(now)
 	for index := range tasks {
+		isCaseFolded := func(output collection.Segment) bool { return output.IsTextCaseFolded }
+		if shardVersion < version.StateValidation && slices.ContainsFunc(outputs[index], isCaseFolded) {
+			outputs[index] = nil // Release 7af6b8b rejects the output, because it reads the flag as an unknown kind.
+		}
 		installed := m.installOutput(&tasks[index], outputs[index], &job.Plan, now)
 		if installed != nil {
 			result.AcceptedCount++

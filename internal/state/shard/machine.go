@@ -227,7 +227,7 @@ func (m *Machine) registerHandlers(table *dispatch.Table) {
 	})
 	dispatch.AddCommand(table, shardproto.CommandDeleteCollection, version.Base, m.DeleteCollection)
 	dispatch.AddCommand(table, shardproto.CommandExecuteDeleteIntent, version.Base, m.executeDeleteIntent)
-	dispatch.AddCommand(table, shardproto.CommandAcquireJob, version.Base, m.AcquireJob)
+	table.AddCommand(shardproto.CommandAcquireJob, version.Base, statemachine.HandleControl(m.applyAcquisition))
 	table.AddCommand(shardproto.CommandCommitJob, version.Base, statemachine.HandleControl(m.applyCommit))
 	dispatch.AddCommand(table, shardproto.CommandRevokeJob, version.Base, m.revokeJob)
 	table.AddCommand(shardproto.CommandStartHistory, version.Histories, statemachine.HandleControl(m.startUnsaltedHistory))

@@ -143,7 +143,7 @@ func (m *Machine) installSlots(command *statemachine.Command) ([]byte, error) {
 	if command.Version >= version.StateValidation {
 		err = cmp.Or(err, m.blobs.ValidateImport(transfer))
 	} else {
-		transfer.History, transfer.TargetRemovalCount = 0, 0
+		err = cmp.Or(transfer.RemoveNewerFields(), err)
 	}
 	if err != nil {
 		return nil, err

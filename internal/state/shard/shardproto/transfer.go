@@ -202,6 +202,21 @@ func DecodeTransfer(body []byte) (transfer *Transfer, tailPosition int, _ error)
 	return transfer, len(body) - reader.Len(), nil
 }
 
+// RemoveNewerFields makes a validated transfer what release 7af6b8b decodes, for a target below version.StateValidation.
+// It refuses the manifests that that release cannot read. A rollback can lower that version after ReadTargetStatus.
+func (t *Transfer) RemoveNewerFields() error {
+	t.History, t.TargetRemovalCount = 0, 0
+	return t.VisitManifests(func(moved *MovedCollection, encoded []byte) error {
+		moved.NeedsCaseFoldedText = false
+		entries, _ := manifest.DecodeEntries(encoded) // They were validated.
+		if len(t.PackedManifests) > 0 || slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return entry.IsTextCaseFolded }) {
+			return errcode.Errorf(errcode.InvalidArgument,
+				"slot transfer of shard=%d: the manifest of collection_id=%s needs shard_version=%d", t.Source, moved.ID, version.StateValidation)
+		}
+		return nil
+	})
+}
+
 func (t *Transfer) validateContent(tailBytes int) error {
 	hasBlob := map[collection.ObjectID]bool{}
 	for _, blob := range t.Blobs {
