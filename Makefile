@@ -28,10 +28,9 @@ RACE_TOOLCHAIN ?= go1.27.3
 # list, the longest stages come first.
 CPU_BOUND_STAGES := test-go lint-go test-simulation lint-python build-releases
 REAL_TIME_STAGES := test-real-time test-clients test-examples test-s3
-# These start many clusters at once, on fixed ports.
-FINAL_STAGES := test-reproductions test-upgrades
-# test-known-issues runs last and alone: its scripts exhaust cores and memory, and use the ports of test-reproductions.
-STAGES := $(CPU_BOUND_STAGES) $(REAL_TIME_STAGES) $(FINAL_STAGES) test-known-issues
+# Each of these starts enough clusters for every core, so they run in series.
+FINAL_STAGES := test-upgrades test-reproductions test-known-issues
+STAGES := $(CPU_BOUND_STAGES) $(REAL_TIME_STAGES) $(FINAL_STAGES)
 STAGE_FLAGS := --no-print-directory --jobs=$(JOBS) $(if $(filter-out 1,$(JOBS)),$(OUTPUT_SYNC))
 REAL_TIME_PACKAGES := test/chaos test/e2e test/isolation
 GO_TEST := $(if $(RACE),GOTOOLCHAIN=$(RACE_TOOLCHAIN)) go test -count=1 $(RACE) -timeout 60m
@@ -44,7 +43,7 @@ build:
 test:
 	@echo "Running $(STAGES), $(JOBS) at a time."
 	@$(MAKE) $(STAGE_FLAGS) $(CPU_BOUND_STAGES:%=time-%); status=$$?; $(MAKE) $(STAGE_FLAGS) $(REAL_TIME_STAGES:%=time-%) || status=1; \
-		$(MAKE) $(STAGE_FLAGS) $(FINAL_STAGES:%=time-%) || status=1; $(MAKE) $(STAGE_FLAGS) time-test-known-issues && exit $$status
+		for stage in $(FINAL_STAGES); do $(MAKE) $(STAGE_FLAGS) time-$$stage || status=1; done; exit $$status
 
 time-%:
 	@start=$$(date +%s); $(MAKE) --no-print-directory --assume-old=build $*; status=$$?; \

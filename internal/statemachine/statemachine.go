@@ -209,6 +209,9 @@ type Admission struct {
 	// Retry makes the host call Admit again after Delay, instead of proposing. At the command's deadline
 	// the host returns errcode.Overloaded.
 	Retry bool
+	// ExtendDelay, if not nil, is called after Delay, and again after each delay that it returns. The host proposes the
+	// command once it returns 0. It does not run concurrently with Release, or after it.
+	ExtendDelay func(now Time) time.Duration
 	// Tenant is charged for the memory of a delayed command.
 	Tenant string
 	// Release, if not nil, is called exactly once when the command was applied or abandoned, possibly

@@ -11,7 +11,7 @@ Only `Admit` changed, and not its check of the head offset.
 
 **Result.** Twelve runs had no error, with a median of about 3 s per delete; four runs without the fix each had 6 to 8. Of six more runs beside compilations on the same cores, three had one or two 429s.
 
-**Test.** `TestWaitingReservationsShareOnePacingDelay` fails without the fix, and also without the bound on the series.
+**Test.** `TestWaitingReservationsShareOnePacingDelay` failed without the fix, and also without the bound on the series. [The later fix](#reservations-precede-paced-appends) removed both.
 
 **Cost.** A paced collection's appends can wait 1 s longer for reservations.
 
@@ -37,3 +37,26 @@ The slowest `add` fell from 7.2 and 9.1 s to 5.2 s. `TestConditionalDeleteDoesNo
 
 That test sends one conditional append to a shard, so it would pass although the query nodes reserved for such a delete. The script is therefore back, among those of fixed bugs.
 It now also fails if the median delete takes over 1 s: `52382ff` had no error in one run, but a median of 3.0 s.
+
+## Reservations precede paced appends
+
+**Found by** CI, which failed twice in this script. The second time, one delete on each node got 429 after 7.7 to 8.5 s, and no `add` was slower than usual.
+
+**Cause.** The history of keys has 16,384, so a delete conflicts if four batches are applied during its read, or one with metadata. It then reserves, and the reservation waited up to 3 s for the paced appends.
+That wait delayed the other nodes' deletes, which then conflicted too, and each reservation that expired cost another 3 s. A delete with under 3 s left was refused at once.
+CI's numbers fit a first read of about 7 s: the fold of the 230,000 unflushed records takes 0.35 s of CPU, and the script shared its cores with the upgrade tests. CI kept no logs, so that part is an inference.
+
+**Wrong guess.** The first search for the cause repeated the script at a high load average, but over all cores. It fails only if its own cores are about seven times oversubscribed, or with metadata in the load.
+
+**Fix.** A paced append asks again when its delay ends (`Admission.ExtendDelay`), and then waits for a reservation or an exclusive append like a new one. So a reservation is granted at once, and a condition on the head
+can hold beside paced appends. The series of reservations and its three times are gone. Pacing also ends 7 s after an append's arrival, because 3 s after a long wait for room exceeded the deadline.
+`Apply` is unchanged. `make test` now runs the upgrade tests before the scripts, not beside them.
+
+**Result.** With a range instead of the equality, three runs of each binary at the same time completed 44 deletes at a median of 2.8 s before, and 273 to 275 at up to 0.1 s after. The slowest `add` took 8.3 to 9.7 s before, and 5.1 to 8.0 s after.
+With eight clusters and 30 to 35 busy loops on five cores, the unchanged script failed in 1 of 16 runs before, and in none of 16 after.
+With 60 loops, the first read takes most of the deadline, and both binaries fail.
+
+**Tests.** `TestReservationsDoNotWaitForPacedAppends`, `TestPacedAppendsFollowAReservation`, `TestPacedAppendsFollowAnExclusiveAppend`, `TestAbandonedPacedAppendsLeaveAnotherAppendExclusive` and `TestPacingEndsWithTheLongestWait`
+fail without the fix. `TestExtendedDelayEndsAtTheDeadline` covers the log node's part.
+
+**Cost.** A paced append can wait for a reservation after its delay. CI takes two minutes longer.

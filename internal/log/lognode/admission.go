@@ -54,8 +54,8 @@ func (l *leadership) admitProposal(pending *proposal, isConfirmed bool) {
 	case err != nil:
 		l.rejectProposalLocked(pending, err)
 	case admission.Delay > 0:
-		needsAdmission := admission.Retry
-		pending.delayTimer = time.AfterFunc(admission.Delay, func() { l.resumeProposal(pending, needsAdmission) })
+		needsAdmission, extendDelay := admission.Retry, admission.ExtendDelay
+		pending.delayTimer = time.AfterFunc(admission.Delay, func() { l.resumeProposal(pending, needsAdmission, extendDelay) })
 	default:
 		l.orderProposalLocked(pending)
 	}
@@ -103,9 +103,10 @@ func (l *leadership) reserveCapacityLocked(pending *proposal, admission *statema
 		}
 	}
 	node, isDelayed := l.replica.node, admission.Delay > 0
-	if isDelayed && l.getTime()+statemachine.Time(admission.Delay) >= pending.envelope.Deadline.Time {
-		return createOverloadedError(
-			"the wait for the write backlog or for other writes and deletes exceeds the request's deadline; retry at a lower rate")
+	if isDelayed {
+		if err := l.checkDeadline(pending, admission.Delay); err != nil {
+			return err
+		}
 	}
 	needsCharge := isDelayed || admission.Tenant != "" && node.commandBytes.isContended()
 	if !needsCharge || pending.isTenantCharged && pending.tenant == admission.Tenant {
@@ -118,6 +119,15 @@ func (l *leadership) reserveCapacityLocked(pending *proposal, admission *statema
 	}
 	pending.tenant, pending.isTenantCharged = admission.Tenant, true
 	return nil
+}
+
+// checkDeadline fails if pending would not be proposed before its deadline after delay.
+func (l *leadership) checkDeadline(pending *proposal, delay time.Duration) error {
+	if l.getTime()+statemachine.Time(delay) < pending.envelope.Deadline.Time {
+		return nil
+	}
+	return createOverloadedError(
+		"the wait for the write backlog or for other writes and deletes exceeds the request's deadline; retry at a lower rate")
 }
 
 func (l *leadership) releaseTenantChargeLocked(pending *proposal) {
@@ -136,7 +146,7 @@ func (l *leadership) checkQueueDelayLocked(margin time.Duration) error {
 		l.replica.handle.GetGroup(), maxQueueDelay-margin)
 }
 
-func (l *leadership) resumeProposal(pending *proposal, needsAdmission bool) {
+func (l *leadership) resumeProposal(pending *proposal, needsAdmission bool, extendDelay func(statemachine.Time) time.Duration) {
 	if needsAdmission {
 		if l.ctx.Err() == nil { // Otherwise endLeadership answers pending.
 			l.admitProposal(pending, false)
@@ -145,7 +155,18 @@ func (l *leadership) resumeProposal(pending *proposal, needsAdmission bool) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !pending.isFinished {
+	if pending.isFinished {
+		return
+	}
+	var delay time.Duration
+	if extendDelay != nil {
+		delay = extendDelay(l.getTime())
+	}
+	if delay == 0 {
 		l.orderProposalLocked(pending)
+	} else if err := l.checkDeadline(pending, delay); err != nil {
+		l.rejectProposalLocked(pending, err)
+	} else {
+		pending.delayTimer.Reset(delay)
 	}
 }

@@ -119,6 +119,30 @@ func TestReleasedPayloadIsReportedAsTruncated(t *testing.T) {
 	})
 }
 
+func TestExtendedDelayEndsAtTheDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, lognodetest.Options{})
+		var extensionCount, releaseCount atomic.Int64
+		cluster.hooks.setAdmit(func(*statemachine.Command, int) (statemachine.Admission, error) {
+			return statemachine.Admission{
+				Delay: time.Second, Release: func() { releaseCount.Add(1) },
+				ExtendDelay: func(statemachine.Time) time.Duration {
+					return time.Duration(min(1, extensionCount.Add(-1)+1)) * time.Second
+				},
+			}, nil
+		})
+		extensionCount.Store(2)
+		startTime := time.Now()
+		if cluster.appendValue("extended"); time.Since(startTime) < 3*time.Second || releaseCount.Load() != 1 {
+			t.Errorf("elapsed=%s release_count=%d, expected 3s and 1", time.Since(startTime), releaseCount.Load())
+		}
+		extensionCount.Store(100)
+		if err := (<-startProposal(cluster.Client, "refused")).err; errcode.GetCode(err) != errcode.Overloaded || releaseCount.Load() != 2 {
+			t.Errorf("error=%v release_count=%d, expected Overloaded and 2", err, releaseCount.Load())
+		}
+	})
+}
+
 func TestAdmissionDelaysRetriesAndReleases(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startCluster(t, lognodetest.Options{})

@@ -69,19 +69,23 @@ func (c *expiringCollection) checkLateBarrier() {
 	}
 }
 
-func TestReservationThatWaitsForPacedAppendsDelaysNoExpiry(t *testing.T) {
+func TestReservationBesidePacedAppendsDelaysNoExpiry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := createExpiringCollection(t, shard.Config{MaxBacklogRecords: 10_000, CompactionRate: 400}, 3*time.Second)
 		c.appendBatch(encodeUpserts(8000))
 		time.Sleep(time.Until(c.expiryTime))
 		var writes sync.WaitGroup
 		defer writes.Wait()
-		writes.Go(func() { c.appendBatch(encodeUpserts(1990)) })
+		writes.Go(func() {
+			if c.appendBatch(encodeUpserts(1990)); time.Since(c.expiryTime) < 3*time.Second {
+				t.Errorf("append: delay=%v, expected a pacing delay of at least 3s", time.Since(c.expiryTime))
+			}
+		})
 		synctest.Wait()
 		writes.Go(func() {
 			_, err := c.shards.ReserveAppend(c.ctx, reference, 1, shardproto.MinReservation)
-			if delay := time.Since(c.expiryTime); err != nil || delay < 3*time.Second {
-				t.Errorf("reservation: delay=%v error=%v, expected a pacing delay of at least 3s", delay, err)
+			if delay := time.Since(c.expiryTime); err != nil || delay > 0 {
+				t.Errorf("reservation: delay=%v error=%v, expected no delay", delay, err)
 			}
 		})
 		if c.checkLateBarrier(); time.Since(c.expiryTime) > 2100*time.Millisecond {

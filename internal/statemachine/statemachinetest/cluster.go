@@ -279,9 +279,12 @@ func (c *Cluster) admitCommand(ctx context.Context, address statemachine.Address
 			admission, err = admitter.Admit(command, shard.log)
 		}
 		shard.mutex.RUnlock()
-		if err == nil && admission.Delay > 0 {
+		for delay := admission.Delay; err == nil && delay > 0; {
 			select {
-			case <-time.After(admission.Delay):
+			case <-time.After(delay):
+				if delay = 0; admission.ExtendDelay != nil {
+					delay = admission.ExtendDelay(c.getTime())
+				}
 			case <-ctx.Done():
 				err = &errcode.Error{Code: errcode.Overloaded, Message: "command was not admitted before its deadline", RetryAfter: time.Second}
 			}

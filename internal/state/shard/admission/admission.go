@@ -46,9 +46,9 @@ const (
 // writerState exists while a collection has appends in flight or is at a limit.
 type writerState struct {
 	inFlight collection.LogSize
-	// pacingEndTime is when the last of the appends in flight is proposed.
-	pacingEndTime statemachine.Time
-	// hasExclusiveAppend means that later appends wait for one in flight.
+	// pacedBytes is the part of inFlight that is still paced. Those appends follow a reservation or an exclusive append.
+	pacedBytes uint64
+	// hasExclusiveAppend means that later and paced appends wait for one in flight.
 	hasExclusiveAppend bool
 	// firstExpiry is at most that of any append in flight, and lastStartTime at least its arrival time.
 	firstExpiry   collection.ExpirySecond
@@ -254,11 +254,11 @@ func (a *Admitter) admitAppend(
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	writer := a.writers[id]
-	isPacedAlone := false
+	isPacedAlone := true
 	if !a.reservations.needsExclusiveAccess(id, condition) {
 		condition, isPacedAlone = nil, condition != nil && size.Records <= maxPacedAloneRecords
 	}
-	admission, err := a.reservations.checkAppend(decoded.Target, &writer, condition, command.Time)
+	admission, err := a.reservations.checkAppend(id, &writer, condition, command.Time)
 	if !admission.Retry && err == nil {
 		admission, err = a.checkExpiryLocked(&decoded, &writer, condition, command)
 	}
@@ -292,18 +292,25 @@ func (a *Admitter) admitAppend(
 	writer.inFlight = writer.inFlight.AddSize(size)
 	tenant.InFlightBytes.Add(int64(size.Bytes))
 	var delay time.Duration
-	if isPacedAlone {
+	switch {
+	case !decoded.IsFinal():
+	case isPacedAlone:
 		delay = a.getPacingDelay(size.Records, limit.getShare())
-	} else if decoded.IsFinal() {
+	default:
 		delay = a.getPacingDelay(writer.inFlight.Records, limit.getShare())
 	}
-	if delay > 0 {
+	// After a long wait for room, the whole delay would exceed the deadline.
+	if delay = max(0, min(delay, time.Duration(command.ArrivalTime+MaxWaitTime-command.Time))); delay > 0 {
 		a.metrics.pacingSeconds.Add(delay.Seconds())
-		writer.pacingEndTime = max(writer.pacingEndTime, command.Time+statemachine.Time(delay+time.Millisecond))
 	}
-	writer.hasExclusiveAppend = condition != nil
-	isExpiring := decoded.Batch.FirstExpiry != 0
-	if isExpiring {
+	admitted := admittedAppend{
+		admitter: a, id: id, tenant: tenant, size: size, isExpiring: decoded.Batch.FirstExpiry != 0, isDelete: isDelete,
+		isExclusive: condition != nil, isPaced: condition == nil && delay > 0,
+	}
+	if writer.hasExclusiveAppend = admitted.isExclusive; admitted.isPaced {
+		writer.pacedBytes += size.Bytes
+	}
+	if admitted.isExpiring {
 		writer.firstExpiry = writer.firstExpiry.SelectEarlier(decoded.Batch.FirstExpiry)
 		writer.expiringCount++
 	}
@@ -315,7 +322,7 @@ func (a *Admitter) admitAppend(
 		a.reservations.recordAdmission(&decoded, condition, command.Time)
 	}
 	a.storeWriterLocked(id, writer)
-	return statemachine.Admission{Delay: delay, Release: a.createRelease(id, tenant, size, isExpiring, isDelete)}, nil
+	return admitted.createAdmission(delay), nil
 }
 
 // getPacingDelay is a proportional controller: a writer settles at the share where it matches the drain rate.
@@ -395,59 +402,6 @@ func (a *Admitter) storeWriterLocked(id collection.ID, writer writerState) {
 	}
 }
 
-// admittedAppend holds the arguments of releaseAppend. It is pooled together with its closure.
-type admittedAppend struct {
-	admitter   *Admitter
-	id         collection.ID
-	tenant     *registry.Tenant
-	size       collection.LogSize
-	isExpiring bool
-	isDelete   bool
-	release    func()
-}
-
-var admittedAppends sync.Pool
-
-func (a *admittedAppend) releaseAndRecycle() {
-	a.admitter.releaseAppend(a.id, a.tenant, a.size, a.isExpiring, a.isDelete)
-	a.admitter, a.tenant = nil, nil
-	admittedAppends.Put(a)
-}
-
-// createRelease returns a function that calls releaseAppend. It must be called at most once.
-func (a *Admitter) createRelease(id collection.ID, tenant *registry.Tenant, size collection.LogSize, isExpiring, isDelete bool) func() {
-	admitted, isPooled := admittedAppends.Get().(*admittedAppend)
-	if !isPooled {
-		admitted = &admittedAppend{}
-		admitted.release = admitted.releaseAndRecycle
-	}
-	admitted.admitter, admitted.id, admitted.tenant, admitted.size = a, id, tenant, size
-	admitted.isExpiring, admitted.isDelete = isExpiring, isDelete
-	return admitted.release
-}
-
-func (a *Admitter) releaseAppend(id collection.ID, tenant *registry.Tenant, size collection.LogSize, isExpiring, isDelete bool) {
-	tenant.InFlightBytes.Add(-int64(size.Bytes))
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	writer := a.writers[id]
-	writer.inFlight = collection.LogSize{
-		Records: writer.inFlight.Records - size.Records,
-		Bytes:   writer.inFlight.Bytes - size.Bytes,
-	}
-	writer.hasExclusiveAppend = false
-	if isExpiring {
-		writer.expiringCount--
-	}
-	if !isDelete {
-		writer.nonDeleteCount--
-	}
-	if writer.expiringCount == 0 {
-		writer.firstExpiry = 0
-	}
-	a.storeWriterLocked(id, writer)
-}
-
 // ListBacklogBlocked returns the collections in which a recent write did not fit below the backlog limit.
 func (a *Admitter) ListBacklogBlocked(now statemachine.Time) (ids []collection.ID) {
 	a.mutex.Lock()
@@ -471,7 +425,7 @@ func (a *Admitter) ResetLeaderTimes() {
 	clear(a.expiredAppends)
 	for id, writer := range a.writers {
 		a.storeWriterLocked(id, writerState{
-			inFlight: writer.inFlight, hasExclusiveAppend: writer.hasExclusiveAppend,
+			inFlight: writer.inFlight, pacedBytes: writer.pacedBytes, hasExclusiveAppend: writer.hasExclusiveAppend,
 			firstExpiry: writer.firstExpiry, expiringCount: writer.expiringCount, nonDeleteCount: writer.nonDeleteCount,
 		})
 	}

@@ -15,14 +15,10 @@ import (
 // reservation costs only a retry. See journal/decisions/conditional-writes.md.
 //
 // Below version.ConditionalWrites, replicas know no condition. The leader then checks it while the collection has no
-// append in flight, logs an ordinary append, and admits no other until that is released.
+// append in flight but paced ones, logs an ordinary append, and lets no other proceed until that is released.
 const (
 	// MaxReservation leaves a delayed write half of statemachine.RequestTimeout.
 	MaxReservation = statemachine.RequestTimeout / 2
-	// A reservation that has waited for paced appends starts a series: the waiting reservations follow it before any
-	// append, because each would otherwise wait for another pacing delay. The series lasts at most as long as that wait,
-	// and at most maxSeriesDuration.
-	maxSeriesDuration = statemachine.Time(time.Second)
 	// A conditional append of up to maxPacedAloneRecords is not paced for the other appends in flight. Waiting behind a
 	// bulk load would outlast the tracked writes, and cause a reservation.
 	maxPacedAloneRecords = 16
@@ -78,7 +74,7 @@ func (a *Admitter) admitPreparation(
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.reservations.reserveCollection(&request, a.writers[c.ID].pacingEndTime, command.Time), nil
+	return a.reservations.reserveCollection(&request, command.Time), nil
 }
 
 // releaseReservation handles an empty append whose condition has failed, so that a release depends only on its token.
@@ -91,18 +87,9 @@ func (a *Admitter) releaseReservation(decoded *registry.Append, condition *shard
 type reservation struct {
 	token              uint64
 	startTime, endTime statemachine.Time
-	// grantTime is when the appends that were admitted before the reservation have been proposed.
-	grantTime statemachine.Time
 	// resumeTime is when every append that the reservation delayed has asked again. The next reservation waits
-	// for it, unless it continues a series, so that reservations cannot starve the appends.
+	// for it, so that reservations cannot starve the appends.
 	resumeTime statemachine.Time
-	// handoverTime is when the waiting reservations have asked again, and at most seriesEndTime. They precede appends
-	// until then.
-	handoverTime, seriesEndTime statemachine.Time
-}
-
-func (r *reservation) delaysAppends(now statemachine.Time) bool {
-	return now < max(r.endTime, r.handoverTime)
 }
 
 // getRetryAdmission polls less often as the reservation ages.
@@ -116,44 +103,24 @@ func (r *reservation) getRetryAdmission(now statemachine.Time) statemachine.Admi
 // reservationTable is guarded by admissionState.mutex.
 type reservationTable map[collection.ID]reservation
 
-// reserveCollection delays the request until pacingEndTime, so that it follows the appends that were already admitted.
-func (t reservationTable) reserveCollection(
-	request *shardproto.PrepareRequest,
-	pacingEndTime, now statemachine.Time,
-) statemachine.Admission {
+// reserveCollection delays the request during another's reservation, and until the appends that one delayed have resumed.
+func (t reservationTable) reserveCollection(request *shardproto.PrepareRequest, now statemachine.Time) statemachine.Admission {
 	id := request.Reference.ID
 	current := t[id]
-	if now < current.endTime && current.token != request.Token {
-		admission := current.getRetryAdmission(now)
-		// WaitPollInterval covers a late timer.
-		current.handoverTime = max(
-			current.handoverTime,
-			min(now+statemachine.Time(admission.Delay+WaitPollInterval), current.seriesEndTime),
-		)
-		t[id] = current
-		return admission
-	}
-	startTime := max(now, pacingEndTime)
-	if !current.delaysAppends(now) {
-		if now < current.resumeTime {
-			return current.getRetryAdmission(now)
-		}
-		current.seriesEndTime = startTime + min(startTime-now, maxSeriesDuration)
+	if isRenewal := now < current.endTime && current.token == request.Token; !isRenewal && now < max(current.endTime, current.resumeTime) {
+		return current.getRetryAdmission(now)
 	}
 	t.removeExpiredSample(now)
-	current.grantTime = startTime
-	current.token, current.startTime, current.endTime = request.Token, now, startTime+statemachine.Time(
-		min(request.Reservation, MaxReservation),
-	)
+	current.token, current.startTime, current.endTime = request.Token, now, now+statemachine.Time(min(request.Reservation, MaxReservation))
 	t[id] = current
-	return statemachine.Admission{Delay: time.Duration(startTime - now)}
+	return statemachine.Admission{}
 }
 
 // removeExpiredSample visits more entries than one call of reserveCollection adds, which bounds the table.
 func (t reservationTable) removeExpiredSample(now statemachine.Time) {
 	remainingCount := 4
 	for id, sampled := range t {
-		if now >= sampled.resumeTime && !sampled.delaysAppends(now) {
+		if now >= max(sampled.endTime, sampled.resumeTime) {
 			delete(t, id)
 		}
 		if remainingCount--; remainingCount == 0 {
@@ -162,7 +129,7 @@ func (t reservationTable) removeExpiredSample(now statemachine.Time) {
 	}
 }
 
-// needsExclusiveAccess reports whether an append must be the only one in flight: because it has a reservation, or
+// needsExclusiveAccess reports whether an append must be the only one in flight that is not paced: because it has a reservation, or
 // because any other would conflict with it. condition may be nil.
 func (t reservationTable) needsExclusiveAccess(id collection.ID, condition *shardproto.AppendCondition) bool {
 	return condition != nil && (len(condition.Keys) == 0 || condition.Token != 0 && t[id].token == condition.Token)
@@ -170,16 +137,16 @@ func (t reservationTable) needsExclusiveAccess(id collection.ID, condition *shar
 
 // checkExclusiveAppend accepts a conditional append only if it will be applied at the current head offset.
 func (t reservationTable) checkExclusiveAppend(
-	c *registry.Collection,
+	id collection.ID,
 	writer *writerState,
 	condition *shardproto.AppendCondition,
 	now statemachine.Time,
 ) (statemachine.Admission, error) {
-	current, exists := t[c.ID]
-	isHolder, isIdle := exists && current.token == condition.Token, writer.inFlight.Bytes == 0
+	current, exists := t[id]
+	isHolder, isIdle := exists && current.token == condition.Token, writer.inFlight.Bytes == writer.pacedBytes
 	if !isHolder && (!isIdle || now < max(current.endTime, current.resumeTime)) {
 		return statemachine.Admission{}, errcode.Errorf(errcode.Conflict,
-			"append: collection_id=%s has other writes in progress at read_offset=%d", c.ID, condition.ReadOffset)
+			"append: collection_id=%s has other writes in progress at read_offset=%d", id, condition.ReadOffset)
 	}
 	if !isIdle {
 		return current.getRetryAdmission(now), nil
@@ -190,17 +157,21 @@ func (t reservationTable) checkExclusiveAppend(
 // checkAppend delays an append during a reservation, or beside an exclusive append. condition is nil unless the
 // append needsExclusiveAccess.
 func (t reservationTable) checkAppend(
-	c *registry.Collection,
+	id collection.ID,
 	writer *writerState,
 	condition *shardproto.AppendCondition,
 	now statemachine.Time,
 ) (statemachine.Admission, error) {
 	if condition != nil {
-		return t.checkExclusiveAppend(c, writer, condition, now)
+		return t.checkExclusiveAppend(id, writer, condition, now)
 	}
-	current, exists := t[c.ID]
-	if !current.delaysAppends(now) && !writer.hasExclusiveAppend {
-		return statemachine.Admission{}, nil
+	return t.checkSharedAppend(id, writer, now), nil
+}
+
+func (t reservationTable) checkSharedAppend(id collection.ID, writer *writerState, now statemachine.Time) statemachine.Admission {
+	current, exists := t[id]
+	if now >= current.endTime && !writer.hasExclusiveAppend {
+		return statemachine.Admission{}
 	}
 	if !exists {
 		t.removeExpiredSample(now)
@@ -208,8 +179,8 @@ func (t reservationTable) checkAppend(
 	}
 	admission := current.getRetryAdmission(now)
 	current.resumeTime = max(current.resumeTime, now+statemachine.Time(admission.Delay+time.Millisecond))
-	t[c.ID] = current
-	return admission, nil
+	t[id] = current
+	return admission
 }
 
 // recordAdmission ends the reservation of an admitted conditional append. A chunk before the last one extends it.

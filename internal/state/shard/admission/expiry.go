@@ -29,7 +29,7 @@ func (a *Admitter) isExpiryBlocked(c *registry.Collection, now statemachine.Time
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	current := a.reservations[c.ID]
-	return now < current.endTime && !a.expiry.IsDue(c, current.grantTime)
+	return now < current.endTime && !a.expiry.IsDue(c, current.startTime)
 }
 
 // IsExpiryDue is expiry.Table.IsDue, except that requests pass an expiry that isExpiryBlocked for maxExpiryDelay. The
@@ -104,7 +104,7 @@ func (a *Admitter) checkExpiryLocked(
 		return statemachine.Admission{}, nil
 	}
 	if current := a.reservations[c.ID]; condition != nil && current.token == condition.Token && command.Time < current.endTime {
-		startTime = min(startTime, current.grantTime) // The holder's request began before its reservation.
+		startTime = min(startTime, current.startTime) // The holder's request began before its reservation.
 	}
 	nextExpiry := c.Stored.NextExpiry.SelectEarlier(writer.firstExpiry)
 	if a.expiry.HasPassed(nextExpiry, startTime) || !a.expiry.IsClockVerified() && (nextExpiry != 0 || firstExpiry != 0) {
