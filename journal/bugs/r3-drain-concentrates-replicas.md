@@ -14,3 +14,15 @@ The command checks the status, so it works with log nodes of any release. Two dr
 **Tests.** `TestDrainIsRefusedIfOneZoneWouldGetAMajority` and `TestStatusNamesZonesWithAMajority`. `drain_puts_majority_into_one_zone.py` fails without the fix, and passed 3 of 3 runs with it.
 
 **Cost.** Automation that drains the only node of one of three zones needs the flag, or must add its successor first.
+
+## A stopped node skipped the check
+
+**Found by** a review of that fix, by a model. `drain_puts_majority_into_one_zone.py --stopped` showed it: the drain exited with 0, and 3 of 3 shards had two replicas in one zone.
+
+**Cause.** The exemption above was wrong. A stopped node keeps its replicas for up to 5 minutes, and gets them back if it returns later. A drain moves them at once, and for good.
+
+**Fix.** Only a `dead` node is exempt, whose replicas have already moved.
+
+**Test.** `TestDrainIsRefusedIfOneZoneWouldGetAMajority` asserted the exemption. It now expects the refusal, and fails without the fix. The script passed 3 of 3 runs.
+
+**Cost.** Ending the wait for a silent node by a drain needs the flag in such a cluster.

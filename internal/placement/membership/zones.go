@@ -31,12 +31,13 @@ func (s *Status) canSurviveZoneLoss(excludedName string) bool {
 	return usableCount >= s.ReplicationFactor
 }
 
-// CheckZonesAfterDrain returns an error if the shards survive the loss of any zone only with the named live log node.
+// CheckZonesAfterDrain returns an error if the shards survive the loss of any zone only with the named log node.
+// A stopped node counts until it is dead, because it keeps its replicas, and a drain also prevents their return.
 func (s *Status) CheckZonesAfterDrain(name string) error {
 	index := slices.IndexFunc(s.Nodes, func(node NodeStatus) bool { return node.Role == RoleLog && node.Name == name })
 	activeCount := len(slices.DeleteFunc(slices.Clone(s.Nodes), func(node NodeStatus) bool { return node.Role != RoleLog || node.State != StateActive }))
 	// DrainNode itself refuses to leave too few nodes.
-	if index < 0 || !s.Nodes[index].IsLive || activeCount <= s.ReplicationFactor || !s.canSurviveZoneLoss("") || s.canSurviveZoneLoss(name) {
+	if index < 0 || activeCount <= s.ReplicationFactor || !s.canSurviveZoneLoss("") || s.canSurviveZoneLoss(name) {
 		return nil
 	}
 	return fmt.Errorf("draining node=%q would let the loss of one zone stop the shards; add a log node in zone=%q or in a new one first",

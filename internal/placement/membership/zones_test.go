@@ -31,8 +31,12 @@ func TestDrainIsRefusedIfOneZoneWouldGetAMajority(t *testing.T) {
 			t.Errorf("%+v: error=%v", test, err)
 		}
 		status.Nodes[0].IsLive = false
+		if err := status.CheckZonesAfterDrain("log-0"); (err != nil) != test.isRefused {
+			t.Errorf("%+v: error=%v for a stopped node that still has its replicas", test, err)
+		}
+		status.Nodes[0].State = StateDead
 		if err := status.CheckZonesAfterDrain("log-0"); err != nil {
-			t.Errorf("%+v: error=%v for a node that is down, expected none", test, err)
+			t.Errorf("%+v: error=%v for a node that was replaced, expected none", test, err)
 		}
 	}
 }

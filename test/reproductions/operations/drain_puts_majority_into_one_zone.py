@@ -1,15 +1,20 @@
 """`cluster drain` puts a majority of every shard into one zone, and does not say so.
 
 Trigger: three log nodes are in three zones. A fourth joins zone-0, and the node of zone-1 is drained.
---control drains the first node of zone-0.
+--stopped stops the node before its drain. --control drains the first node of zone-0.
 """
 
 import argparse
 
-from harness.conditions import require
+from harness.conditions import require, wait_until
 from harness.manual_cluster import ManualCluster
 from harness.node import start_nodes
 from harness.runner import run_scenario
+
+
+def is_silent(cluster: ManualCluster, name: str) -> bool:
+    nodes = (cluster.get_status() or {}).get("nodes", [])
+    return any(node["name"] == name and not node["is_live"] for node in nodes)
 
 
 def check_zones(directory: str, options: argparse.Namespace) -> tuple[object, str]:
@@ -21,9 +26,14 @@ def check_zones(directory: str, options: argparse.Namespace) -> tuple[object, st
     start_nodes([cluster.define_node("log", "log-3", "--zone=zone-0")])
     exit_status, output = cluster.run_command("cluster", "add", "log-3")
     require(exit_status == 0, f"cluster add: {output}")
-    exit_status, output = cluster.run_command(
-        "cluster", "drain", "log-0" if options.control else "log-1"
-    )
+    drained = founders[0 if options.control else 1]
+    if options.stopped:
+        drained.stop()
+        require(
+            wait_until(lambda: is_silent(cluster, drained.name), 60),
+            "a node that is not live",
+        )
+    exit_status, output = cluster.run_command("cluster", "drain", drained.name)
     is_reported = "zone" in output
     require(exit_status == 0 or is_reported, f"cluster drain: {output}")
     shards = require(cluster.get_status(), "the cluster's status")["shards"]
@@ -36,4 +46,8 @@ def check_zones(directory: str, options: argparse.Namespace) -> tuple[object, st
     )
 
 
-run_scenario(check_zones)
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--stopped", action="store_true")
+
+
+run_scenario(check_zones, add_arguments)
