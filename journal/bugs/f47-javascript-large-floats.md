@@ -14,3 +14,17 @@ A test of the fix, by a model, found that `[2 ** 62, 0.5]` still got 400. The in
 **Test.** `TestLargeFloatsOfJavaScriptAreAcceptedOnlyFromFetch`.
 
 **Cost.** One lookup of a header.
+
+## Why the header stays
+
+A review, by a model, noticed that the fix had deleted `javascript_large_floats_are_refused.py`, whose request has no such header and still gets 400.
+
+Chroma 1.5.9 needs no header, because it rounds every such integer. It stored 18446744073709552000 and 18446744073709552001 as one float, and a filter by
+18446744073709552002 returned both records. That is A5. It refused a filter by 9223372036854776000, which it had stored.
+
+Without the header, JavaScript's 2^64 and Python's integer 18446744073709552000 are the same request. Storing a float64 changes the second value by 384, so any rule
+that accepts the request as a float stores a wrong value for one sender. Only a type for integers beyond int64 would serve both, because each could read its own text back.
+That is a new type in the log, the postings, the sort keys and the filters, and was not built.
+
+**Open.** The script is restored as an expected failure, and also compares the stored value. With `--node` it sends the request through the `fetch` of Node.js, which
+`7af6b8b` refuses and the fix accepts. No other runtime was tested.
