@@ -1039,7 +1039,9 @@ components:
       properties: {read_token: {type: [integer, "null"], minimum: 1}}
     SnapshotResult:
       allOf: [{$ref: "#/components/schemas/GetResult"}]
-      properties: {read_token: {type: integer, minimum: 1}}
+      properties:
+        read_token: {type: integer, minimum: 1}
+        write_count: {type: integer, description: "Only with limit 0 and no read_token in the request. The operations that clients have logged."}
     Commit:
       type: object
       required: [operations]

@@ -70,11 +70,28 @@ func (g *Gateway) getSnapshotRecords(ctx context.Context, e *exchange) error {
 		if err != nil {
 			return err
 		}
-		selection.Token = codec.EncodeToken(token)
+		if selection.Token = codec.EncodeToken(token); selection.Limit == 0 && selection.Cursor == nil {
+			return g.answerEmptySnapshot(ctx, e, &selection)
+		}
 		if err = g.answerGet(ctx, e, &selection, codec, token); errcode.GetCode(err) != errcode.StaleRead {
 			return err
 		}
 	}
+}
+
+// answerEmptySnapshot loads no records. Its write_count is read after the token, so it includes every write of that snapshot.
+func (g *Gateway) answerEmptySnapshot(ctx context.Context, e *exchange, selection *payload.Selection) error {
+	description, err := g.describeCollection(ctx, e.reference)
+	if err != nil {
+		return err
+	}
+	writeCount := int64(description.HeadOffset) - int64(description.ExpiryCount)
+	e.result.Reset()
+	e.result.Lists = append(e.result.Lists, nil)
+	return g.renderResult(ctx, e, resultFormat{
+		render: payload.AppendGetResponse, include: selection.Include,
+		extraFields: selection.AppendTokenField(strconv.AppendInt([]byte(`,"write_count":`), writeCount, 10)),
+	})
 }
 
 func (g *Gateway) commitTransaction(ctx context.Context, e *exchange) error {

@@ -38,6 +38,8 @@ If they are equal, it is the only writer, and sends the batch with those version
 
 **Cost.** A query node now looks up each ID. A million records of 96 dimensions took 20.2 s instead of 18.6 s, and 20.9 s instead of 13.4 s with `--concurrency 4`, in one run each on four shared cores. `--merge` has the earlier speed.
 
+[Transactions](m27-conditional-import-needs-caches.md) have since replaced most of these lookups.
+
 ## A deleted record with a repeated ID, and false conflicts
 
 An independent test of the conditional writes, by a model, found four bugs.

@@ -26,7 +26,7 @@ KNOWN_ISSUES = {
     "K37": "operations/recreated_tenant_inherits_usage_after_loss.py",
     "K39": "operations/resumption_hides_rolled_back_majority.py",
     "M20": "operations/status_page_ignores_paused_store.py",
-    "M27": "operations/first_import_depends_on_query_cache.py",
+    "F47": "clients/javascript_large_floats_are_refused.py",
     "M8": "operations/truncated_export_imports_part.py",
     "A1": "writes/late_request_resurrects_deleted_record.py",
 }
@@ -51,6 +51,7 @@ FIXED_COMMANDS = [
     "operations/running_import_overwrites_later_write.py",
     "operations/rollout_ignores_further_log_nodes.py",
     "clients/python_modify_of_spann_collection_raises.py",
+    "clients/javascript_large_floats_are_refused.py --node",
     "operations/two_damaged_checkpoints.py",
     "query/view_keeps_lost_history_after_log_rollback.py",
     "operations/rollback_without_receipt_is_undetected.py --commit-record-sync",

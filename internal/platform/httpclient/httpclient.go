@@ -41,6 +41,15 @@ func CheckEmptyResult(body []byte) error {
 	return nil
 }
 
+// CheckResultField takes the body of a success on a route whose result has the field name.
+func CheckResultField(body []byte, name string) error {
+	var fields map[string]json.RawMessage
+	if json.Unmarshal(body, &fields) != nil || fields[name] == nil {
+		return createForeignBodyError(body)
+	}
+	return nil
+}
+
 func createForeignBodyError(body []byte) error {
 	return fmt.Errorf("the response is not the API's answer, and may come from a proxy: body=%.200q", body)
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/expiry"
 	"github.com/nerola/logvec/internal/state/shard/registry"
@@ -40,6 +41,9 @@ func (m *Machine) applyExpiry(command *statemachine.Command) ([]byte, error) {
 	c, location := decoded.Target, command.Location
 	location.Length = uint32(decoded.BatchLength)
 	m.registry.AppendExpiry(c, location, command.Time)
+	if command.Version >= version.StateValidation {
+		c.Stored.ExpiryCount++
+	}
 	m.trackedWrites.RecordBatch(&decoded.Append, collection.OffsetRange{Start: c.Stored.HeadOffset - 1, End: c.Stored.HeadOffset})
 	m.queues.UpdateTailQueues(c)
 	return nil, nil

@@ -270,3 +270,31 @@ func TestPostponementNeedsTheVersionAndTheCurrentHead(t *testing.T) {
 		f.expectLastBatches("expiring", "expiry")
 	})
 }
+
+func TestExpiriesAreCountedFromStateValidation(t *testing.T) {
+	runWithExpiryFixture(t, Config{}, func(f expiryFixture) {
+		expectedCount := uint32(1)
+		if f.client.RequireVersion(f.Context(), f.reference, version.StateValidation, "") != nil {
+			expectedCount = 0
+		}
+		time.Sleep(time.Hour + 2*time.Second)
+		f.expectLastBatches("expiring", "expiry")
+		f.cluster.Restart()
+		if description := f.describeCollection(f.reference); description.ExpiryCount != expectedCount || description.HeadOffset != 2 {
+			f.Errorf("description=%+v, expected expiry_count=%d and head_offset=2", description, expectedCount)
+		}
+	})
+}
+
+func TestMoveKeepsTheExpiryCount(t *testing.T) {
+	runWithMoveFixture(t, func(f *moveFixture) {
+		expiring := expiryFixture{fixture: f.fixture, reference: f.createCollection(1, "tenant")}
+		f.expectCode(expiring.appendExpiring(1, 10*time.Second), errcode.OK)
+		time.Sleep(12 * time.Second)
+		expiring.expectLastBatches("expiring", "expiry")
+		f.moveSlot(expiring.reference.ID, f.getNextShard(expiring.reference.ID))
+		if description := f.describeCollection(expiring.reference); description.HeadOffset-collection.Offset(description.ExpiryCount) != 1 {
+			f.Errorf("description=%+v, expected one offset that is no expiry", description)
+		}
+	})
+}

@@ -92,7 +92,10 @@ func (c *Client) UpsertRecords(ctx context.Context, body []byte) error {
 }
 
 func (c *Client) sendWrite(ctx context.Context, route string, body []byte) error {
-	request := &apiRequest{path: c.formatPath(route), body: body, hasEmptyResult: route != "delete"}
+	return c.sendWriteRequest(ctx, &apiRequest{path: c.formatPath(route), body: body, hasEmptyResult: route != "delete"})
+}
+
+func (c *Client) sendWriteRequest(ctx context.Context, request *apiRequest) error {
 	if c.issueTime.Load() != nil {
 		return c.sendKeyedWrite(ctx, request)
 	}
@@ -109,6 +112,8 @@ type apiRequest struct {
 	isRead       bool
 	// hasEmptyResult says that the route's success has the body {}.
 	hasEmptyResult bool
+	// resultField, unless it is empty, is a field of the route's success.
+	resultField string
 	// idempotencyKey and issueTime are both set, or both empty.
 	idempotencyKey, issueTime string
 	// hasUnknownOutcome is set once an attempt may have been applied.
@@ -117,8 +122,9 @@ type apiRequest struct {
 
 // statusError is a response whose status is neither 200 nor 201.
 type statusError struct {
-	status  int
-	message string
+	status int
+	// name is the field error of the body.
+	name, message string
 }
 
 func (e *statusError) Error() string {
@@ -128,6 +134,12 @@ func (e *statusError) Error() string {
 func hasStatus(err error, statuses ...int) bool {
 	failure, isResponse := errors.AsType[*statusError](err)
 	return isResponse && slices.Contains(statuses, failure.status)
+}
+
+// isStaleRead distinguishes an expired read token from an expired issue time, which has the same status.
+func isStaleRead(err error) bool {
+	failure, isResponse := errors.AsType[*statusError](err)
+	return isResponse && failure.name == "StaleReadError"
 }
 
 func (c *Client) sendRequest(ctx context.Context, request *apiRequest) ([]byte, error) {
@@ -197,7 +209,7 @@ func (c *Client) sendAttempt(ctx context.Context, endpoint string, sent *apiRequ
 		_ = response.Body.Close() // The body was read.
 	}
 	if len(result.response) == maxResponseBytes {
-		return result, &statusError{http.StatusRequestEntityTooLarge, fmt.Sprintf("the response exceeds the limit of %d bytes", maxResponseBytes)}
+		return result, &statusError{status: http.StatusRequestEntityTooLarge, message: fmt.Sprintf("the response exceeds the limit of %d bytes", maxResponseBytes)}
 	}
 	// A proxy's own page counts as a lost response.
 	if err == nil {
@@ -205,6 +217,8 @@ func (c *Client) sendAttempt(ctx context.Context, endpoint string, sent *apiRequ
 	}
 	if err == nil && response.StatusCode/100 == 2 && sent.hasEmptyResult {
 		err = httpclient.CheckEmptyResult(result.response)
+	} else if err == nil && response.StatusCode/100 == 2 && sent.resultField != "" {
+		err = httpclient.CheckResultField(result.response, sent.resultField)
 	}
 	if err != nil {
 		if failure, isNetwork := errors.AsType[*net.OpError](err); !isNetwork || failure.Op != "dial" {
@@ -217,7 +231,7 @@ func (c *Client) sendAttempt(ctx context.Context, endpoint string, sent *apiRequ
 	if status == http.StatusOK || status == http.StatusCreated {
 		return result, nil
 	}
-	var failure struct{ Message string }
+	var failure struct{ Error, Message string }
 	_ = json.Unmarshal(result.response, &failure) // A proxy's response is quoted instead.
 	if status == http.StatusUnauthorized && c.Key == "" && c.KeyVariable != "" {
 		failure.Message = "the server requires an API key; set " + c.KeyVariable
@@ -234,5 +248,5 @@ func (c *Client) sendAttempt(ctx context.Context, endpoint string, sent *apiRequ
 	if result.isRetryable && !result.isThrottled {
 		c.selector.recordFailure(endpoint, time.Since(startTime)+result.minDelay)
 	}
-	return result, &statusError{status, cmp.Or(failure.Message, string(result.response))}
+	return result, &statusError{status, failure.Error, cmp.Or(failure.Message, string(result.response))}
 }

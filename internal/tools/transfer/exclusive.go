@@ -18,17 +18,27 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 )
 
-var errConcurrentWrite = errors.New("another client has written to the collection since the import began, or a record has expired, " +
-	"and this request could undo that; stop any such client and import into a new collection, or set --merge to overwrite its records")
+var errConcurrentWrite = errors.New("another client has written to the collection since the import began (or, before the finalization of " +
+	"an upgrade, a record has expired), and this request could undo that; " +
+	"stop any such client and import into a new collection, or set --merge to overwrite its records")
 
 // ExclusiveWriter is the Destination for a collection without earlier records. It replaces only records that it has written
 // itself, and returns errConcurrentWrite if it cannot show that.
+//
+// A write is a transaction whose read token precedes every write of another client, which a node checks against the log alone.
+// After such a write, it only inserts IDs that it has not sent, and a query node looks each of them up.
 type ExclusiveWriter struct {
 	*Client
-	// requests has a weight of 1 for each insertion, and all of its weight while operationCount is compared.
+	// requests has a weight of 1 for each concurrent write, and all of its weight while operationCount is compared.
 	requests *semaphore.Weighted
-	// operationCount is the initial log offset plus its applied operations, which is the log offset without other writers.
+	// tokenRenewal admits one caller of acquireSharedToken.
+	tokenRenewal *semaphore.Weighted
+	// sharedToken is nil before the first write. Each renewal allocates a new value.
+	sharedToken atomic.Pointer[uint64]
+	// operationCount is the initial write count plus its applied operations, which is the write count without other writers.
 	operationCount atomic.Int64
+	// hasOtherWriter is set once the write count has differed from operationCount.
+	hasOtherWriter atomic.Bool
 	// lacksConditions is set by the first unconditional write, which operationCount omits.
 	lacksConditions atomic.Bool
 
@@ -45,25 +55,50 @@ func computeIDHash(id string) (hash idHash) {
 	return hash
 }
 
-const exclusiveWeight, maxRewriteAttemptCount = math.MaxInt32, 5
+const exclusiveWeight, maxExclusiveAttemptCount = math.MaxInt32, 5
 
 // NewExclusiveWriter takes a client whose collection is open.
 func NewExclusiveWriter(client *Client) *ExclusiveWriter {
-	return &ExclusiveWriter{Client: client, requests: semaphore.NewWeighted(exclusiveWeight), sentIDs: map[idHash]struct{}{}}
+	return &ExclusiveWriter{
+		Client: client, requests: semaphore.NewWeighted(exclusiveWeight), tokenRenewal: semaphore.NewWeighted(1), sentIDs: map[idHash]struct{}{},
+	}
 }
 
 // ReadInitialOffset precedes the first write. A collection without records can have operations, such as deletes of absent IDs.
 func (w *ExclusiveWriter) ReadInitialOffset(ctx context.Context) error {
-	offset, err := w.readLogOffset(ctx)
-	if err != nil || offset == 0 {
+	_, writeCount, err := w.readSnapshot(ctx)
+	if hasStatus(err, http.StatusNotImplemented) {
+		return nil
+	} else if err != nil || writeCount == 0 {
 		return err
 	}
-	// The records are read after the offset, so none from another client precedes an accepted offset.
+	// The records are read after the count, so none from another client precedes an accepted count.
 	page, err := w.getRecords(ctx, map[string]any{"include": []string{}, "limit": 1})
 	if err == nil && len(page.IDs) == 0 {
-		w.operationCount.Store(offset)
+		w.operationCount.Store(writeCount)
 	}
 	return err
+}
+
+// readSnapshot returns a read token, and a count that includes every operation of a client before that token.
+func (w *ExclusiveWriter) readSnapshot(ctx context.Context) (token uint64, writeCount int64, err error) {
+	var snapshot struct {
+		Token      uint64 `json:"read_token"`
+		WriteCount *int64 `json:"write_count"`
+	}
+	request := &apiRequest{path: w.formatPath("conditional/get"), body: []byte(`{"include":[],"limit":0}`), isRead: true, resultField: "read_token"}
+	response, err := w.sendRequest(ctx, request)
+	if err == nil {
+		err = json.Unmarshal(response, &snapshot)
+	}
+	if err != nil {
+		return 0, 0, err
+	} else if snapshot.WriteCount != nil {
+		return snapshot.Token, *snapshot.WriteCount, nil
+	}
+	// A node of release 7af6b8b has only the log offset, which also counts expiries.
+	writeCount, err = w.readLogOffset(ctx)
+	return snapshot.Token, writeCount, err
 }
 
 func (w *ExclusiveWriter) readLogOffset(ctx context.Context) (int64, error) {
@@ -101,19 +136,18 @@ func (w *ExclusiveWriter) UpsertRecords(ctx context.Context, body []byte) error 
 }
 
 func (w *ExclusiveWriter) sendWrite(ctx context.Context, route string, body []byte) error {
-	ids, err := listWrittenIDs(body), errConcurrentWrite
 	if w.lacksConditions.Load() {
 		return w.Client.sendWrite(ctx, route, body)
-	} else if route == "upsert" && !w.addSentIDs(ids) {
-		if err := w.requests.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		err = w.sendConditionalWrite(ctx, route, body, make([]uint64, len(ids)))
-		w.requests.Release(1)
 	}
-	// A finalization changes every version without a write. Each attempt compares the offset again.
-	for attemptCount := 0; errors.Is(err, errConcurrentWrite) && attemptCount < maxRewriteAttemptCount; attemptCount++ {
-		err = w.rewriteRecords(ctx, route, body, ids)
+	ids := listWrittenIDs(body)
+	isInsertion := route == "upsert" && !w.addSentIDs(ids)
+	err := w.commitConcurrently(ctx, route, body, len(ids))
+	// A flush or a finalization ends a token, and an expiry conflicts with it. Each attempt compares the write count again.
+	for attemptCount := 0; errors.Is(err, errConcurrentWrite) && attemptCount < maxExclusiveAttemptCount; attemptCount++ {
+		err = w.commitExclusively(ctx, route, body, len(ids))
+	}
+	if isInsertion && errors.Is(err, errConcurrentWrite) {
+		err = w.upsertIfAbsent(ctx, body, len(ids))
 	}
 	// A cluster whose version is below version.ConditionalWrites cannot check the condition.
 	if hasStatus(err, http.StatusNotImplemented) {
@@ -123,45 +157,90 @@ func (w *ExclusiveWriter) sendWrite(ctx context.Context, route string, body []by
 	return err
 }
 
-// rewriteRecords may change existing records, so it requires that the collection has had no other writer.
-func (w *ExclusiveWriter) rewriteRecords(ctx context.Context, route string, body []byte, ids []string) error {
+func (w *ExclusiveWriter) commitConcurrently(ctx context.Context, route string, body []byte, idCount int) error {
+	token, err := w.acquireSharedToken(ctx)
+	if err != nil {
+		return err
+	}
+	defer w.requests.Release(1)
+	return w.sendCommit(ctx, token, route, body, idCount)
+}
+
+// acquireSharedToken returns a token that follows every write that had ended before the call. The callers that wait for
+// one renewal share it. Unless it fails, the caller holds a weight of 1 of requests.
+func (w *ExclusiveWriter) acquireSharedToken(ctx context.Context) (uint64, error) {
+	if w.hasOtherWriter.Load() {
+		return 0, errConcurrentWrite
+	}
+	previous := w.sharedToken.Load()
+	if err := w.tokenRenewal.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer w.tokenRenewal.Release(1)
+	if current := w.sharedToken.Load(); current != previous {
+		return *current, w.requests.Acquire(ctx, 1)
+	}
 	if err := w.requests.Acquire(ctx, exclusiveWeight); err != nil {
+		return 0, err
+	}
+	token, err := w.readExclusiveToken(ctx)
+	if err != nil {
+		w.requests.Release(exclusiveWeight)
+		return 0, err
+	}
+	w.sharedToken.Store(&token)
+	w.requests.Release(exclusiveWeight - 1)
+	return token, nil
+}
+
+// commitExclusively keeps the writer's other requests from ending its token.
+func (w *ExclusiveWriter) commitExclusively(ctx context.Context, route string, body []byte, idCount int) error {
+	if w.hasOtherWriter.Load() {
+		return errConcurrentWrite
+	} else if err := w.requests.Acquire(ctx, exclusiveWeight); err != nil {
 		return err
 	}
 	defer w.requests.Release(exclusiveWeight)
-	var existing struct {
-		IDs      []string
-		Versions []uint64
-	}
-	if err := w.sendRead(ctx, "get", map[string]any{"ids": slices.Compact(slices.Sorted(slices.Values(ids))), "include": []string{"versions"}}, &existing); err != nil {
+	token, err := w.readExclusiveToken(ctx)
+	if err != nil {
 		return err
-	} else if len(existing.Versions) != len(existing.IDs) {
-		return fmt.Errorf("the response has %d IDs, but %d versions", len(existing.IDs), len(existing.Versions))
 	}
-	// The offset is read after the versions, so it counts every write that they reflect.
-	if offset, err := w.readLogOffset(ctx); err != nil {
-		return err
-	} else if offset != w.operationCount.Load() {
-		return errConcurrentWrite
-	}
-	versionsByID, versions := map[string]uint64{}, make([]uint64, len(ids))
-	for index, id := range existing.IDs {
-		versionsByID[id] = existing.Versions[index]
-	}
-	for index, id := range ids {
-		versions[index] = versionsByID[id]
-	}
-	return w.sendConditionalWrite(ctx, route, body, versions)
+	return w.sendCommit(ctx, token, route, body, idCount)
 }
 
-// sendConditionalWrite takes one version per ID of body, which is 0 for an absent record.
-func (w *ExclusiveWriter) sendConditionalWrite(ctx context.Context, route string, body []byte, versions []uint64) error {
-	encoded, _ := json.Marshal(versions) // Integers always encode.
-	err := w.Client.sendWrite(ctx, route, slices.Concat([]byte(`{"if_versions":`), encoded, []byte(","), body[1:]))
-	if hasStatus(err, http.StatusConflict) {
+// readExclusiveToken returns a token that no write of another client precedes. The caller holds all of requests.
+func (w *ExclusiveWriter) readExclusiveToken(ctx context.Context) (uint64, error) {
+	token, writeCount, err := w.readSnapshot(ctx)
+	if err == nil && writeCount != w.operationCount.Load() {
+		w.hasOtherWriter.Store(true)
+		return 0, errConcurrentWrite
+	}
+	return token, err
+}
+
+// sendCommit applies body unless a write after token has named or removed one of its IDs.
+func (w *ExclusiveWriter) sendCommit(ctx context.Context, token uint64, route string, body []byte, idCount int) error {
+	prefix := fmt.Appendf(nil, `{"read_token":%d,"operations":[{"operation":%q,"payload":`, token, route)
+	request := &apiRequest{path: w.formatPath("conditional/commit"), body: slices.Concat(prefix, body, []byte("}]}")), resultField: "record_count"}
+	return w.finishConditionalWrite(w.sendWriteRequest(ctx, request), idCount)
+}
+
+// upsertIfAbsent applies body unless one of its records exists.
+func (w *ExclusiveWriter) upsertIfAbsent(ctx context.Context, body []byte, idCount int) error {
+	if err := w.requests.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer w.requests.Release(1)
+	versions, _ := json.Marshal(make([]uint64, idCount)) // Integers always encode.
+	return w.finishConditionalWrite(w.Client.sendWrite(ctx, "upsert", slices.Concat([]byte(`{"if_versions":`), versions, []byte(","), body[1:])), idCount)
+}
+
+// finishConditionalWrite counts the operations of an applied write, and converts the error of a failed condition.
+func (w *ExclusiveWriter) finishConditionalWrite(err error, idCount int) error {
+	if hasStatus(err, http.StatusConflict) || isStaleRead(err) {
 		return errConcurrentWrite
 	} else if err == nil {
-		w.operationCount.Add(int64(len(versions)))
+		w.operationCount.Add(int64(idCount))
 	}
 	return err
 }

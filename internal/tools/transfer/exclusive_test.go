@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -8,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 func TestImportWithoutMergeKeepsConcurrentWrites(t *testing.T) {
@@ -126,16 +129,16 @@ func TestClusterWithoutConditionalWritesAcceptsRepeatedIDs(t *testing.T) {
 	}
 }
 
-// conflictingTransport answers one upsert with 409, as a cluster does whose finalization has changed every version.
+// conflictingTransport answers one commit with 412, as a cluster does whose finalization has ended every read token.
 type conflictingTransport struct {
 	http.RoundTripper
-	remainingUpsertCount int
+	remainingCommitCount int
 }
 
 func (c *conflictingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if strings.HasSuffix(request.URL.Path, "/upsert") {
-		if c.remainingUpsertCount--; c.remainingUpsertCount == 0 {
-			return (&frontEndTransport{status: http.StatusConflict, body: `{"error":"ConditionalWriteConflictError","message":"stale"}`}).RoundTrip(request)
+	if strings.HasSuffix(request.URL.Path, "/commit") {
+		if c.remainingCommitCount--; c.remainingCommitCount == 0 {
+			return (&frontEndTransport{status: http.StatusPreconditionFailed, body: `{"error":"StaleReadError","message":"stale"}`}).RoundTrip(request)
 		}
 	}
 	return c.RoundTripper.RoundTrip(request)
@@ -171,6 +174,130 @@ func TestFirstMigrationKeepsTheDeleteOfARecordThatItFoundEqual(t *testing.T) {
 		}}
 		if _, result, err := c.copyAsL2(migration, "copy", "null"); !errors.Is(err, errConcurrentWrite) || result.WrittenCount != recordPageLength {
 			t.Errorf("result=%+v error=%v", result, err)
+		}
+	})
+}
+
+// importWithoutSegments imports new and repeated IDs while the query nodes have no cached segment and can read none.
+func importWithoutSegments(t *testing.T, hasOtherWriter bool) error {
+	c, client := startClusterWithShortLease(t)
+	encodeLines := func(firstID int) (lines []byte) {
+		for index := range 60 {
+			lines = fmt.Appendf(lines, `{"id":"%d","embedding":[%d]}`+"\n", firstID+index, firstID)
+		}
+		return lines
+	}
+	writer, options := NewExclusiveWriter(client), ImportOptions{BatchSize: 10, Concurrency: 3}
+	requireNoError(t, importBytes(t.Context(), FormatJSONLines, encodeLines(0), writer, options))
+	if hasOtherWriter {
+		requireNoError(t, writer.Client.sendWrite(t.Context(), "upsert", []byte(`{"ids":["other"],"embeddings":[[9]]}`)))
+	}
+	time.Sleep(10 * time.Second)
+	c.Store.SetInterceptor(func(_ context.Context, method objectstore.Method, key string, execute func() error) error {
+		if method == objectstore.MethodGet && strings.HasPrefix(key, "segments/") {
+			return errors.New("the test refuses reads of segments")
+		}
+		return execute()
+	})
+	c.ShutDownNode("query-0")
+	c.ShutDownNode("query-1")
+	c.StartNodes("query-0", "query-1")
+	c.WaitUntilReady()
+	c.HTTPClient.CloseIdleConnections()
+	if _, err := client.listIDs(t.Context()); !hasStatus(err, http.StatusServiceUnavailable) {
+		t.Fatalf("error = %v, expected status 503 for a read of the records", err)
+	}
+	for _, firstID := range []int{60, 90} {
+		if err := importBytes(t.Context(), FormatJSONLines, encodeLines(firstID), writer, options); err != nil {
+			return err
+		}
+	}
+	c.Store.SetInterceptor(nil)
+	writer.RetryTimeout = time.Minute
+	if ids, err := writer.listIDs(t.Context()); err != nil || len(ids) != 150 {
+		t.Errorf("record_count=%d error=%v, expected 150", len(ids), err)
+	}
+	return nil
+}
+
+func TestImportWithoutOtherWritersReadsNoSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { requireNoError(t, importWithoutSegments(t, false)) })
+}
+
+// This asserts the README's known issue M27.
+func TestKnownIssueImportBesideAnotherWriterReadsSegments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if err := importWithoutSegments(t, true); !hasStatus(err, http.StatusServiceUnavailable) {
+			t.Errorf("error = %v, expected status 503; remove M27 from the known issues if it is fixed", err)
+		}
+	})
+}
+
+func TestExpiryIsNoConflictForARepeatedID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := startCluster(t).openCollection("notes", "")
+		writer := NewExclusiveWriter(client)
+		lines := fmt.Appendf(nil, `{"id":"expired","embedding":[1],"metadata":{"logvec:expires_at":%d}}`+"\n"+`{"id":"kept","embedding":[1]}`, time.Now().Unix()+20)
+		requireNoError(t, importBytes(t.Context(), FormatJSONLines, lines, writer, ImportOptions{}))
+		time.Sleep(time.Minute)
+		if ids, err := client.listIDs(t.Context()); err != nil || len(ids) != 1 {
+			t.Fatalf("ids=%q error=%v, expected only the record without an expiry time", ids, err)
+		}
+		lines = []byte(`{"id":"expired","embedding":[2]}` + "\n" + `{"id":"kept","embedding":[2]}`)
+		requireNoError(t, importBytes(t.Context(), FormatJSONLines, lines, writer, ImportOptions{}))
+		stored, err := client.getLines(t.Context(), []string{"expired", "kept"})
+		if requireNoError(t, err); !strings.Contains(string(stored["expired"]), "[2.0]") || !strings.Contains(string(stored["kept"]), "[2.0]") {
+			t.Errorf("records=%q, expected the second embeddings", stored)
+		}
+		requireNoError(t, client.sendWrite(t.Context(), "delete", []byte(`{"ids":["kept"]}`)))
+		if err := importBytes(t.Context(), FormatJSONLines, lines, writer, ImportOptions{}); !errors.Is(err, errConcurrentWrite) {
+			t.Errorf("after a delete: error = %v, expected %v", err, errConcurrentWrite)
+		}
+	})
+}
+
+// interleavingTransport calls write before it forwards the first commit.
+type interleavingTransport struct {
+	http.RoundTripper
+	write func()
+}
+
+func (i *interleavingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if write := i.write; write != nil && strings.HasSuffix(request.URL.Path, "/commit") {
+		i.write = nil
+		write()
+	}
+	return i.RoundTripper.RoundTrip(request)
+}
+
+func TestImportKeepsAWriteBetweenItsTokenAndItsCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := startClusterWithShortLease(t)
+		for index, test := range []struct {
+			route, body, fileID string
+			expectedErr         error
+		}{
+			{"upsert", `{"ids":["new"],"embeddings":[[9]]}`, "new", errConcurrentWrite},
+			{"upsert", `{"ids":["sent"],"embeddings":[[9]]}`, "sent", errConcurrentWrite},
+			{"delete", `{"ids":["sent"]}`, "sent", errConcurrentWrite},
+			{"delete", `{"where":{"k":1}}`, "sent", errConcurrentWrite},
+			{"upsert", `{"ids":["other"],"embeddings":[[9]]}`, "new", nil},
+		} {
+			// The longer delay lets a flush end the token.
+			for _, delay := range []time.Duration{0, 20 * time.Second} {
+				name := fmt.Sprint("notes-", index, "-", delay)
+				application, writer := c.openCollection(name, ""), NewExclusiveWriter(c.openCollection(name, ""))
+				requireNoError(t, writer.UpsertRecords(t.Context(), []byte(`{"ids":["sent"],"embeddings":[[1]],"metadatas":[{"k":1}]}`)))
+				writer.HTTPClient = &http.Client{Transport: &interleavingTransport{c.HTTPClient.Transport, func() {
+					requireNoError(t, application.sendWrite(t.Context(), test.route, []byte(test.body)))
+					time.Sleep(delay)
+				}}}
+				err := writer.UpsertRecords(t.Context(), fmt.Appendf(nil, `{"ids":[%q],"embeddings":[[2]]}`, test.fileID))
+				stored, readErr := application.getLines(t.Context(), []string{test.fileID})
+				if requireNoError(t, readErr); !errors.Is(err, test.expectedErr) || strings.Contains(string(stored[test.fileID]), "[2.0]") != (err == nil) {
+					t.Errorf("%s %s, delay=%s: error = %v, record = %s", test.route, test.body, delay, err, stored[test.fileID])
+				}
+			}
 		}
 	})
 }

@@ -41,7 +41,7 @@ func (c *Client) sendKeyedWrite(ctx context.Context, request *apiRequest) error 
 	request.idempotencyKey, request.issueTime = rand.Text(), *c.issueTime.Load()
 	_, err := c.sendRequest(ctx, request)
 	// Only after a 412 is every earlier attempt invalid, so only then may the key get a later issue time.
-	for hasStatus(err, http.StatusPreconditionFailed) && time.Now().Before(deadline) {
+	for hasStatus(err, http.StatusPreconditionFailed) && !isStaleRead(err) && time.Now().Before(deadline) {
 		err = c.renewIssueTime(ctx)
 		if err == nil {
 			request.issueTime = *c.issueTime.Load()

@@ -32,8 +32,9 @@ func (d *Database) createRecord() databaseRecord {
 // last from version.TextSections. With hasExpiryFlag, the uint32 NextExpiry follows the partition bits.
 const sharesRangesFlag, hasTTLFlag, hasExpiryFlag, indexesTextFlag = 0x80, 0x40, 0x20, 0x10
 
-// caseFoldedTextFlag is stored in the same byte from version.StateValidation.
-const caseFoldedTextFlag = 0x08
+// These are stored in the same byte from version.StateValidation. With hasExpiryCountFlag, the uint32 ExpiryCount precedes
+// the dimension.
+const caseFoldedTextFlag, hasExpiryCountFlag = 0x08, 0x04
 
 // changeSet lists what changed since the last checkpoint. Duplicates are harmless.
 type changeSet struct {
@@ -132,11 +133,17 @@ func (c *Collection) appendStored(destination []byte) []byte {
 	if c.Stored.NeedsCaseFoldedText {
 		spaceAndFlag |= caseFoldedTextFlag
 	}
+	if c.Stored.ExpiryCount != 0 {
+		spaceAndFlag |= hasExpiryCountFlag
+	}
 	if c.Stored.NextExpiry == 0 {
 		destination = append(destination, spaceAndFlag, c.Stored.PartitionBits)
 	} else {
 		destination = append(destination, spaceAndFlag|hasExpiryFlag, c.Stored.PartitionBits)
 		destination = wire.AppendUint32(destination, uint32(c.Stored.NextExpiry))
+	}
+	if c.Stored.ExpiryCount != 0 {
+		destination = wire.AppendUint32(destination, c.Stored.ExpiryCount)
 	}
 	batches, _ := c.FindBatches(c.Stored.CompactedOffset)
 	fingerprint := uint64(c.GetFingerprint(len(batches)))
@@ -212,11 +219,14 @@ func (r *Registry) LoadCollection(id collection.ID, value []byte) (*Collection, 
 	c := r.collections.insertCollection(id, database)
 	spaceAndFlag := reader.ReadUint8()
 	c.Stored.SharesRanges, c.Stored.IndexesText = spaceAndFlag&sharesRangesFlag != 0, spaceAndFlag&indexesTextFlag != 0
-	c.Stored.Space = collection.Space(spaceAndFlag &^ (sharesRangesFlag | hasTTLFlag | hasExpiryFlag | indexesTextFlag | caseFoldedTextFlag))
+	c.Stored.Space = collection.Space(spaceAndFlag &^ (sharesRangesFlag | hasTTLFlag | hasExpiryFlag | indexesTextFlag | caseFoldedTextFlag | hasExpiryCountFlag))
 	c.Stored.NeedsCaseFoldedText = spaceAndFlag&caseFoldedTextFlag != 0
 	c.Stored.HasTTL, c.Stored.PartitionBits = spaceAndFlag&hasTTLFlag != 0, reader.ReadUint8()
 	if spaceAndFlag&hasExpiryFlag != 0 {
 		c.Stored.NextExpiry = collection.ExpirySecond(reader.ReadUint32())
+	}
+	if spaceAndFlag&hasExpiryCountFlag != 0 {
+		c.Stored.ExpiryCount = reader.ReadUint32()
 	}
 	dimensionAndFingerprint := reader.ReadUvarint()
 	c.Stored.Dimension, c.Derived.trimmedFingerprint = uint32(dimensionAndFingerprint), uint32(dimensionAndFingerprint>>32)

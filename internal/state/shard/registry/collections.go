@@ -69,7 +69,9 @@ type StoredState struct {
 	LastFlushTime            statemachine.Time
 	databaseIndex, Dimension uint32
 	// NextExpiry, if not 0, is when expired records must be removed next.
-	NextExpiry    collection.ExpirySecond
+	NextExpiry collection.ExpirySecond
+	// ExpiryCount is shardproto.Description.ExpiryCount.
+	ExpiryCount   uint32
 	Space         collection.Space
 	PartitionBits uint8
 	// SharesRanges says that another collection may refer to the same byte ranges, since a fork.

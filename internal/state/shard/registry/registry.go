@@ -286,6 +286,7 @@ func (r *Registry) describeCollections(
 				StoredBytes:        c.getCountedBytes() + c.GetTailSize(c.Stored.CompactedOffset).Bytes,
 				CanRequestIndexing: c.Derived.DeltaSize.Records > 0 && !c.GetSchedule().IsIndexingRequested,
 				HistoryKey:         historyKey,
+				ExpiryCount:        c.Stored.ExpiryCount,
 			}
 		}
 	}

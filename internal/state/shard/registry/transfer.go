@@ -41,7 +41,7 @@ func (c *Collection) ExportState(flushedCount int) (shardproto.MovedCollection, 
 		LastFlushTime: stored.LastFlushTime, Fingerprint: c.GetFingerprint(len(tail)),
 		NextExpiry: stored.NextExpiry, HasTTL: stored.HasTTL, IndexesText: stored.IndexesText, NeedsCaseFoldedText: stored.NeedsCaseFoldedText,
 		Entries: bytes.Clone(c.GetEncodedEntries()), Tail: make([]shardproto.MovedBatch, len(tail)),
-		FlushedBatchCount: uint32(flushedCount),
+		FlushedBatchCount: uint32(flushedCount), ExpiryCount: stored.ExpiryCount,
 	}
 	if database.isHidden {
 		moved.HideTime = new(database.hideTime)
@@ -73,7 +73,7 @@ func (r *Registry) ImportCollection(
 	stored.Space, stored.Dimension, stored.PartitionBits = moved.Space, moved.Dimension, moved.PartitionBits
 	stored.SharesRanges, stored.Version = moved.SharesRanges, moved.Version
 	stored.NextExpiry, stored.HasTTL, stored.IndexesText = moved.NextExpiry, moved.HasTTL, moved.IndexesText
-	stored.NeedsCaseFoldedText = moved.NeedsCaseFoldedText
+	stored.NeedsCaseFoldedText, stored.ExpiryCount = moved.NeedsCaseFoldedText, moved.ExpiryCount
 	startOffset, _ := moved.FindStartOffset() // It was validated.
 	stored.CompactedOffset, stored.HeadOffset = startOffset, startOffset
 	stored.LastFlushTime, c.Derived.trimmedFingerprint = shift.ConvertTime(moved.LastFlushTime), moved.Fingerprint

@@ -35,6 +35,8 @@ type Description struct {
 	CanRequestIndexing bool `cbor:",omitempty"`
 	// HistoryKey is zero below version.StateValidation.
 	HistoryKey HistoryKey `cbor:",omitzero"`
+	// ExpiryCount counts the offsets below HeadOffset that expiries have taken, from version.StateValidation.
+	ExpiryCount uint32 `cbor:",omitempty"`
 }
 
 // HistoryKey is equal on all shards of one cluster in one history, and differs otherwise. Clients never learn it.

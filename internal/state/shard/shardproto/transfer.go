@@ -74,8 +74,9 @@ type MovedCollection struct {
 	HasTTL     bool                    `cbor:"15,keyasint,omitempty"`
 	// IndexesText needs version.TextSections.
 	IndexesText bool `cbor:"16,keyasint,omitempty"`
-	// NeedsCaseFoldedText needs version.StateValidation.
-	NeedsCaseFoldedText bool `cbor:"17,keyasint,omitempty"`
+	// These need version.StateValidation.
+	NeedsCaseFoldedText bool   `cbor:"17,keyasint,omitempty"`
+	ExpiryCount         uint32 `cbor:"18,keyasint,omitempty"`
 	// ChangeFeed needs version.ChangeFeed.
 	ChangeFeed *FeedState `cbor:"20,keyasint,omitempty"`
 	Origin     Origin     `cbor:"30,keyasint,omitzero"`
@@ -207,7 +208,7 @@ func DecodeTransfer(body []byte) (transfer *Transfer, tailPosition int, _ error)
 func (t *Transfer) RemoveNewerFields() error {
 	t.History, t.TargetRemovalCount = 0, 0
 	return t.VisitManifests(func(moved *MovedCollection, encoded []byte) error {
-		moved.NeedsCaseFoldedText = false
+		moved.NeedsCaseFoldedText, moved.ExpiryCount = false, 0
 		entries, _ := manifest.DecodeEntries(encoded) // They were validated.
 		if len(t.PackedManifests) > 0 || slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return entry.IsTextCaseFolded }) {
 			return errcode.Errorf(errcode.InvalidArgument,
