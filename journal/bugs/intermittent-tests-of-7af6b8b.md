@@ -52,7 +52,11 @@ At least 26 further starts passed. The fixture now fails with the exit status an
 Seed 198 of `TestSimulation` once reported the discard of an undamaged disk. The process had crashed at 1.54 s, and its shutdown ran in the background until 11.54 s. At 1.81 s it received a heartbeat for its successor,
 with entries that only that had acknowledged, and discarded its own detached copy of the disk. The check now counts a crashed process's discards at its crash.
 
+An independent review, by a model, kept that change. The counter rises before the rename, and the disk is cloned at the crash, so every discard that reaches the next process is counted. A needless discard, added as a mutation, still fails the simulation.
+
 ## A client of the simulation wrote to a crashed process
 
 `TestRandomOperationsMatchModel` failed 3 of 150 repetitions of seed 4 with an unknown outcome "without a fault". After a restart, its client reused an idle connection to the crashed process, whose shutdown runs in the background.
 That process logged the request with `log client is closed`, and could not answer. The client now closes its idle connections after a restart. No assertion changed.
+
+The same review reproduced the failure without that change, and kept it. A real power loss gives such a connection the same unknown outcome, and the nodes' own connections stay open.

@@ -8,13 +8,13 @@ The [contradictions](r11-contradictions.md) have their own entry.
 
 | Verdict | Of the 46 | Since `7af6b8b` |
 |---|---|---|
-| Restored | 2 | |
-| Implied by a feature | 9 | 2 |
-| Required by a fix: the earlier behavior was the bug | 9 | 9 |
+| Restored | 2 | 2 |
+| Implied by a feature | 9 | 1 |
+| Required by a fix: the earlier behavior was the bug | 9 | 10 |
 | Restorable only by speed work | 6 | 2 |
-| No fix exists | 2 | 2 |
+| No fix exists | 2 | |
 | An open bug with its own row in the README | 7 | 2 |
-| Open, and only in the README's row R11 | 11 | 3 |
+| Open, and only in the README's row R11 | 11 | 2 |
 
 ## Restored
 
@@ -91,7 +91,7 @@ A failing run caused each.
 
 ## Open, and only in row R11
 
-The manual states each limit. Nothing shows that the stronger promise is impossible, and no test expects it. Three more are [from after `7af6b8b`](#since-7af6b8b).
+Nothing shows that the stronger promise is impossible. Two more are [from after `7af6b8b`](#since-7af6b8b). [Tests](#tests) expect today's behavior.
 
 | Promise | Weaker form | Run | Cause |
 |---|---|---|---|
@@ -106,6 +106,25 @@ The manual states each limit. Nothing shows that the stronger promise is impossi
 | IMP-11, IMP-13: an export holds its segments until it ends, or for 12 hours | A paused one loses them after 3 hours | Yes | [F32](f32-export-holds-shard.md): a hold covers a whole shard, so a killed export kept other tenants' deleted data |
 | REC-13: only the listed regex syntax gets 400 | Also wide ranges under `i`, expansions above 2 KiB and over 500,000 instructions. A delete by some patterns gets 413 | Yes | [A6](a6-regex-read-as-text.md), [F15](f15-refused-patterns.md): the gateway rewrites a pattern into what earlier releases decode |
 | API-20: `x-logvec-cache` names the slowest tier that a read needed | Only the tier of the collection's load | No | Corrected with other contradictions (`3c734ab7`). Whether it ever counted blocks that are fetched on demand is not established |
+
+### Tests
+
+Each is in a `weakerpromises_test.go` under `internal`, and its name starts with `TestKnownIssue`.
+
+| Promise | Package | Rest of the name |
+|---|---|---|
+| DEL-8 | `backup`, `state/shard` | `AcceptedLossKeepsDeletedDataThatNoBackupNeeds`, `EachGrantRepeatsTheDeletionDelay` |
+| ISO-4 | `platform/overload` | `ReadWithPriorityExceedsItsTenantsHalfOfTheMemory`, `OneRequestReservesMoreThanTheNodesMemory` |
+| ISO-9 | `state/tenant` | `RateQuotaIsPerNodeBesideASlowSystemShard` |
+| ISO-10 | `state/catalog` | `CollectionQuotaNeedsTheCatalogsShard` |
+| ISO-21 | `query` | `CollectionWhoseCodesExceedTheDiskCacheIsNotServed` |
+| DUR-19 | `log/multiraft` | `WriteWaitsForALaggingLearner` |
+| AVL-16 | `query` | `SplitReleasesItsParentBeforeItsPartitionsAreDownloaded`, for the timeout only |
+| BAK-2 | `backup` | `ScheduleDeletesBackupsBeforeTheirRetentionEnds` |
+| IMP-11, IMP-13 | `tools/transfer` | `DisconnectedExportFailsAfterTheDeletionOfItsCollection` |
+| REC-13 | `engine/filter` | `ShortRustPatternIsRefusedForItsExpansion`, for the expansion only |
+| API-20 | `query` | `ReadThatFetchesBlocksReportsTheWarmTier` |
+| KEY-5 | `node` | `TextSearchOfAReadOnlyKeyRaisesTheStoredBytes` |
 
 ## Since `7af6b8b`
 
@@ -123,13 +142,13 @@ These are from the difference of the manual to that release.
 | A node takes keys in plain HTTP on any address | Beyond loopback only with `--allow-plain-http` | No, a review | Required by [J14](j14-keys-in-plain-http.md) |
 | Slots move before the finalization | Only after it, also in a restored cluster | Yes | Required by [J8 and J9](j8-j9-move-keeps-expired-keys.md), whose fixes change `Apply` |
 | Every read is current, and no decision about data reads the wall clock | The guarantees now name tokens and expiry | No | Implied by those features. The behavior is unchanged |
-| A read-only key changes nothing | Its first text search builds the text index | No | Implied by that index. The behavior is unchanged |
+| A read-only key changes nothing | Its first text search builds the text index | No | Row R11: the index raises `stored_bytes` |
 | The full load has a p99 of 170 ms, and a rerank reads 15 to 70 rows | 251 ms, on other machines; 25 to 200 rows | Yes | Speed work. [J11](j11-low-recall-of-single-topics.md) widened the margins for the recall. The runs do not separate the code from the machines |
 | With a lost cell server and pool server, no query fails | 0.4% fail, at p99 2.4 s | Yes | Speed work, and rows Q15 and Q16 |
-| The 504 rule holds for every pause | Not if a machine is suspended with its monotonic clock | No | [No fix exists](r11-contradictions.md) |
-| Every backlog is bounded at admission | A lagging follower's WAL can exceed its budget | ? | [No fix exists](r11-contradictions.md) |
+| The 504 rule holds for every pause | Not if a machine is suspended with its monotonic clock | No | [Restored](../decisions/exceptions-since-7af6b8b.md) |
+| Every backlog is bounded at admission | A lagging follower's WAL can exceed its budget | ? | [Restored](../decisions/exceptions-since-7af6b8b.md) |
 | RBK-2: a write is lost silently only if no commit record covers it, and no receipt is reachable | The guarantees have the same condition, and no longer the 3 s after a start. The README adds what follows such a loss: repeated versions and epochs, and a missing segment | By reading, for the segment | Rows A24 and K12 |
 | A clock step delays expiry by 10 minutes | By about 20 beside further steps | No | Row J19. [The delay had no limit](j19-repeated-clock-steps.md) at `7af6b8b` |
-| A restored cluster reuses no object key of its source | Only its founding shards continue above the source's epochs. An added shard can issue such a key, under the new prefix | Yes | Row R11. The statement was false at `7af6b8b`. [K1](k1-restored-cluster-deletes-live-blobs.md) fixed the loss that followed, and rejected a first epoch for added shards. One prefix still reuses no key |
+| A restored cluster reuses no object key of its source | Only its founding shards continue above the source's epochs. An added shard can issue such a key, under the new prefix | Yes | No bug. The statement was false at `7af6b8b`. [K1](k1-restored-cluster-deletes-live-blobs.md) fixed the loss that followed, and rejected a first epoch for added shards. One prefix still reuses no key |
 | ISO-4: requests hold at most 1 GiB per node | Requests above 256 MiB may reserve 2.75 GiB more, which all tenants share. One above 2 GiB gets 413 | Yes | Row R11. `7af6b8b` did not count those bytes, and [Q2](q2-one-search-exhausts-memory.md) took a node past 4 GiB |
-| A fork gets 429 only at `--max-tenant-log-bytes` | Also for many unflushed writes, and after 4 s in the queue of a tenant with a storage quota | Yes | Row R11. The cost of [Q4](q4-forks-fill-log-node-memory.md) and [R9](r9-storage-quota.md) |
+| A fork gets 429 only at `--max-tenant-log-bytes` | Also for many unflushed writes, and after 4 s in the queue of a tenant with a storage quota | Yes | Required by [Q4](q4-forks-fill-log-node-memory.md). The queue is row [R9](r9-storage-quota.md) |
