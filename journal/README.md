@@ -443,6 +443,8 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [U1: an audit of 20 million rows reported one wrong answer](bugs/u1-audit-beside-a-second-writer.md)
 - Bug: [R11: contradictions of the manual](bugs/r11-contradictions.md)
 - Bug: [R11: promises that became weaker without a decision](bugs/r11-weaker-promises.md)
+- Decision: [The manual's exceptions since `7af6b8b`](decisions/exceptions-since-7af6b8b.md)
+- Bug: [Three fields were gated only where they are produced](bugs/version-gates-since-7af6b8b.md)
 - Bug: [A finalization just after an election kept the old version](bugs/finalization-after-an-election.md)
 - Bug: [Tests of `7af6b8b` that failed now and then](bugs/intermittent-tests-of-7af6b8b.md)
 
