@@ -211,7 +211,7 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 	}
 	for _, shard := range slices.Sorted(maps.Keys(losses)) {
 		last, recorded := losses[shard].LastEntry, losses[shard].RecordedEntry
-		if last.CompareTo(recorded) >= 0 {
+		if last.CompareTo(recorded) >= 0 || recorded.Index == rollback.EndOfTermIndex {
 			a.printLine("A majority of the disks of shard %s were rolled back. It continues from index %d of term %d, and loses any later entries.",
 				formatShard(shard), last.Index, last.Term)
 			continue

@@ -68,8 +68,4 @@ A note on the disks that the uploads are failing would stop only the copies from
 
 ## A resumption hides the rolled-back majority
 
-This is the open issue K39. An independent test of the rule, by a model, found it, and `resumption_hides_rolled_back_majority.py` shows it (3 of 3 runs).
-`IsMajorityRolledBack` runs only in the poll of an unconfirmed replica. After `cluster resume --without-records` the records arrive later, when the logs have caught up from the other replica.
-
-No fix was attempted. One would keep the answers of that poll until the records are read. It must also store its verdict, because the next start finds no log behind its record,
-and a record may name only committed entries, of which none is known to be lost here.
+That was [K39](k39-resumption-hides-rolled-back-majority.md).

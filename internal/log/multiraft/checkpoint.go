@@ -93,7 +93,9 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 			}
 		})
 	}
+	mayRecordSyncedEntry := s.mayRecordSyncedEntry()
 	s.runLocked(func() {
+		isChanged = c.captureUncheckedRestarts(mayRecordSyncedEntry) || isChanged
 		peers := map[string]peerRecord{}
 		for name, p := range s.transport.peers {
 			peers[name] = p.peerRecord

@@ -36,6 +36,8 @@ type nodeState struct {
 	IsRejoining bool `cbor:",omitempty"`
 	// SkipRecords is poller.skipRecords. Earlier releases omit it.
 	SkipRecords map[statemachine.ShardID]rollback.SkipRecords `cbor:",omitempty"`
+	// UncheckedRestarts is poller.uncheckedRestarts. It needs Config.MayRecordSyncedEntry.
+	UncheckedRestarts uncheckedRestarts `cbor:",omitempty"`
 }
 
 // replicaState is the Raft state that belongs to a replica's stored keys.

@@ -54,6 +54,7 @@ type poller struct {
 	skipRecords map[statemachine.ShardID]rollback.SkipRecords
 	// storedSkipRecords is the immutable copy in the checkpoint.
 	storedSkipRecords map[statemachine.ShardID]rollback.SkipRecords
+	uncheckedRestarts uncheckedRestarts
 	// These are redundancy.missingVoters of the last check of a superseded disk, and of the quarantine.
 	supersededGroups, quarantinedGroups map[statemachine.ShardID][]Node
 }

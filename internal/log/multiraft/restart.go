@@ -61,6 +61,7 @@ func (r *Replica) recordAnswer(name string, answer replicaSummary) {
 	r.executeRestartActions(actions)
 	if actions.ConfirmationTerm != 0 {
 		r.checkCommittedHistory(round.Answers)
+		r.keepUncheckedRestart(round)
 	}
 }
 

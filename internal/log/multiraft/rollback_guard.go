@@ -81,9 +81,12 @@ func (g *rollbackGuard) runLocked(function func()) {
 	})
 }
 
+func (s *session) mayRecordSyncedEntry() bool {
+	return s.config.MayRecordSyncedEntry != nil && s.config.MayRecordSyncedEntry()
+}
+
 func (g *rollbackGuard) CapturePoints() rollback.Points {
-	points, config := rollback.Points{}, g.session.config
-	hasSyncedEntry := config.MayRecordSyncedEntry != nil && config.MayRecordSyncedEntry()
+	points, hasSyncedEntry := rollback.Points{}, g.session.mayRecordSyncedEntry()
 	g.runLocked(func() {
 		for group, r := range g.session.replicas {
 			if entry := r.captureSyncedEntry(); entry.Term != 0 {
@@ -106,6 +109,7 @@ func (g *rollbackGuard) ObserveListing(listing *rollback.Listing) {
 				r.applyRecordedEntries()
 			}
 		}
+		g.checkUncheckedRestarts()
 	})
 }
 

@@ -106,7 +106,10 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 	}
 	s.transport = transport{session: s, peers: map[string]*peer{}}
 	s.latency = latencyMonitor{session: s, probeEpoch: time.Now()}
-	s.poller = poller{session: s, learnedConfigs: map[statemachine.ShardID]groupConfig{}, skipRecords: map[statemachine.ShardID]rollback.SkipRecords{}}
+	s.poller = poller{
+		session: s, learnedConfigs: map[statemachine.ShardID]groupConfig{}, skipRecords: map[statemachine.ShardID]rollback.SkipRecords{},
+		uncheckedRestarts: uncheckedRestarts{},
+	}
 	s.checkpointer = checkpointer{session: s, wakeSignal: make(signal, 1), storageLock: make(semaphore, 1)}
 	s.snapshots = snapshotReceiver{session: s, stagedSnapshots: map[raftstore.InstanceID]*stagedSnapshot{}}
 	s.retention = walRetention{session: s, pins: map[*filePin]struct{}{}, releaseTimes: map[wal.FileNumber]time.Time{}}

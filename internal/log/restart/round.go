@@ -87,6 +87,25 @@ func (r *Round) computeResult(o Observation) roundResult {
 	return result
 }
 
+// DescribeRestart is for the round that has confirmed the polling replica, whose log ends at lastEntry.
+//
+// A replica records only entries of its current term. So the later records of a confirmed member have at least the term of
+// its answer. A restarted one first takes a term above those of all logs, and so exceeds the last entry of the preceding round.
+func (r *Round) DescribeRestart(lastEntry raftgroup.Position) rollback.UncheckedRestart {
+	restartLimit := raftgroup.SelectLaterPosition(r.previous.lastEntry, lastEntry)
+	logs := map[string]rollback.PolledLog{}
+	for _, m := range r.Config.Members {
+		answer := r.Answers[m.Name]
+		log := rollback.PolledLog{ReplicaID: answer.ReplicaID, LastEntry: answer.LastEntry, RecordLimit: restartLimit}
+		if !answer.hasRestarted(m) {
+			log.RecordLimit = raftgroup.Position{Term: answer.Term}
+		}
+		logs[m.Name] = log
+	}
+	logs[r.nodeName] = rollback.PolledLog{ReplicaID: r.replicaID, LastEntry: lastEntry, RecordLimit: restartLimit}
+	return rollback.UncheckedRestart{Config: r.Config, Logs: logs}
+}
+
 // generateUniqueTerm returns at least minTerm+rollback.MinRestartTermIncrease. The result is random if an earlier clock
 // error has put minTerm ahead of now.
 func generateUniqueTerm(minTerm uint64, now time.Time) uint64 {

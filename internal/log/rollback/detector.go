@@ -107,25 +107,6 @@ func (d *Detector) GetRecordedConfig(shard statemachine.ShardID) (_ raftgroup.Co
 	return d.recordedPoints[shard].Config, wasHosted
 }
 
-// IsMajorityRolledBack reports whether a majority of the voters in round lack the Point.SyncedEntry of their own
-// records. That majority may have acknowledged later entries, which no other log and no record has.
-// With NeedsEveryVoter, the records cover all of those. A voter without its replica counts, but a majority of such
-// voters elects no leader anyway.
-func (d *Detector) IsMajorityRolledBack(shard statemachine.ShardID, config raftgroup.Config, round Round) bool {
-	hasEarlierCopy := false
-	hasMajority := config.HasMajority(func(m raftgroup.Member) bool {
-		answer, syncedEntry := round.Answers[m.Name], d.pointsByNode[m.Name][shard].SyncedEntry
-		syncedEntry = raftgroup.SelectLaterPosition(syncedEntry, d.historyPoints[shard].SyncedEntries[m.Name])
-		if m.Name == round.NodeName {
-			answer = round.Own
-		}
-		isEarlierCopy := answer.ReplicaID == m.ReplicaID && answer.LastEntry.CompareTo(syncedEntry) < 0
-		hasEarlierCopy = hasEarlierCopy || isEarlierCopy
-		return isEarlierCopy || answer.ReplicaID < m.ReplicaID && syncedEntry != raftgroup.Position{}
-	})
-	return hasMajority && hasEarlierCopy && !d.NeedsEveryVoter
-}
-
 // RecordedEntries are committed entries of one shard.
 type RecordedEntries []raftgroup.Position
 

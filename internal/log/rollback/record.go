@@ -7,7 +7,7 @@
 // Invariants:
 //
 //  1. A record, a receipt and a history object name only entries that were committed in their own term. So none of
-//     them stops a shard that has an intact majority.
+//     them stops a shard that has an intact majority. An entry with EndOfTermIndex needs a rolled-back majority too.
 //  2. A restarted majority is not confirmed before its node has read the records, unless the operator overrides that.
 //  3. A node confirms no replica while another of its replicas reports a loss.
 //  4. Only a new history voids evidence, and only that of the accepted shards. The absence of a record does not.
@@ -47,11 +47,15 @@ type Point struct {
 	// Entry was committed in its own term, so every log that ends at or after this position contains it.
 	Entry  raftgroup.Position
 	Config raftgroup.Config
-	// LostEntry is the entry of a Receipt that the shard has skipped. Entry may belong to the log without it.
+	// LostEntry is the entry of a Receipt that the shard has skipped, or a result of Detector.FindLostEntry.
+	// Entry may belong to the log without it.
 	LostEntry raftgroup.Position `cbor:",omitzero"`
 	// SyncedEntry is the latest committed entry that the node's own log had synced. It needs version.StateValidation.
 	// Entry proves nothing about that log, because it may come from a Receipt, or be unsynced.
 	SyncedEntry raftgroup.Position `cbor:",omitzero"`
+	// PreviousSyncedEntry is the last SyncedEntry from before the restart of a majority that precedes SyncedEntry.
+	// A node with an UncheckedRestart needs it if this node has reached the object store first.
+	PreviousSyncedEntry raftgroup.Position `cbor:",omitzero"`
 	// VoidConfig is the last one of an earlier history. It is no evidence, and only names the disks that had replicas.
 	VoidConfig raftgroup.Config `cbor:",omitzero"`
 
@@ -86,9 +90,14 @@ func (p Points) mergePoints(other Points) (isChanged bool) {
 			SyncedEntry: raftgroup.SelectLaterPosition(own.SyncedEntry, point.SyncedEntry),
 			VoidConfig:  raftgroup.SelectNewerConfig(own.VoidConfig, point.VoidConfig),
 		}
+		if term := merged.SyncedEntry.Term; term >= MinRestartTermIncrease {
+			merged.PreviousSyncedEntry = selectLatestUpTo(raftgroup.Position{Term: term - MinRestartTermIncrease, Index: EndOfTermIndex},
+				own.SyncedEntry, own.PreviousSyncedEntry, point.SyncedEntry, point.PreviousSyncedEntry)
+		}
+		hasNewSyncedEntry := merged.SyncedEntry != own.SyncedEntry || merged.PreviousSyncedEntry != own.PreviousSyncedEntry
 		hasNewConfig := merged.Config.GetVersion() != own.Config.GetVersion() ||
 			merged.VoidConfig.GetVersion() != own.VoidConfig.GetVersion()
-		if merged.Entry != own.Entry || hasNewConfig || merged.LostEntry != own.LostEntry || merged.SyncedEntry != own.SyncedEntry {
+		if merged.Entry != own.Entry || hasNewConfig || merged.LostEntry != own.LostEntry || hasNewSyncedEntry {
 			p[shard], isChanged = merged, true
 		}
 	}

@@ -39,7 +39,7 @@ type Host interface {
 	ObserveReadFailure()
 	// ObserveHistory receives the latest history in the store. A later one than the Recorder's needs a new Recorder.
 	ObserveHistory(history statemachine.HistoryNumber)
-	// ObserveVerifiedEntry receives the entry of a refused receipt, after the node's record has stored it.
+	// ObserveVerifiedEntry receives the entry of a refused receipt or of ReportLostEntry, after the node's record has stored it.
 	ObserveVerifiedEntry(shard statemachine.ShardID, entry raftgroup.Position)
 	// ObserveRecordID is called when Recorder.GetRecordID changes.
 	ObserveRecordID()
@@ -77,9 +77,11 @@ type Recorder struct {
 	deletionQueue chan []string
 	syncQueue     syncQueue
 
-	receiptMutex sync.Mutex // guards refusedReceipts, voidIDs and historyPoints
+	receiptMutex sync.Mutex // guards refusedReceipts, lostEntries, voidIDs and historyPoints
 	// refusedReceipts has the last one of each shard, until verifyReceipts has looked for its record.
 	refusedReceipts map[statemachine.ShardID]*refusedReceipt
+	// lostEntries has the first argument of ReportLostEntry for each shard. addLostEntries replaces it with zero.
+	lostEntries map[statemachine.ShardID]raftgroup.Position
 	// voidIDs has each Receipt.RecordID that no record of the history has.
 	voidIDs map[uint64]bool
 	// historyPoints has the exceptions to voidIDs, in Point.RecordIDs. It is set before the first of voidIDs.
@@ -87,7 +89,7 @@ type Recorder struct {
 
 	uploadLock chan struct{} // guards the fields below
 	own        *ownRecord
-	// verifiedEntries belong to receipts, and wait for the upload of own.
+	// verifiedEntries belong to receipts or lostEntries, and wait for the upload of own.
 	verifiedEntries map[statemachine.ShardID]raftgroup.Position
 	// syncBatches has the channel of each syncBatch that is merged into own, until its upload.
 	syncBatches []chan struct{}
@@ -104,7 +106,7 @@ func NewRecorder(config RecorderConfig) *Recorder {
 		config: config, reader: recordReader{store: config.Store, minHistory: config.History, logger: config.Logger},
 		loadedRecord: make(chan *ownRecord, 1), deletionQueue: make(chan []string, 1), uploadLock: make(chan struct{}, 1),
 		refusedReceipts: map[statemachine.ShardID]*refusedReceipt{}, voidIDs: map[uint64]bool{},
-		verifiedEntries: map[statemachine.ShardID]raftgroup.Position{},
+		verifiedEntries: map[statemachine.ShardID]raftgroup.Position{}, lostEntries: map[statemachine.ShardID]raftgroup.Position{},
 	}
 	r.syncQueue.wakeSignal = make(chan struct{}, 1)
 	r.storedID.Store(config.RecordID)
@@ -226,6 +228,7 @@ func (r *Recorder) UpdateRecord(ctx context.Context) error {
 		r.own.addPoints(batch.points)
 		r.syncBatches = append(r.syncBatches, batch.stored)
 	}
+	r.addLostEntries()
 	err := r.verifyReceipts(ctx)
 	if r.own.needsUpload && ctx.Err() == nil {
 		err = cmp.Or(r.uploadRecord(ctx), err)
@@ -262,6 +265,30 @@ func (r *Recorder) uploadRecord(ctx context.Context) error {
 	default:
 	}
 	return nil
+}
+
+// ReportLostEntry takes a result of Detector.FindLostEntry, which reaches Host.ObserveVerifiedEntry after its upload.
+// It returns true once per shard.
+func (r *Recorder) ReportLostEntry(shard statemachine.ShardID, entry raftgroup.Position) (isNew bool) {
+	r.receiptMutex.Lock()
+	defer r.receiptMutex.Unlock()
+	if _, isReported := r.lostEntries[shard]; isReported {
+		return false
+	}
+	r.lostEntries[shard] = entry
+	return true
+}
+
+// addLostEntries adds the new arguments of ReportLostEntry to own and verifiedEntries.
+func (r *Recorder) addLostEntries() {
+	r.receiptMutex.Lock()
+	defer r.receiptMutex.Unlock()
+	for shard, entry := range r.lostEntries {
+		if entry != (raftgroup.Position{}) {
+			r.own.addPoints(Points{shard: {LostEntry: entry}})
+			r.verifiedEntries[shard], r.lostEntries[shard] = entry, raftgroup.Position{}
+		}
+	}
 }
 
 // ReportRefusedReceipt takes a receipt whose entry a replica lacks, and reports whether it is known to be void.

@@ -1,0 +1,82 @@
+package rollback
+
+import (
+	"math"
+	"slices"
+
+	"github.com/nerola/logvec/internal/log/raftgroup"
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+const (
+	// MaxUncheckedRestartCount bounds the restarts that a node keeps per shard, while a record stays unreadable.
+	MaxUncheckedRestartCount = 16
+	// EndOfTermIndex stands for any entries of a term after the last one that a log has. Every log that continues in a
+	// later term has skipped that position.
+	EndOfTermIndex = math.MaxInt64
+)
+
+// UncheckedRestart is the poll that confirmed a replica after the restart of a majority, while commit records were
+// unread. The logs then catch up, so only these answers can show a rolled-back majority when the records arrive.
+// A node stores it from version.StateValidation.
+type UncheckedRestart struct {
+	Config raftgroup.Config
+	// Logs is keyed by node name, and includes the polling replica.
+	Logs map[string]PolledLog
+}
+
+// PolledLog is a member's log at the time of its answer.
+type PolledLog struct {
+	ReplicaID uint64
+	LastEntry raftgroup.Position
+	// RecordLimit separates the entries that the member has recorded before its answer from the later ones, which exceed it.
+	RecordLimit raftgroup.Position
+}
+
+// IsMajorityRolledBack reports whether a majority of the voters in round lack the Point.SyncedEntry of their own
+// records. That majority may have acknowledged later entries, which no other log and no record has.
+// With NeedsEveryVoter, the records cover all of those. A voter without its replica counts, but a majority of such
+// voters elects no leader anyway.
+func (d *Detector) IsMajorityRolledBack(shard statemachine.ShardID, config raftgroup.Config, round Round) bool {
+	noLimit := raftgroup.Position{Term: math.MaxUint64}
+	logs := map[string]PolledLog{}
+	for name, answer := range round.Answers {
+		logs[name] = PolledLog{answer.ReplicaID, answer.LastEntry, noLimit}
+	}
+	logs[round.NodeName] = PolledLog{round.Own.ReplicaID, round.Own.LastEntry, noLimit}
+	_, isRolledBack := d.FindLostEntry(shard, UncheckedRestart{config, logs})
+	return isRolledBack
+}
+
+// FindLostEntry is IsMajorityRolledBack for records that were read after the poll. The result is a Point.LostEntry
+// with EndOfTermIndex, because no evidence names the lost entries.
+func (d *Detector) FindLostEntry(shard statemachine.ShardID, restart UncheckedRestart) (_ raftgroup.Position, isFound bool) {
+	var lostTerm uint64
+	hasMajority := restart.Config.HasMajority(func(m raftgroup.Member) bool {
+		log, point := restart.Logs[m.Name], d.pointsByNode[m.Name][shard]
+		syncedEntry := selectLatestUpTo(log.RecordLimit,
+			point.SyncedEntry, point.PreviousSyncedEntry, d.historyPoints[shard].SyncedEntries[m.Name])
+		isEarlierCopy := log.ReplicaID == m.ReplicaID && log.LastEntry.CompareTo(syncedEntry) < 0
+		if isEarlierCopy {
+			lostTerm = max(lostTerm, syncedEntry.Term)
+		}
+		return isEarlierCopy || log.ReplicaID < m.ReplicaID && syncedEntry != raftgroup.Position{}
+	})
+	return raftgroup.Position{Term: lostTerm, Index: EndOfTermIndex}, hasMajority && lostTerm != 0 && !d.NeedsEveryVoter
+}
+
+// HasReadRecords reports whether no further listing can change the result of FindLostEntry for config.
+func (d *Detector) HasReadRecords(config raftgroup.Config) bool {
+	isUnread := func(m raftgroup.Member) bool { return d.unreadNodes[m.Name] }
+	return d.recordedEntries != nil && !d.unreadNodes[historyOwner] && !slices.ContainsFunc(config.Members, isUnread)
+}
+
+// selectLatestUpTo returns the latest of entries that does not exceed limit, or zero.
+func selectLatestUpTo(limit raftgroup.Position, entries ...raftgroup.Position) (latest raftgroup.Position) {
+	for _, entry := range entries {
+		if entry.CompareTo(limit) <= 0 {
+			latest = raftgroup.SelectLaterPosition(latest, entry)
+		}
+	}
+	return latest
+}
