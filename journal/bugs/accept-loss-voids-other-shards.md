@@ -20,4 +20,17 @@ and `TestHistoryKeepsEvidenceByNodeOnlyFromStateValidation` fail without the fie
 A history object grows by 9 bytes per omitted shard, log node and history.
 
 **What remains (K38).** Below `StateValidation` the receipts are still void (`TestKnownIssueHistoryBelowStateValidationVoidsTheReceiptsOfAnOmittedShard`).
-By reading, so are those of a shard that no readable record has at all.
+
+## Shards without a readable record
+
+**Found by** reading, and confirmed by the tests below.
+
+**Cause.** Only a shard with a point got `RecordIDs`, so the receipts of a shard that was created during an outage of the store became void. So did all receipts with the ID of a record that the command could not read.
+
+**Fix.** The history object has one more point, with the `RecordIDs` of all shards without their own. The ID 0 stands for an unreadable record, and keeps every receipt of an omitted shard valid.
+`--offline` still voids all receipts.
+
+**Tests.** `TestHistoriesKeepTheReceiptsOfAShardWithoutARecord` and `TestHistoryKeepsTheReceiptsOfAnUnreadableRecordForOmittedShards` fail without the fix. Neither case ran on real processes.
+
+**Cost.** After a command that could not read a record, a receipt of an earlier accepted loss can stop an omitted shard, until the operator repeats the command.
+If no readable record has a `SyncedEntry`, the command cannot tell the cluster version, and acts as in K38.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -13,6 +14,13 @@ import (
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
+)
+
+const (
+	// unrecordedShards is the key in a history object for all shards without a point. It has only Point.RecordIDs.
+	unrecordedShards statemachine.ShardID = math.MaxUint32
+	// anyRecordID among Point.RecordIDs stands for a record that StartHistory could not read.
+	anyRecordID = 0
 )
 
 // AcceptAllLosses selects every shard for StartHistory.
@@ -33,6 +41,14 @@ func StartHistory(
 	hasStateValidation := false
 	for _, point := range points {
 		hasStateValidation = hasStateValidation || point.SyncedEntry != raftgroup.Position{}
+	}
+	if hasStateValidation {
+		points[unrecordedShards] = Point{}
+		for shard := range listing.getHistoryPoints() {
+			if _, exists := points[shard]; !exists {
+				points[shard] = Point{} // Its void receipts must stay void.
+			}
+		}
 	}
 	for shard, point := range points {
 		if isLossAccepted(shard) {
@@ -116,12 +132,28 @@ func (l *Listing) collectSyncedEntries(shard statemachine.ShardID) map[string]ra
 
 // collectRecordIDs returns the Point.RecordIDs of shard for the next history. A receipt may have the ID of any node.
 func (l *Listing) collectRecordIDs(shard statemachine.ShardID) []uint64 {
-	recordIDs := slices.Clone(l.getHistoryPoints()[shard].RecordIDs)
+	recordIDs := slices.Clone(l.getHistoryPoints().getRecordIDs(shard))
 	for _, record := range l.Records {
-		if record.id != 0 {
+		if record.IsUnread {
+			recordIDs = append(recordIDs, anyRecordID)
+		} else if record.id != 0 {
 			recordIDs = append(recordIDs, record.id)
 		}
 	}
 	slices.Sort(recordIDs)
 	return slices.Compact(recordIDs)
+}
+
+// getRecordIDs returns the Point.RecordIDs of a history object for shard.
+func (p Points) getRecordIDs(shard statemachine.ShardID) []uint64 {
+	if point, exists := p[shard]; exists {
+		return point.RecordIDs
+	}
+	return p[unrecordedShards].RecordIDs
+}
+
+// keepsReceipt reports whether a history object keeps the receipts of shard with recordID valid.
+func (p Points) keepsReceipt(shard statemachine.ShardID, recordID uint64) bool {
+	recordIDs := p.getRecordIDs(shard)
+	return slices.Contains(recordIDs, recordID) || slices.Contains(recordIDs, anyRecordID)
 }

@@ -1,8 +1,11 @@
 package rollback
 
 import (
+	"context"
+	"errors"
 	"log/slog"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/nerola/logvec/internal/log/raftgroup"
@@ -53,8 +56,12 @@ func TestHistoryKeepsEvidenceByNodeOnlyFromStateValidation(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if points := listing.getHistoryPoints(); !reflect.DeepEqual(points, Points{1: {}, 2: expected}) {
-			t.Errorf("points=%+v, expected no evidence for shard 1 and %+v for shard 2", points, expected)
+		expectedPoints := Points{1: {}, 2: expected}
+		if expected.RecordIDs != nil {
+			expectedPoints[unrecordedShards] = Point{RecordIDs: expected.RecordIDs}
+		}
+		if points := listing.getHistoryPoints(); !reflect.DeepEqual(points, expectedPoints) {
+			t.Errorf("points=%+v, expected %+v", points, expectedPoints)
 		}
 	}
 }
@@ -71,6 +78,70 @@ func TestVoidReceiptLeavesItsRecordIDValidForAnOmittedShard(t *testing.T) {
 	}
 	if actual, expected := [2]bool{isVoid(1), isVoid(2)}, [2]bool{true, false}; actual != expected {
 		t.Errorf("is_void=%v for the shards 1 and 2, expected %v", actual, expected)
+	}
+}
+
+// listShardsWithValidReceipts returns those of the shards 1 to 3 for which a receipt with recordID is valid in history.
+func listShardsWithValidReceipts(
+	t *testing.T, store objectstore.Store, history statemachine.HistoryNumber, recordID uint64,
+) (shards []statemachine.ShardID) {
+	t.Helper()
+	recorder := NewRecorder(RecorderConfig{NodeName: "log", History: history, Store: store, Logger: slog.New(slog.DiscardHandler)})
+	recorder.own = newOwnRecord("log", &Listing{History: history})
+	for shard := statemachine.ShardID(1); shard <= 3; shard++ {
+		recorder.ReportRefusedReceipt(shard, Receipt{Term: 2, Index: 10, RecordID: recordID}, func(raftgroup.Position) bool { return true })
+		if err := recorder.verifyReceipts(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if _, isVerified := recorder.verifiedEntries[shard]; isVerified {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// No record has shard 3, as after its creation during an outage of the object store.
+func TestHistoriesKeepTheReceiptsOfAShardWithoutARecord(t *testing.T) {
+	store := startHistoryForShard1(t, Point{Entry: makePosition(2, 9), SyncedEntry: makePosition(2, 9)})
+	acceptsShard4 := func(shard statemachine.ShardID) bool { return shard == 4 }
+	for index, step := range []struct {
+		expected       []statemachine.ShardID
+		isLossAccepted func(statemachine.ShardID) bool
+	}{{[]statemachine.ShardID{2, 3}, acceptsShard4}, {[]statemachine.ShardID{2, 3}, AcceptAllLosses}, {nil, acceptsShard4}, {nil, acceptsShard4}} {
+		history := statemachine.HistoryNumber(index + 1)
+		if shards := listShardsWithValidReceipts(t, store, history, 7); !slices.Equal(shards, step.expected) {
+			t.Errorf("history=%d: shards=%v have valid receipts, expected %v", history, shards, step.expected)
+		}
+		record := encodeRecord(uint64(history)+7, Points{4: {Entry: makePosition(3, 1), SyncedEntry: makePosition(3, 1)}})
+		if err := store.PutObject(t.Context(), generateRecordKey("log", history), record); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := StartHistory(t.Context(), store, slog.New(slog.DiscardHandler), step.isLossAccepted); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestHistoryKeepsTheReceiptsOfAnUnreadableRecordForOmittedShards(t *testing.T) {
+	store, point := objectstore.NewMemory(), Point{Entry: makePosition(2, 9), SyncedEntry: makePosition(2, 9)}
+	unreadableKey := generateRecordKey("other", 0)
+	err := errors.Join(
+		store.PutObject(t.Context(), generateRecordKey("log", 0), encodeRecord(7, Points{1: point, 2: point})),
+		store.PutObject(t.Context(), unreadableKey, encodeRecord(8, Points{1: point, 2: point, 3: point})))
+	if err != nil {
+		t.Fatal(err)
+	}
+	store.SetInterceptor(func(_ context.Context, _ objectstore.Method, key string, execute func() error) error {
+		if key == unreadableKey {
+			return errors.New("commit record is unreadable")
+		}
+		return execute()
+	})
+	if _, err := StartHistory(t.Context(), store, slog.New(slog.DiscardHandler), func(shard statemachine.ShardID) bool { return shard == 1 }); err != nil {
+		t.Fatal(err)
+	}
+	if shards, expected := listShardsWithValidReceipts(t, store, 1, 8), []statemachine.ShardID{2, 3}; !slices.Equal(shards, expected) {
+		t.Errorf("shards=%v have valid receipts, expected %v", shards, expected)
 	}
 }
 

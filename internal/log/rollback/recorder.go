@@ -298,7 +298,7 @@ func (r *Recorder) ReportRefusedReceipt(
 ) (isVoid bool) {
 	r.receiptMutex.Lock()
 	defer r.receiptMutex.Unlock()
-	if receipt.RecordID == 0 || r.voidIDs[receipt.RecordID] && !slices.Contains(r.historyPoints[shard].RecordIDs, receipt.RecordID) {
+	if receipt.RecordID == 0 || r.voidIDs[receipt.RecordID] && !r.historyPoints.keepsReceipt(shard, receipt.RecordID) {
 		return true
 	}
 	r.refusedReceipts[shard] = &refusedReceipt{receipt, hasSkippedEntry}
@@ -327,7 +327,7 @@ func (r *Recorder) verifyReceipts(ctx context.Context) error {
 		r.historyPoints = points
 	}
 	for shard, receipt := range receipts {
-		hasRecord := slices.Contains(r.historyPoints[shard].RecordIDs, receipt.RecordID) ||
+		hasRecord := r.historyPoints.keepsReceipt(shard, receipt.RecordID) ||
 			slices.ContainsFunc(listing.Records, func(record Record) bool { return record.id == receipt.RecordID })
 		if !hasRecord && err != nil {
 			continue
