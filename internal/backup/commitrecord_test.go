@@ -6,13 +6,17 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/backup"
+	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/node"
+	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -111,5 +115,70 @@ func TestHoldOfAnExportNeedsNoCommitRecord(t *testing.T) {
 		release, err := c.backups.HoldShard(t.Context(), 1, time.Minute, func(backup.Hold) error { return nil })
 		release()
 		requireNoError(t, err)
+	})
+}
+
+func TestDeletionJobsWithoutACommitRecordLeaveNoUploadProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var refusedNodes sync.Map
+		c := startCluster(t, nil, backup.Policy{}, func(config *node.LogConfig) {
+			config.Store = recordRefusingStore{config.Store, config.Name, &refusedNodes}
+		})
+		c.writeRecords("notes", 0, 10, "first")
+		time.Sleep(10 * time.Second)
+		initialKeys := c.listKeys(collection.SegmentKeyPrefix)
+		for _, name := range c.Names[:3] {
+			refusedNodes.Store(name, true)
+		}
+		var probeCount atomic.Int64
+		c.Store.SetInterceptor(func(_ context.Context, method objectstore.Method, key string, execute func() error) error {
+			if method == objectstore.MethodPut && strings.HasPrefix(key, collection.SegmentKeyPrefix) {
+				probeCount.Add(1)
+			}
+			return execute()
+		})
+		c.api.SkipsRecycleBin = true
+		c.deleteCollection("notes")
+		nodetest.WaitUntil(t, "two jobs have uploaded a probe", func() bool { return probeCount.Load() >= 2 })
+		time.Sleep(time.Second)
+		if keys := c.listKeys(collection.SegmentKeyPrefix); !slices.Equal(keys, initialKeys) {
+			t.Errorf("keys=%v after probe_count=%d, expected %v", keys, probeCount.Load(), initialKeys)
+		}
+	})
+}
+
+// This shows the known issue K12. With its fix, expect a shard that waits, or no damage, and remove the README's row.
+func TestKnownIssueUndetectedRollbackRefersToSegmentsDeletedWithoutARecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startRollbackCluster(t, nil, version.Binary)
+		c.writeRecords("notes", 0, 10, "first")
+		time.Sleep(10 * time.Second)
+		c.Store.SetInterceptor(func(_ context.Context, method objectstore.Method, _ string, execute func() error) error {
+			if method == objectstore.MethodPut {
+				return errors.New("the store refuses all uploads")
+			}
+			return execute()
+		})
+		time.Sleep(time.Second)
+		earlierDisks := c.disks.cloneDisks()
+		c.api.SkipsRecycleBin = true
+		c.deleteCollection("notes")
+		time.Sleep(30 * time.Second)
+		for _, name := range c.Names {
+			c.CrashNode(name)
+			c.EraseDisk(name) // The receipts are lost.
+		}
+		c.disks = earlierDisks
+		c.Store.SetInterceptor(nil)
+		c.StartNodes(c.Names...)
+		c.WaitUntilReady()
+		log, err := logclient.Connect(t.Context(), logclient.Config{Seeds: c.GetSeeds(), Network: c.backups.Network})
+		requireNoError(t, err)
+		defer log.Close()
+		c.backups.Log = log
+		report := c.checkCluster(c.Store)
+		if err := report.GetError(); err == nil || !strings.Contains(err.Error(), "does not exist") {
+			t.Errorf("verification error=%v, expected the missing segment of the collection whose deletion was lost", err)
+		}
 	})
 }

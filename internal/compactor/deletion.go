@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +18,8 @@ const (
 	deletionConcurrency = 16
 	// uploadProbeBytes exceeds the size of a commit record.
 	uploadProbeBytes = 1 << 20
+	// No blob has uploadProbeSequence, so the deletion of a probe is safe even if a rollback has issued its epoch again.
+	uploadProbeSequence = math.MaxInt32
 )
 
 var errLeaseUnconfirmed = errors.New("the shard has confirmed no renewal of the deletion job within its lease")
@@ -61,12 +64,17 @@ func (r *jobRun) waitForCommitRecord(ctx context.Context) error {
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
-	key := r.getObjectID(0).FormatKey()
-	probe := objectstore.NewBlobWriter(objectstore.WithoutOverwrite(ctx), r.config.Store, key)
+	key := r.getObjectID(uploadProbeSequence).FormatKey()
+	probe := objectstore.NewBlobWriter(ctx, r.config.Store, key)
 	_, writeErr := probe.Write(make([]byte, uploadProbeBytes))
 	probeErr := cmp.Or(probe.Close(), writeErr)
-	if probeErr == nil || ctx.Err() != nil || errors.Is(probeErr, objectstore.ErrOtherContent) {
-		return err // The job's revocation deletes the probe.
+	// A failed upload may have been stored too. The revocation of a deletion job queues nothing, so only the sweep
+	// removes a probe that this request misses.
+	if deletionErr := objectstore.DeleteBlob(ctx, r.config.Store, key, uploadProbeBytes); deletionErr != nil && ctx.Err() == nil {
+		r.config.Logger.Warn("deletion of the upload probe failed, and is left to the sweep", "key", key, "error", deletionErr)
+	}
+	if probeErr == nil || ctx.Err() != nil {
+		return err
 	}
 	r.config.Logger.Warn("deleting without a commit record, because the object store refuses uploads", "shard", r.job.Shard, "error", probeErr)
 	return nil

@@ -38,6 +38,15 @@ The command is `CommandNoOperation` with a body that earlier releases ignore, so
 - Exports failed, because every seal waited. Only a backup waits now (`TestHoldOfAnExportNeedsNoCommitRecord`).
 
 **What remains.** The deletions in such a bucket have no record, so an undetected rollback can still return to before them.
+`TestKnownIssueUndetectedRollbackRefersToSegmentsDeletedWithoutARecord` shows it: a permanently deleted collection returns without its segment.
+
+No fix keeps the segment while deletions free such a bucket. The deletion must remove the only copy, and the earlier disks refer to it whatever the cluster does later. A record would only stop the shard until `accept-loss`,
+after which the collection is just as unreadable. `logvec verify` lists it in both cases. Two attempts were built, and neither was kept:
+
+| Attempt | That test | Cost |
+|---|---|---|
+| No deletion without a record | The segment stays | `TestDeletionsFreeAStoreThatRefusesAllUploads` fails: the bucket stays full |
+| The job first deletes the commit records, which the start gate reports | The shards wait | They also wait after a plain crash of all nodes in that period, without a rollback. It erases the evidence of all other shards too |
 
 **Rejected.**
 
