@@ -45,7 +45,8 @@ No checkpoint then shows that the name changed its tenant.
 incarnation was created during the backup. A restore keeps its count only on a shard whose checkpoint has a write to one of its restored collections,
 because that checkpoint follows the predecessor's deletion.
 
-**Test.** `TestRestoreDropsUsageOfReplacedTenantWithoutDatabases`.
+**Test.** `TestRestoreDropsUsageOfReplacedTenantWithoutDatabases`. A backup now pins all checkpoints before its first upload, so the script's delay no longer separates them.
+For a while it accepted either incarnation of a tenant. It now requires the new one, without usage, if the replacement preceded the backup, and otherwise the first one with its usage.
 
 **Cost.** One read of the system shard per backup, which a leader of an earlier release answers with all tenants. A tenant that was created during the backup can lose the count
 of writes to collections that it also deleted during the backup.

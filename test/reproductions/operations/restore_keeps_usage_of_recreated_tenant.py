@@ -1,7 +1,8 @@
 """A restored tenant has the records_written of a deleted tenant of the same name.
 
 Trigger: tenants delete their collections. A proxy then delays the upload of a backup's first
-checkpoint, while the tenants are deleted and created again. --control does that before the backup.
+checkpoint, while six tenants are deleted and created again. Three others are replaced before the backup, and with
+--control all are. The backup has pinned its checkpoints before that upload, so each tenant has one valid state.
 """
 
 import argparse
@@ -15,7 +16,7 @@ from harness.node import start_nodes
 from harness.runner import run_scenario
 from harness.store_proxy import StoreRequest, StoreResponse, start_store_proxy
 
-TENANT_NAMES = [f"tenant-{index}" for index in range(6)]
+TENANT_NAMES = [f"tenant-{index}" for index in range(9)]
 
 
 def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
@@ -33,7 +34,8 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
         LOGVEC_S3_ENDPOINTS=f"http://127.0.0.1:{options.port + 2}",
     )
     start_store_proxy(options.port + 2, options.port, delay_checkpoint)
-    servers = start_nodes(cluster.define_founders("server", ["server-0"], "--shards=3"))
+    flags = ["--shards=3", "--backup-interval=0"]  # Only one backup uploads.
+    servers = start_nodes(cluster.define_founders("server", ["server-0"], *flags))
     cluster.set_seeds(servers)
     client, executor = (
         cluster.create_client(servers[0]),
@@ -78,18 +80,17 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
         ]
 
     first_tenants = read_tenants(client)
-    if options.control:
-        list(executor.map(recreate_tenant, TENANT_NAMES))
+    early_count = len(TENANT_NAMES) if options.control else 3
+    list(executor.map(recreate_tenant, TENANT_NAMES[:early_count]))
     backup = executor.submit(cluster.run_command, "backup", "create")
     require(upload_started.wait(60), "the first checkpoint")
-    if not options.control:
-        list(executor.map(recreate_tenant, TENANT_NAMES))
+    list(executor.map(recreate_tenant, TENANT_NAMES[early_count:]))
     time.sleep(2)
     upload_allowed.set()
     require(backup.result()[0] == 0, f"backup create: {backup.result()}")
     second_tenants = read_tenants(client)
-    require(first_tenants == [(1, 6)] * 6, f"{first_tenants=}")
-    require(second_tenants == [(0, 0)] * 6, f"{second_tenants=}")
+    require(first_tenants == [(1, 6)] * len(TENANT_NAMES), f"{first_tenants=}")
+    require(second_tenants == [(0, 0)] * len(TENANT_NAMES), f"{second_tenants=}")
     result = cluster.run_command(
         "restore",
         "--backup=latest",
@@ -106,9 +107,8 @@ def run_test(directory: str, options: argparse.Namespace) -> tuple[object, str]:
     )
     time.sleep(3)
     actual = read_tenants(cluster.create_client(restored))
-    # A backup may have the state from before a change that follows its recovery point.
-    expected = {(0, 0)} if options.control else {(0, 0), (1, 6)}
-    return not set(actual) <= expected, f"expected each of {actual=} in {expected}"
+    expected = second_tenants[:early_count] + first_tenants[early_count:]
+    return actual != expected, f"{expected=}; got {actual=}"
 
 
 if __name__ == "__main__":
