@@ -13,4 +13,4 @@ Records that were written before the repair keep no expiry time.
 The leader cannot repair a collection in the recycle bin, so after an accepted loss an undeleted one inherited the missing flag. From `StateValidation`, each fork and undelete takes the flag from its catalog entry, and so does
 an undelete that the reconciliation repeats. That needs no further request. For such a repetition, metadata that is only on the disk counts as a TTL, which costs its writes a lookup.
 
-Tests: `backup` `TestRestoreKeepsATTLThatAnEarlierCheckpointLacks`; `catalog` `TestNewLeaderRepairsTheLostFlagOfATTL` and `TestUndeleteSetsTheLostFlagOfATTL`, which fails without the fix for a collection, a database and a tenant. No test covers the repeated undelete.
+Tests: `backup` `TestRestoreKeepsATTLThatAnEarlierCheckpointLacks`; `catalog` `TestNewLeaderRepairsTheLostFlagOfATTL` and `TestUndeleteSetsTheLostFlagOfATTL`, which fails without the fix for a collection, a database and a tenant. `TestRepeatedUndeleteSetsTheLostFlagOfATTL` fails without it for the repeated undelete.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
@@ -64,4 +65,50 @@ func TestUndeleteSetsTheLostFlagOfATTL(t *testing.T) {
 			t.Errorf("is_enabled=false error=%v, expected the flag of the undeleted collection", err)
 		}
 	})
+}
+
+// The data shards lose the TTL's flag and the undelete. The leader's repair runs before the reconciliation has repeated that.
+func TestRepeatedUndeleteSetsTheLostFlagOfATTL(t *testing.T) {
+	for metadata, expected := range map[string]bool{` {"logvec:ttl_seconds":1}`: true, `{"k":1}`: false} {
+		synctest.Test(t, func(t *testing.T) {
+			c, ctx := startLifecycleCluster(t, nil), t.Context()
+			c.requireNoError(c.addTenant("acme"))
+			owner, err := c.tenants.ReadTenant(ctx, "acme")
+			c.requireNoError(err)
+			time.Sleep(settleDelay)
+			disks, catalogID := c.cluster.CopyDisks(), c.selectShard("acme")
+			originals, err := c.ListCollections(ctx, owner, "main", 0, -1)
+			c.requireNoError(err)
+			for _, original := range originals {
+				c.requireNoError(c.UpdateCollection(ctx, owner, "main", original.ID, UpdateRequest{Metadata: []byte(metadata)}))
+			}
+			c.requireNoError(c.RecycleDatabase(ctx, owner, "main"))
+			c.requireNoError(c.selectOperations("database", "undelete")[0].execute())
+			time.Sleep(settleDelay)
+			copies, err := c.ListCollections(ctx, owner, "main", 0, -1)
+			c.requireNoError(err)
+			disks[catalogID] = c.cluster.CopyDisks()[catalogID]
+			c.stopCluster()
+
+			c = startLifecycleCluster(t, disks)
+			defer c.stopCluster()
+			time.Sleep(settleDelay)
+			var lostCopies []collection.Reference
+			for _, listed := range copies {
+				found, err := c.data.FindCollection(ctx, listed.ID)
+				if c.requireNoError(err); found == nil {
+					lostCopies = append(lostCopies, collection.Reference{Tenant: "acme", Database: "main", ID: listed.ID})
+				}
+			}
+			if len(lostCopies) == 0 {
+				t.Fatalf("the data shards have all of copy_count=%d, expected a lost undelete", len(copies))
+			}
+			c.requireNoError(Reconcile(ctx, c.cluster, lifecycleShardCount))
+			for _, reference := range lostCopies {
+				if isEnabled, err := c.data.IsTTLEnabled(ctx, reference); err != nil || isEnabled != expected {
+					t.Errorf("collection_id=%s: is_enabled=%t error=%v, expected %t", reference.ID, isEnabled, err, expected)
+				}
+			}
+		})
+	}
 }
