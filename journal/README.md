@@ -51,6 +51,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K19: a restored cluster kept a deleted tenant for as long as its source had run](bugs/k19-restored-cluster-keeps-deleted-tenant.md)
 - Bug: [K20: `verify --backup` passed backups that could not be restored](bugs/k20-verify-omits-steps-of-the-restore.md)
 - Bug: [`accept-loss` voided the evidence of the shards that it omitted](bugs/accept-loss-voids-other-shards.md)
+- Bug: [K39: a resumption hid a rolled-back majority](bugs/k39-resumption-hides-rolled-back-majority.md)
 - Bug: [K23: `accept-loss` omitted the cells without a seed](bugs/k23-accept-loss-omits-cells.md)
 - Bug: [K24: a backup beside a swap restored a state that never existed](bugs/k24-backup-beside-swap.md)
 - Bug: [K33: backups failed beside sustained writes](bugs/k33-backups-fail-beside-writes.md)
@@ -59,6 +60,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K28: flags of the object store were ignored without its endpoints](bugs/k28-store-flags-without-endpoints.md)
 - Bug: [K30: `accept-loss` reported intact collections as lost](bugs/k30-unreconciled-collections-reported-as-lost.md)
 - Bug: [K12: after an undetected rollback, a stale compactor overwrote a committed segment](bugs/k12-stale-compactor-after-rollback.md)
+- Bug: [K41: each attempt of a deletion job left its upload probe](bugs/k41-leaked-upload-probe.md)
 - Bug: [Q14: a killed backup or export stopped all slot moves](bugs/q14-killed-command-stops-slot-moves.md)
 - Bug: [K29: after a lost finalization, a restore lowered the versions of the data shards](bugs/k29-restore-lowers-shard-versions.md)
 - Bug: [M6: after a redirect, a command reported success for nothing](bugs/m6-redirected-command-reports-success.md)

@@ -24,7 +24,6 @@ KNOWN_ISSUES = {
     "E22": "search/large_scans_exceed_half_of_processors.py",
     "J10": "operations/unfinalized_fork_key_reads_deleted_records.py",
     "K37": "operations/recreated_tenant_inherits_usage_after_loss.py",
-    "K39": "operations/resumption_hides_rolled_back_majority.py",
     "M20": "operations/status_page_ignores_paused_store.py",
     "F47": "clients/javascript_large_floats_are_refused.py",
     "M8": "operations/truncated_export_imports_part.py",
