@@ -34,6 +34,9 @@ const (
 	kindReadLocation
 	// kindGetTime returns Query.Time.
 	kindGetTime
+	// kindPanicInRead and kindPanicInComplete panic with and without the machine's lock.
+	kindPanicInRead
+	kindPanicInComplete
 )
 
 // listMachine is a list of values that stay in their Raft entries.
@@ -99,6 +102,10 @@ func (m *listMachine) Read(query *statemachine.Query) (statemachine.Reply, error
 	switch query.Kind {
 	case kindGetTime:
 		return statemachine.Reply{Body: wire.AppendUint64(nil, uint64(query.Time))}, nil
+	case kindPanicInRead:
+		panic("injected by the test")
+	case kindPanicInComplete:
+		return statemachine.Reply{Complete: func([]byte, statemachine.PayloadReader) ([]byte, error) { panic("injected by the test") }}, nil
 	case kindReadLocation:
 		locations = make([]statemachine.PayloadLocation, 1)
 		if err := wire.Unmarshal(query.Body, &locations[0]); err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -51,7 +52,7 @@ func (r *replica) serveFollowerRead(ctx context.Context, call *rpc.ServerCall, s
 		r.stateMutex.RLock()
 		query.Time, query.Version, query.Log = r.header.time, r.versions.GetVersion(), r.handle.GetLogStatus()
 		var err error
-		reply, err = r.machines[service].Read(&query)
+		reply, err = r.readMachineLocked(service, &query)
 		r.stateMutex.RUnlock()
 		if err == nil {
 			break
@@ -75,10 +76,11 @@ func (r *replica) serveFollowerRead(ctx context.Context, call *rpc.ServerCall, s
 }
 
 // assembleReply returns the body of reply with its payloads. It uses the memory of a local caller, or else buffer if they fit.
-func (r *replica) assembleReply(call *rpc.ServerCall, buffer *[]byte, reply statemachine.Reply) ([]byte, error) {
+func (r *replica) assembleReply(call *rpc.ServerCall, buffer *[]byte, reply statemachine.Reply) (_ []byte, err error) {
 	if reply.Complete == nil {
 		return reply.Body, nil
 	}
+	defer panics.Recover(&err)
 	size := len(reply.Body) + reply.PayloadBytes + replySlackBytes
 	if reply.IsSizeExact {
 		if local := call.GetReplyBuffer(logproto.ReplyHeaderBytes + size); local != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/log/raftstore"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -146,7 +147,7 @@ func (l *leadership) executeRead(ready *read) {
 	ready.query.Time, ready.query.Log = l.getTime(), replica.handle.GetLogStatus()
 	ready.query.Version = replica.versions.GetVersion()
 	ready.query.UnloggedDuration = time.Duration(ready.query.Time - replica.header.time)
-	reply, err := replica.machines[ready.service].Read(&ready.query)
+	reply, err := replica.readMachineLocked(ready.service, &ready.query)
 	replica.stateMutex.RUnlock()
 	if ready.hasBarrier {
 		node.recordBarrier(time.Duration(ready.query.Time - ready.arrivalTime))
@@ -161,6 +162,13 @@ func (l *leadership) executeRead(ready *read) {
 	default:
 		l.completeRead(ready, reply)
 	}
+}
+
+// readMachineLocked recovers from a panic, because the client would repeat the query on each replica. Read changes no replicated
+// state, and releases the machine's own locks with defer. The caller holds stateMutex for reading.
+func (r *replica) readMachineLocked(service statemachine.ServiceID, query *statemachine.Query) (_ statemachine.Reply, err error) {
+	defer panics.Recover(&err)
+	return r.machines[service].Read(query)
 }
 
 func (l *leadership) startLongPoll(ready *read, await func(context.Context) []byte) {

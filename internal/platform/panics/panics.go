@@ -6,6 +6,7 @@ package panics
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"runtime/debug"
 	"sync/atomic"
@@ -25,6 +26,15 @@ func SetLogger(logger *slog.Logger) { processLogger.Store(logger) }
 func Recover(err *error) {
 	if cause := recover(); cause != nil {
 		*err = ReportPanic(cause)
+	}
+}
+
+// EndProcess must be deferred directly, by a function whose panic can leave a lock held or shared state inconsistent. It repeats
+// the panic on a new goroutine, where the function's callers cannot recover from it.
+func EndProcess() {
+	if cause := recover(); cause != nil {
+		go panic(fmt.Sprintf("%v\n\n%s", cause, debug.Stack()))
+		select {}
 	}
 }
 

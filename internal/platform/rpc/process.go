@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nerola/logvec/internal/platform/lazy"
+	"github.com/nerola/logvec/internal/platform/panics"
 )
 
 type processNetwork struct {
@@ -83,6 +84,7 @@ func (c *Client) acquireLocalHandler(address string, method Method) (*Server, fu
 // cancellation can take that long, but a call that ends with its Raft batch touches no shared channel.
 func (c *Client) callLocalHandler(ctx context.Context, server *Server, handleCall func(*ServerCall), call *ServerCall) ([]byte, error) {
 	defer server.goroutines.Done()
+	defer panics.EndProcess() // as for a remote caller. Only the handler knows whether it can recover.
 	caller, isPooled := server.localCallers.Get().(*localCaller)
 	if !isPooled {
 		caller = &localCaller{results: make(chan localResult, 2)}
