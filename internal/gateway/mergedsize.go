@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 
 	"github.com/nerola/logvec/internal/engine/record"
@@ -42,11 +41,19 @@ func (g *Gateway) checkMergedSizes(ctx context.Context, reference collection.Ref
 	}
 	for _, current := range result.Lists[0] {
 		operand := record.CombineOperands(operandsByID[string(current.ID)])
-		merged := record.MergeRecord(&current.Record, &operand, nil).Metadata
-		if sizeBytes := len(merged); sizeBytes > record.MaxMetadataBytes && sizeBytes >= len(current.Metadata) && !bytes.Equal(merged, current.Metadata) {
-			return errcode.Errorf(errcode.TooLarge, "the merged metadata of record %.60q would have %d bytes, which exceeds the limit of %d; "+
-				"remove keys by setting them to null, or delete the record", current.ID, sizeBytes, record.MaxMetadataBytes)
+		if err := checkMergedSize(&current.Record, operand.Metadata); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// checkMergedSize does not build the merged metadata, for which the request has reserved no memory.
+func checkMergedSize(current *record.Record, patch record.Metadata) error {
+	merged := record.PatchedMetadata{Base: current.Metadata, Patches: []record.Metadata{patch}}
+	if sizeBytes := merged.GetSize(); sizeBytes > record.MaxMetadataBytes && sizeBytes >= len(current.Metadata) && !merged.IsEqual(current.Metadata) {
+		return errcode.Errorf(errcode.TooLarge, "the merged metadata of record %.60q would have %d bytes, which exceeds the limit of %d; "+
+			"remove keys by setting them to null, or delete the record", current.ID, sizeBytes, record.MaxMetadataBytes)
 	}
 	return nil
 }

@@ -49,6 +49,17 @@ func (m PatchedMetadata) AddSharedPatch(patch Metadata) (_ PatchedMetadata, size
 // GetSize returns the length of the result of EncodeFields(nil).
 func (m PatchedMetadata) GetSize() int { return measureFields(m.IterateFields()) }
 
+// IsEqual reports whether other equals the result of EncodeFields(nil).
+func (m PatchedMetadata) IsEqual(other Metadata) bool {
+	hasPrefix := true
+	m.WriteFields(func(data []byte) {
+		if hasPrefix {
+			other, hasPrefix = bytes.CutPrefix(other, data)
+		}
+	})
+	return hasPrefix && len(other) == 0
+}
+
 // FindValue returns the value of key, or nil.
 func (m PatchedMetadata) FindValue(key []byte) Value {
 	value := m.Base.FindValue(key)

@@ -48,6 +48,24 @@ func AppendRecord(destination []byte, record *Record) []byte {
 	return destination
 }
 
+// AppendPatchedRecord is AppendRecord for a record whose Metadata is the base of patches. It merges them into destination.
+func AppendPatchedRecord(destination []byte, record *Record, patches []Metadata) []byte {
+	if len(patches) == 0 {
+		return AppendRecord(destination, record)
+	}
+	flagsIndex, withoutMetadata, metadata := len(destination), *record, PatchedMetadata{Base: record.Metadata, Patches: patches}
+	withoutMetadata.Metadata = nil
+	destination = AppendRecord(destination, &withoutMetadata)
+	if sizeBytes := metadata.GetSize(); sizeBytes > 0 {
+		destination[flagsIndex] |= flagMetadata
+		destination = wire.AppendUvarint(destination, uint64(sizeBytes))
+		for key, value := range metadata.IterateFields() {
+			destination = appendField(destination, Field{key, value})
+		}
+	}
+	return destination
+}
+
 // HeaderSize is the encoded size of a record without fields.
 const HeaderSize = 1
 

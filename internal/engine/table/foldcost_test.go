@@ -141,3 +141,19 @@ func TestPostingsWithOneSortKeyAreConfirmedOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestResultHoldsTheOnlyCopyOfGrownMetadata(t *testing.T) {
+	const valueBytes, keyCount = 1 << 20, 8
+	rows, fields := loadOneRow(t, 1), make([]record.Field, keyCount)
+	for index := range fields {
+		fields[index] = record.Field{Key: fmt.Append(nil, "key", index), Value: makeString(strings.Repeat("x", valueBytes))}
+		applyAtEnd(t, rows, appendBatch(nil, record.OperationUpdate, nil, makeOperand("a", fields[index])))
+	}
+	expected := record.AppendMetadata(nil, fields)
+	requireAllocationBelow(t, (keyCount+2)*valueBytes, func() {
+		result, err := rows.Get(t.Context(), &table.GetRequest{Limit: 1, Include: table.IncludeMetadata})
+		if err != nil || !bytes.HasSuffix(result, expected) {
+			t.Errorf("err=%v result_bytes=%d, expected a row with the merged metadata of %d bytes", err, len(result), len(expected))
+		}
+	})
+}

@@ -117,7 +117,7 @@ func (e *resultEncoder) encodeLists(ctx context.Context, v *version, s *scratch,
 		for rowIndex == s.resultListEnds[listIndex] {
 			listIndex, listPosition = listIndex+1, len(output)
 		}
-		row := Row{Record: stored.getRecord(), InsertionOffset: stored.getInsertionOffset()}
+		row := Row{Record: stored.getBaseRecord(), InsertionOffset: stored.getInsertionOffset()}
 		if e.includesVersion() {
 			location := s.resultLocations[rowIndex]
 			row.Version = RowVersion(v.parts[location.partIndex].getWriteOffset(location.row)) + 1
@@ -127,7 +127,7 @@ func (e *resultEncoder) encodeLists(ctx context.Context, v *version, s *scratch,
 			row.Distance, row.RankingDistance, row.HasRankingDistance = result.Distance, result.RankingDistance, true
 			row.Mark = result.Mark
 		}
-		output = AppendRow(output, &row)
+		output = appendPatchedRow(output, &row, stored.patches)
 		lists[listIndex] = slices.Clip(output[listPosition:])
 		return nil
 	})

@@ -37,10 +37,17 @@ func (r *storedRow) getInsertionOffset() collection.Offset {
 
 // getRecord copies patched metadata.
 func (r *storedRow) getRecord() record.Record {
+	merged := r.getBaseRecord()
+	merged.Metadata = encodeMetadata(r.getMetadata())
+	return merged
+}
+
+// getBaseRecord omits the patches of the metadata.
+func (r *storedRow) getBaseRecord() record.Record {
 	return record.Record{
 		ID: r.values[segment.ColumnID], Vector: wire.CastFromBytes[float32](r.values[segment.ColumnVector]),
 		Document: r.values[segment.ColumnDocument], URI: r.values[segment.ColumnURI],
-		Metadata: encodeMetadata(r.getMetadata()),
+		Metadata: r.values[segment.ColumnMetadata],
 	}
 }
 

@@ -53,10 +53,13 @@ func compareDistances(left, right *Row) int {
 }
 
 // AppendRow appends the encoding of row.
-func AppendRow(destination Rows, row *Row) Rows {
+func AppendRow(destination Rows, row *Row) Rows { return appendPatchedRow(destination, row, nil) }
+
+// appendPatchedRow is AppendRow for a row whose Metadata is the base of patches.
+func appendPatchedRow(destination Rows, row *Row, patches []record.Metadata) Rows {
 	startIndex := len(destination)
 	destination = wire.AppendUint64(wire.AppendUint32(destination, 0), uint64(row.InsertionOffset))
-	destination = record.AppendRecord(wire.AppendUint32(destination, math.Float32bits(row.Distance)), &row.Record)
+	destination = record.AppendPatchedRecord(wire.AppendUint32(destination, math.Float32bits(row.Distance)), &row.Record, patches)
 	if row.HasRankingDistance {
 		destination = wire.AppendUint64(destination, math.Float64bits(row.RankingDistance))
 		if row.Mark != 0 {

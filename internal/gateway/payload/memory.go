@@ -3,6 +3,8 @@ package payload
 const (
 	// maxPooledElementCount bounds a pooled Parser. A body of 400 KB can fill 12 MB of records.
 	maxPooledElementCount = 8192
+	// maxRetainedScratchBytes bounds Parser.valueArena after a parse, because GetDecodedBytes omits it.
+	maxRetainedScratchBytes = 1 << 20
 
 	// elementBytes is the memory of one record, selector ID or list value: its struct, the arrays that it
 	// outgrew, and for an ID the copies that the query service makes.

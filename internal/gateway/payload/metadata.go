@@ -56,6 +56,7 @@ func (p *Parser) readMetadata(rules metadataRules) record.Metadata {
 	p.metadataArena = jsoncodec.ContinueArena(p.metadataArena)
 	startIndex := len(p.metadataArena)
 	p.metadataArena = record.AppendMetadata(p.metadataArena, p.fields)
+	clear(p.fields) // They keep each array alive that valueArena has outgrown.
 	p.addArenaBytes(len(p.metadataArena) - startIndex)
 	return slices.Clip(p.metadataArena[startIndex:])
 }

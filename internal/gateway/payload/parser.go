@@ -78,6 +78,9 @@ func (p *Parser) parseBody(body []byte, validNames []string, readField func(name
 	p.chargeWork(time.Duration(len(body)) * textByteCost)
 	p.preconditions, p.hasReservedKey = nil, false
 	p.readRequestObject(validNames, readField)
+	if cap(p.valueArena) > maxRetainedScratchBytes {
+		p.valueArena = nil
+	}
 	return p.decoder.Finish()
 }
 

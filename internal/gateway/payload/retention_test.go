@@ -1,0 +1,33 @@
+package payload
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/nerola/logvec/internal/engine/record"
+)
+
+func measureLiveHeapBytes() int {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int(statistics.HeapAlloc)
+}
+
+func TestLargeMetadataRetainsAboutItsDecodedBytes(t *testing.T) {
+	fields := make([]string, 15)
+	for index := range fields {
+		fields[index] = fmt.Sprintf(`"key%d":"%s"`, index, strings.Repeat("x", 500_000))
+	}
+	body := []byte(`{"ids":["a"],"metadatas":[{` + strings.Join(fields, ",") + `}]}`)
+	var parser Parser
+	initialBytes := measureLiveHeapBytes()
+	if _, err := parser.ParseWrite(body, record.OperationUpdate, 0); err != nil {
+		t.Fatal(err)
+	}
+	if retainedBytes := measureLiveHeapBytes() - initialBytes; retainedBytes > parser.GetDecodedBytes()*5/4 {
+		t.Errorf("retained_bytes=%d, expected at most 125%% of decoded_bytes=%d", retainedBytes, parser.GetDecodedBytes())
+	}
+}
