@@ -115,7 +115,8 @@ func PlanAssignments(current Table, nodes []Node, restartingNames map[string]boo
 	return next
 }
 
-// relieveSlowNodes marks none if many are slow, because the cause is then the load, or if the others lack room.
+// relieveSlowNodes starts no relief if many are slow, because the cause is then the load, or if the others lack room. It then
+// continues that of the nodes without slices, whose low usage would attract some.
 func (p *planner) relieveSlowNodes() {
 	var slowNodes []*plannedNode
 	var total usage
@@ -124,8 +125,13 @@ func (p *planner) relieveSlowNodes() {
 			slowNodes = append(slowNodes, node)
 		}
 	}
-	otherCount := len(p.eligibleNodes) - len(slowNodes)
-	if len(slowNodes)*nodesPerSlowNode <= len(p.eligibleNodes) && total.getMaximum() <= maxRelievingShare*float64(otherCount) {
+	canRelieve := func(slowCount int) bool {
+		return slowCount*nodesPerSlowNode <= len(p.eligibleNodes) && total.getMaximum() <= maxRelievingShare*float64(len(p.eligibleNodes)-slowCount)
+	}
+	if !canRelieve(len(slowNodes)) {
+		slowNodes = slices.DeleteFunc(slowNodes, func(node *plannedNode) bool { return node.usage != usage{} })
+	}
+	if canRelieve(len(slowNodes)) {
 		p.relievedCount = len(slowNodes)
 		for _, node := range slowNodes {
 			node.isRelieved = true

@@ -1,13 +1,14 @@
 package pool
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/nerola/logvec/internal/platform/version"
 )
 
-// This asserts the known issue Q15. A third slow node of 14 ends the relief of the first two, whose low usage then attracts slices.
-func TestKnownIssueSlicesMoveToANodeThatIsStillSlow(t *testing.T) {
+// A third slow node of 14 exceeds nodesPerSlowNode. The low usage of the first two must then attract no slices.
+func TestSlicesDoNotMoveToANodeThatIsStillSlow(t *testing.T) {
 	s := loadSmallDisks(t, version.Binary)
 	countSlicesOfFirstTwoNodes := func() int {
 		s.planUntilStable()
@@ -18,8 +19,15 @@ func TestKnownIssueSlicesMoveToANodeThatIsStillSlow(t *testing.T) {
 	if sliceCount := countSlicesOfFirstTwoNodes(); sliceCount != 0 {
 		t.Fatalf("the two slow nodes own slice_count=%d, expected 0", sliceCount)
 	}
-	s.nodes[2].Report.IsSlow = true
+	expectedCounts := s.countOwnedSlices()
+	for index := 2; index < len(s.nodes); index++ {
+		s.nodes[index].Report.IsSlow = true
+		if s.planUntilStable(); !maps.Equal(s.countOwnedSlices(), expectedCounts) {
+			t.Fatalf("slow_count=%d: owned slice counts=%v, expected %v", index+1, s.countOwnedSlices(), expectedCounts)
+		}
+	}
+	s.nodes[0].Report.IsSlow = false
 	if countSlicesOfFirstTwoNodes() == 0 {
-		t.Error("the two relieved nodes own slice_count=0 after a third became slow, expected at least 1 while Q15 is open")
+		t.Error("a recovered node owns slice_count=0, expected at least 1")
 	}
 }
