@@ -20,7 +20,8 @@ type Layout struct {
 	// Backoffs marks the slow nodes. Only plans of release 52382ff have CellBackoffs.
 	Backoffs     map[string]Backoff `cbor:",omitempty"`
 	CellBackoffs map[CellID]Backoff `cbor:",omitempty"`
-	// FollowsLoad is set from the first shard that changes its cell because of request rates, until a node changes its cell.
+	// FollowsLoad is set from the first shard that changes its cell because of request rates or slow nodes, until a node
+	// changes its cell, or an empty cell is refilled.
 	FollowsLoad bool `cbor:",omitempty"`
 	// Downtimes carries the silence of log nodes over a leader change. Package membership sets it, and the Planner ignores it.
 	Downtimes map[string]time.Duration `cbor:",omitempty"`
@@ -104,6 +105,8 @@ type Planner struct {
 type histories struct {
 	nodes               map[string]nodeHistory
 	imbalanceStartTimes map[CellID]statemachine.Time
+	// slowMajorityStartTimes has at most one cell. emptyStartTimes has the healthy cells without a shard.
+	slowMajorityStartTimes, emptyStartTimes map[CellID]statemachine.Time
 	// refillEndTimes holds when refillPeriod ends.
 	refillEndTimes map[CellID]statemachine.Time
 }
@@ -203,9 +206,11 @@ func newDraft(current *Layout, observed *Observation, shardHistories []shardHist
 	d := &draft{now: observed.Time, replicationFactor: len(current.Targets[statemachine.SystemShard])}
 	d.followsLoad = current.FollowsLoad
 	d.next = histories{
-		nodes:               make(map[string]nodeHistory, len(observed.Nodes)),
-		imbalanceStartTimes: map[CellID]statemachine.Time{},
-		refillEndTimes:      map[CellID]statemachine.Time{},
+		nodes:                  make(map[string]nodeHistory, len(observed.Nodes)),
+		imbalanceStartTimes:    map[CellID]statemachine.Time{},
+		refillEndTimes:         map[CellID]statemachine.Time{},
+		slowMajorityStartTimes: map[CellID]statemachine.Time{},
+		emptyStartTimes:        map[CellID]statemachine.Time{},
 	}
 	nodesByName := make(map[string]*draftNode, len(observed.Nodes))
 	for _, observation := range observed.Nodes {

@@ -8,7 +8,8 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// A shard that changes its cell costs a snapshot per replica and a cold disk cache, so it does so only to end a lasting saturation.
+// A shard that changes its cell costs a snapshot per replica and a cold disk cache, so it does so only to end a lasting saturation
+// or slow majority.
 
 const (
 	// A shard leaves a cell that has been saturated, with a utilization above that of another by cellImbalanceTolerance, for
@@ -56,6 +57,7 @@ func (d *draft) assignShardsToCells() {
 			selectCell(shard).addShard(shard)
 		}
 	}
+	d.refillEmptyCells(receivers)
 	for !d.followsLoad && len(receivers) > 0 && d.balanceShardCounts(findEmptiestCell(receivers)) {
 	}
 	d.balanceCellLoads(receivers)
@@ -128,6 +130,7 @@ func (d *draft) balanceCellLoads(receivers []*draftCell) {
 	if len(receivers) == 0 {
 		return
 	}
+	d.relieveSlowCell(receivers)
 	slices.SortStableFunc(receivers, func(left, right *draftCell) int { return cmp.Compare(left.getUtilization(0), right.getUtilization(0)) })
 	minUtilization := receivers[0].getUtilization(0)
 	for _, source := range d.cells {
@@ -145,9 +148,8 @@ func (d *draft) balanceCellLoads(receivers []*draftCell) {
 // the higher utilization of both cells.
 func (d *draft) shedShard(source *draftCell, receivers []*draftCell) {
 	isLeaving := func(shard *draftShard) bool { return shard.cellID != source.id && shard.target[0].cellID == source.id }
-	isArriving := func(shard *draftShard) bool { return shard.countReplicasIn(shard.cellID) < len(shard.target) }
 	index := slices.IndexFunc(receivers, func(cell *draftCell) bool {
-		return (1+cellImbalanceTolerance)*cell.getUtilization(0) < source.getUtilization(0) && countMatches(cell.shards, isArriving) < maxTransitCount
+		return (1+cellImbalanceTolerance)*cell.getUtilization(0) < source.getUtilization(0) && countMatches(cell.shards, (*draftShard).isInTransit) < maxTransitCount
 	})
 	// A cell that lacks a node sends snapshots over the links that every commit needs.
 	if index < 0 || countMatches(d.shards, isLeaving)+min(1, len(source.nodes)-countMatches(source.nodes, (*draftNode).isAvailable)) >= maxTransitCount {
@@ -164,9 +166,14 @@ func (d *draft) shedShard(source *draftCell, receivers []*draftCell) {
 		}
 	}
 	if best != nil {
-		source.passShard(best, destination)
-		best.nextMoveTime, d.followsLoad = d.now+statemachine.Time(minResidencePeriod), true
+		d.moveShardForLoad(best, source, destination)
 	}
+}
+
+// moveShardForLoad also stops the balancing of shard counts, which would undo the move.
+func (d *draft) moveShardForLoad(shard *draftShard, source, destination *draftCell) {
+	source.passShard(shard, destination)
+	shard.nextMoveTime, d.followsLoad = d.now+statemachine.Time(minResidencePeriod), true
 }
 
 func (c *draftCell) addShard(shard *draftShard) {

@@ -31,7 +31,7 @@ Stalls of half of the time are found after 1.7 s of virtual time. After a relaps
 and returned them at each recovery. In 200 s with one kill that gave 486 snapshots, of which the kill needed 30. The copies and cold views made further servers slow. The query p99 was 346 ms, against 118 ms at `e52e0a3` on other machines of the same kind.
 
 The wrong guess was that slow servers are rare and independent, as they are in the model and on one machine. Both commits were reverted together, so their shares are not separated. Substitutes for a dead node and the longer hold-down stay.
-A cell with two slow servers therefore remains unsolved. Another attempt needs a cluster-wide budget for such moves, and no return before the copy has paid for itself.
+[The next attempt](../bugs/q16-two-slow-nodes.md) has a cluster-wide budget for such moves, and no return before the copy has paid for itself.
 
 ## The survivors' link
 
