@@ -37,3 +37,7 @@ The mark is the `Context` of an append, which the releases ignore. A leader of a
 **What remains.** The election fails if it needs a full follower that lacks more entries than its reserve takes, or entries that the leader has deleted. The latter can happen on an idle cluster
 whose disks fill seconds apart, because a full node deletes released files at once. `lagging_full_disk_stops_election.py` showed the bug in 3 of 3 runs.
 The reserve can also be exhausted: by writes in flight when the disk fills, or by a program that takes a released file's space before the WAL does. A file system without `fallocate` has none.
+
+**Why that wait is necessary with this protocol.** In the script, A lacks acknowledged entries and cannot store them, B has them, and C is down. Only B can win the election. It may hold further entries, and cannot know whether C has committed and served them.
+If B serves them without a commit, A and C can later elect a leader without them. If it omits them, it can miss an acknowledged write. It therefore needs a majority that stores its whole log, and A has no space.
+A larger reserve only raises the lag at which that happens. Reads of the collections that no entry after B's known commit index affects would be safe, but need a read path without a leader, which was not built.

@@ -61,3 +61,6 @@ So the script still fails on a busy machine. In the passing runs the heap stayed
 
 **The buffers.** A flush that has fewer bytes in the log than it indexes vectors, and whose collection exceeds the disk cache, now also reserves 200 MiB for each of up to two builds. That bounds how many run at once, and does not
 shrink one: the script peaked at 171 and 170 MiB. A flush of mostly inserts and a few updates still reserves nothing for them.
+
+**The script's size.** It updated 12,000 records at `7af6b8b`, and now 8,000. Its limit is the size of the vectors, so the smaller one is stricter. In three alternating runs each, 12,000 records peaked at 160 to 164 MiB, below their 187 MiB,
+and 8,000 at 145 to 153 MiB, above their 125 MiB. Only the buffers remain, and only 8,000 records show them, so that size stays. `TestStreamedFlushDoesNotRetainInheritedVectors` covers the original bug.

@@ -19,3 +19,6 @@ A lease belongs to a table, so the eviction of its view drops it. If another rea
 Whether evictions also explain the 2 of 11 failures beside updates, with 512 MiB, is unconfirmed.
 
 A split also restarts a search, and so does a flush during a slow first step, which takes no lease: `TestKnownIssueSlowSearchRestartsAfterASplitOrAnEarlyFlush`.
+
+Pinning a leased view against eviction was rejected, by reading. A lease lasts until the request's deadline, also if the search ends after 300 ms, so a tenant's searches of many collections would keep 10 s of loads above the budget.
+A limit on those pins fails in the reported case, whose views already exceed the budget. A fix needs a message that ends a lease with its request. A flush in the first step restarts a search only once, because the next attempt leases from its first step.

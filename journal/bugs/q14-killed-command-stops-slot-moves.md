@@ -24,3 +24,6 @@ The timeout of a copy above 16 MiB doubles at each abort, instead of after 16. `
 On one server, the script's resharding ended after 6 aborted copies, and the slowest write to that collection took 7.7 s. The target still decodes every manifest while it applies the command.
 A copy in several commands was not tried. It would also move a slot whose forks have all been rewritten, and have millions of distinct segments.
 With three replicas on four shared cores and 700 forks of about 3,500 segments, an independent test by a model measured 15 to 107 s for a resharding. It had no control with few forks.
+
+`TestKnownIssueSlotWithManyDistinctSegmentsCannotMove` shows the open case with a limit of 8 KiB per command. A segment with its own blob takes 79 bytes of that copy, so about 600,000 reach 47 MiB, and somewhat more once their manifests are compressed.
+The list of blobs is not compressed. Compressing it would only raise that count.

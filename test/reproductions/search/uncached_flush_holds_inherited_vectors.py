@@ -1,4 +1,4 @@
-"""A flush of a collection above the disk cache holds the vectors of all updated rows in memory.
+"""The buffers of a flush of a collection above the disk cache take more memory than the vectors of all updated rows.
 
 Trigger: one request updates the metadata of 8,000 records with 4,096 dimensions, and the
 compactor has a disk cache of 32 MiB. --control updates 500 records.
