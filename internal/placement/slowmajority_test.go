@@ -73,3 +73,13 @@ func TestShardsWithASlowMajorityStayIfNoCellHasTheCPU(t *testing.T) {
 		t.Errorf("replica_move_count=%d, expected 0", c.replicaMoveCount)
 	}
 }
+
+// This asserts the known issue Q16. Only data shards leave a cell with two slow nodes.
+func TestKnownIssueSystemShardKeepsItsSlowMajority(t *testing.T) {
+	c := newStallingCluster(t, 9, 3, &[]int{0, 1})
+	c.runPlans(2 * slowMajorityPeriod)
+	target := c.layout.Targets[statemachine.SystemShard]
+	if !slices.Contains(target, c.observed.Nodes[0].Name) || !slices.Contains(target, c.observed.Nodes[1].Name) {
+		t.Errorf("the system shard has target=%v, expected both slow nodes while Q16 is open", target)
+	}
+}

@@ -31,3 +31,16 @@ func TestSlicesDoNotMoveToANodeThatIsStillSlow(t *testing.T) {
 		t.Error("a recovered node owns slice_count=0, expected at least 1")
 	}
 }
+
+// This asserts the known issue Q15. Three slow nodes of 14 exceed nodesPerSlowNode.
+func TestKnownIssueOverAFifthOfSlowNodesKeepTheirSlices(t *testing.T) {
+	s := loadSmallDisks(t, version.Binary)
+	s.planUntilStable()
+	expectedCounts := s.countOwnedSlices()
+	for index := range 3 {
+		s.nodes[index].Report.IsSlow = true
+	}
+	if s.planUntilStable(); !maps.Equal(s.countOwnedSlices(), expectedCounts) {
+		t.Errorf("owned slice counts=%v, expected %v while Q15 is open", s.countOwnedSlices(), expectedCounts)
+	}
+}
