@@ -1,6 +1,6 @@
 # Q15: slices moved to pool nodes that were still slow
 
-**Found by** a reading of the planner, by a model. The other triggers of Q15 are open.
+**Found by** a test of the planner's model. The other triggers of Q15 are open.
 
 **Symptom.** Two slow nodes of 14 had lost their slices. When a third became slow, five slices moved back to the two.
 
