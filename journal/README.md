@@ -62,6 +62,8 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K12: after an undetected rollback, a stale compactor overwrote a committed segment](bugs/k12-stale-compactor-after-rollback.md)
 - Bug: [K41: each attempt of a deletion job left its upload probe](bugs/k41-leaked-upload-probe.md)
 - Bug: [Q14: a killed backup or export stopped all slot moves](bugs/q14-killed-command-stops-slot-moves.md)
+- Bug: [Q15: slices moved to pool nodes that were still slow](bugs/q15-slices-return-to-slow-nodes.md)
+- Bug: [Q16: a cell with two slow nodes kept its shards](bugs/q16-two-slow-nodes.md)
 - Bug: [K29: after a lost finalization, a restore lowered the versions of the data shards](bugs/k29-restore-lowers-shard-versions.md)
 - Bug: [M6: after a redirect, a command reported success for nothing](bugs/m6-redirected-command-reports-success.md)
 - Bug: [M8: an import dropped rows, and exited with 0](bugs/m8-import-drops-rows.md)
@@ -373,6 +375,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [An earlier release's refusal of a pattern could win a hedge](bugs/hedges-to-earlier-releases.md)
 - Bug: [A read got 503 if its three owners had just stopped](bugs/read-fails-on-three-stopped-owners.md)
 - Bug: [A panic in one read ended each node that took it](bugs/recovered-panics.md)
+- Bug: [Q17: updates of a grown record held three unreserved copies](bugs/q17-unreserved-metadata-copies.md)
 - Bug: [One distant vector repeated a whole batch query](bugs/second-round-of-batch-queries.md)
 - Bug: [J7: a version or a read token had two meanings](bugs/j7-version-with-two-meanings.md)
 - Bug: [J10: a guessed read token returned deleted records](bugs/j10-guessed-read-token.md)
