@@ -95,6 +95,24 @@ func TestAddInATransactionCanOmitTheTTL(t *testing.T) {
 	})
 }
 
+func TestInsertionFollowsAPastTimeOfTheSameRequest(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
+		owner := s.createTenant("acme")
+		path := s.createEmptyCollection(owner)
+		s.requireResponse(owner.key, "POST", path+"/add", `{"ids":["a","b"],"embeddings":[[1],[1]],"documents":["old","old"]}`, 201)
+		const past = `{"logvec:expires_at":1}`
+		s.requireResponse(owner.key, "POST", path+"/conditional/commit", `{"operations":[
+			{"operation":"update","payload":{"ids":["a","b"],"metadatas":[`+past+`,`+past+`]}},
+			{"operation":"add","payload":{"ids":["a"],"embeddings":[[2]],"documents":["new"]}},
+			{"operation":"upsert","payload":{"ids":["b"],"embeddings":[[2]]}},
+			{"operation":"update","payload":{"ids":["a"],"metadatas":[{"logvec:expires_at":4000000000}]}}]}`, 200)
+		s.requireResponse(owner.key, "POST", path+"/add", `{"ids":["c","c"],"embeddings":[[1],[2]],"metadatas":[`+past+`,{"k":1}]}`, 201)
+		s.requireResponse(owner.key, "POST", path+"/upsert", `{"ids":["d","d"],"embeddings":[[1],[2]],"metadatas":[`+past+`,{"k":1}]}`, 200)
+		time.Sleep(3 * time.Second)
+		s.requireResponse(owner.key, "POST", path+"/get", `{}`, 200, `"ids":["a","b","c","d"]`, `"documents":["new",null,null,null]`)
+	})
+}
+
 func TestLaterOperationOfATransactionReplacesAPastTime(t *testing.T) {
 	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
 		owner := s.createTenant("acme")

@@ -97,8 +97,8 @@ func (b *BatchBuilder) finishExpiringBatch(firstExpiry collection.ExpirySecond) 
 
 // ReplaceExpiredRecords returns a copy of one batch in which each operand that has expired at unixSeconds is replaced by
 // its effect together with that of its expiry: an add by nothing, and an upsert or update by a delete. No read can then
-// fall between the two. An operand stays if a later one has its ID, because that one may change the time. The copy has
-// the offsets and the dimension of the batch.
+// fall between the two. An operand stays if a later one replaces its time. The copy has the offsets
+// and the dimension of the batch.
 func ReplaceExpiredRecords(encoded []byte, unixSeconds float64) ([]byte, error) {
 	const spareBytes = 256
 	batch, _, err := ReadBatch(encoded)
@@ -107,18 +107,13 @@ func ReplaceExpiredRecords(encoded []byte, unixSeconds float64) ([]byte, error) 
 	}
 	builder := StartBatch(make([]byte, 0, len(encoded)+spareBytes), OperationTransaction, nil)
 	builder.setDimension(batch.Dimension)
-	lastIndexes := map[string]int{} // It has the IDs of the expired operands.
-	for recordIndex, operand := range batch.IterateRecords() {
-		if _, isListed := lastIndexes[string(operand.ID)]; isListed || operand.Metadata.hasExpired(unixSeconds) {
-			lastIndexes[string(operand.ID)] = recordIndex
-		}
-	}
+	renewedIndexes := findRenewedOperands(&batch, unixSeconds)
 	var firstExpiry collection.ExpirySecond
 	reader := wire.NewReader(batch.records)
 	for recordIndex := range batch.RecordCount {
 		operand := ReadRecord(&reader)
 		operation := batch.GetOperation(&operand)
-		switch isExpired := operand.Metadata.hasExpired(unixSeconds) && lastIndexes[string(operand.ID)] == recordIndex; {
+		switch isExpired := operand.Metadata.hasExpired(unixSeconds) && !renewedIndexes[recordIndex]; {
 		case operand.ID == nil, isExpired && operation == OperationAdd:
 			operand = Record{}
 		case isExpired:
@@ -129,4 +124,25 @@ func ReplaceExpiredRecords(encoded []byte, unixSeconds float64) ([]byte, error) 
 		builder.AddRecord(&operand)
 	}
 	return builder.finishExpiringBatch(firstExpiry), nil
+}
+
+// findRenewedOperands returns the indexes of the expired operands whose time a later update or upsert removes or postpones,
+// with only updates and expired operands of that ID in between.
+func findRenewedOperands(batch *Batch, unixSeconds float64) map[int]bool {
+	renewedIndexes, expiredIndexes := map[int]bool{}, map[string][]int{}
+	for recordIndex, operand := range batch.IterateRecords() {
+		operation := batch.GetOperation(&operand)
+		switch {
+		case operand.Metadata.hasExpired(unixSeconds):
+			expiredIndexes[string(operand.ID)] = append(expiredIndexes[string(operand.ID)], recordIndex)
+		case operation.CanMerge() && operand.Metadata.findExpiryValue() != nil:
+			for _, expiredIndex := range expiredIndexes[string(operand.ID)] {
+				renewedIndexes[expiredIndex] = true
+			}
+			fallthrough
+		case operation != OperationUpdate:
+			delete(expiredIndexes, string(operand.ID))
+		}
+	}
+	return renewedIndexes
 }
