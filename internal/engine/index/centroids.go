@@ -61,7 +61,7 @@ func newCentroidBounds(query *codeQuery, lists *listCentroids) centroidBounds {
 	return centroidBounds{
 		query: query, records: lists.centroidRecords, maxSquaredDistance: maxDistance * maxDistance,
 		scoreOffset:   scoreOffset - relativeRoundingError*magnitude - minResidualNorm*norm,
-		productOffset: queryDeviationCount*(nibbleErrorFactor*norm+query.byteErrorDeviation) - query.nibbleOffset,
+		productOffset: query.marginScale*queryDeviationCount*(nibbleErrorFactor*norm+query.byteErrorDeviation) - query.nibbleOffset,
 	}
 }
 

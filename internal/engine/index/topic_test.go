@@ -60,3 +60,24 @@ func TestTopicsWithTheLargestCodeErrorsFindAllNeighbors(t *testing.T) {
 		}
 	}
 }
+
+func TestZeroPaddedVectorsFindAllNeighbors(t *testing.T) {
+	const rowCount, queryCount, usedDimension, space = 1500, 100, 384, collection.SpaceL2
+	for _, test := range []struct{ dimension, startIndex int }{{4096, 0}, {3072, 2048}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			padVector := func(draw drawFunc) drawFunc {
+				return func(random *rand.Rand, progress float64, values []float32) {
+					draw(random, progress, values[test.startIndex:][:usedDimension])
+				}
+			}
+			vectors := generateVectors(padVector(drawGroupMember(0, 75, 0.9999)), rowCount, test.dimension, 1, false)
+			queries := generateVectors(padVector(drawUnitVector), queryCount, test.dimension, 2, true)
+			data := &dataset{dimension: test.dimension, rowCount: rowCount, vectors: vectors, queries: slices.Collect(slices.Chunk(queries, test.dimension))}
+			scenarios := []recallScenario{{"k10", 10, data.chooseRows(1)}}
+			if recall := data.measureRecall(t, space, scenarios, data.buildIndexPart(t, space))[0][0]; recall < 1 {
+				t.Errorf("recall=%.4f, expected 1", recall)
+			}
+		})
+	}
+}

@@ -18,11 +18,42 @@ type Rotation struct {
 	signs []float32 // per round and component, +-1/8, which also normalizes the transform
 }
 
+// Two rounds mix twoRoundDimension consecutive components.
+const twoRoundDimension, maxThreeRoundDimension = 512, 4096
+
+// EstimateRedundancy bounds how many components of the rotation of values have each magnitude, and is about 1 for a vector
+// whose norm is spread over all components. Those components have the same quantization error. The third round copies its
+// input, with changed signs, if only one window of twoRoundDimension components has contributed to it.
+func EstimateRedundancy(values []float32) float64 {
+	checkLength(len(values), PadDimension(len(values)))
+	if len(values) <= twoRoundDimension || len(values) > maxThreeRoundDimension {
+		return 1
+	}
+	var buffer [maxThreeRoundDimension / DimensionMultiple]float64
+	blockSums, totalSum, maxWindowSum := buffer[:len(values)/DimensionMultiple], 0.0, 0.0
+	for index := range blockSums {
+		block := values[index*DimensionMultiple:][:DimensionMultiple]
+		blockSums[index] = float64(ComputeDotProduct(block, block))
+		totalSum += blockSums[index]
+	}
+	if totalSum == 0 {
+		return 1
+	}
+	for startIndex := range blockSums {
+		windowSum := 0.0
+		for offset := range twoRoundDimension / DimensionMultiple {
+			windowSum += blockSums[(startIndex+offset)%len(blockSums)]
+		}
+		maxWindowSum = max(maxWindowSum, windowSum)
+	}
+	return maxWindowSum / totalSum * float64(len(values)) / twoRoundDimension
+}
+
 // NewRotation returns the rotation of paddedDimension components.
 func NewRotation(paddedDimension int) Rotation {
 	checkLength(paddedDimension, PadDimension(paddedDimension))
 	roundCount := 3 // odd, so that the last round writes the destination
-	if paddedDimension > 4096 {
+	if paddedDimension > maxThreeRoundDimension {
 		roundCount = 5
 	}
 	signs, state := make([]float32, roundCount*paddedDimension), uint64(1)
