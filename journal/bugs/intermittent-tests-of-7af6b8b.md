@@ -32,7 +32,7 @@ A later `.ci/run` from a fresh clone failed six tests. Only the output of the fi
 | `TestQueryNodesRelayAroundALogNode` | The checker. The clients stopped between the two acknowledgments of an add of an expired ID, and the audit took the new expiry time for a violation. Any test with the recorder could fail so | The model knows the pending add. `TestFamilyAcceptsExactlyTheAppliedAddAfterEachStep` fails without that |
 | `TestUpgradeAfterACrashLosesNoWrite`, `TestRollingUpgradeFailsNoRequest` | They verified backup 1, but `7af6b8b` repeats a backup that overlaps a fork with the next ID. Three of nine runs of the upgrade tests from that release failed so | They take the ID from `backup create`. 12 of 12 runs passed, some with the ID 2 |
 | `TestObjectStoreOutage` | **Not found** | 171 runs passed: with up to eight at once on two cores, with a stalling store, and with the store killed after a random delay |
-| `slow_link_keeps_indexed_flush.py`, `deletes_by_filter_fail_beside_paced_load.py` | **Not found.** Both ran in the same first minute of their stage, beside the builds of four releases, and both fail after one refused write | They passed every repetition, at a load average of 100. The releases are now built in an earlier stage |
+| `slow_link_keeps_indexed_flush.py`, `deletes_by_filter_fail_beside_paced_load.py` | **Not found.** Both ran in the same first minute of their stage, beside the builds of four releases, and both fail after one refused write | They passed every repetition, at a load average of 100. The releases are now built in an earlier stage. The second failed again, and [has a fix](b61-deletes-beside-paced-load.md#reservations-precede-paced-appends) |
 
 `.ci/run` now ends with the output of the failed tests, so that a truncated log keeps it.
 
