@@ -36,3 +36,6 @@ indexes, or build the earlier one in memory.
 
 **A regression of that fix,** found by an independent test of it, by a model. The map had one earlier term per new term. So a Thai word with U+0E33, whose boundaries the normalization moves, missed its identical document,
 and `Strasse Straße` missed `Strasse`. The query now has the terms of both analyzers, and a rewritten segment ignores those of the earlier one. The same test has both cases, and fails without it.
+
+**The dotless `ı`,** found by an independent test of searches, by a model. `ışık` missed `Işık`, because Unicode's default folding maps `I` to `i` and keeps `ı`. The analyzer now equates all four letters
+(`TestEqualWordsHaveOneTerm`). The cost: Turkish words that differ only by that dot match each other. Choosing by language would need a setting.

@@ -37,12 +37,14 @@ func isAlphanumeric(character rune) bool {
 }
 
 // appendCaseFolded gives equal bytes to the words of a compatibility caseless match (Unicode's definition D146), whatever
-// their ignorable characters. It also equates both apostrophes, and the Turkish capital U+0130 with i.
+// their ignorable characters. It also equates both apostrophes, and the Turkish U+0130 and U+0131 with i.
 func appendCaseFolded(destination, word []byte) []byte {
 	start := len(destination)
 	for _, character := range string(word) {
 		if character == '\u2019' {
 			destination = append(destination, '\'')
+		} else if character == '\u0131' {
+			destination = append(destination, 'i')
 		} else if !isIgnorable(character) {
 			// The folding of x/text exchanges the cases of Cherokee, instead of merging them.
 			destination = utf8.AppendRune(destination, unicode.ToLower(character))

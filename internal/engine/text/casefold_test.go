@@ -16,6 +16,7 @@ func listFoldedTerms(document string) []Term {
 func TestEqualWordsHaveOneTerm(t *testing.T) {
 	for _, words := range [][]string{
 		{"καφες", "ΚΑΦΕΣ"}, {"Straße", "STRASSE", "STRAẞE"}, {"istanbul", "İstanbul", "I\u0307STANBUL"}, {"can't", "CAN’T"},
+		{"ışık", "Işık", "IŞIK"},
 		{"Köln", "KO\u0308LN"}, {"Việt", "Vie\u0302\u0323t"}, {"회의", norm.NFD.String("회의")}, {"file", "ﬁle", "ＦＩＬＥ"}, {"ガス", "ｶﾞｽ"},
 		{"Rechnung", "Rech\u00adnung", "Rechnung\u200e", "\u2068Rechnung\u2069", "\ufeffRechnung"}, {"葛", "葛\U000e0100"},
 		{"xii", "Ⅻ"}, {"〇"}, {"\U0002ebf0"}, {"\U00010d4a\U00010d4b"}, {"\U00011380\U00011392"},
