@@ -124,6 +124,8 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [J1: a write of an expired ID was lost, and a read returned an expired record](bugs/record-returned-after-expiry.md)
 - Bug: [J2: an add beside a write of a past expiry time was lost](bugs/j2-add-beside-expired-write.md)
 - Bug: [J3: a read returned a record that was written with a past expiry time](bugs/j3-read-beside-expired-write.md)
+- Bug: [J26: an insertion after a past time in the same request was lost](bugs/j26-insertion-after-a-past-time.md)
+- Bug: [J27: zero-padded vectors had topics with a recall of 0](bugs/j27-zero-padded-vectors.md)
 - Bug: [J19: repeated steps of the clock delayed expiry without limit](bugs/j19-repeated-clock-steps.md)
 - Bug: [K18: a restored collection listed its TTL and ignored it](bugs/k18-restored-collection-ignores-ttl.md)
 - Bug: [R6: a transaction's add could not be exempted from the TTL](bugs/r6-transaction-add-without-ttl.md)
