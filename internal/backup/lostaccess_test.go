@@ -17,6 +17,8 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -240,16 +242,66 @@ func TestKnownIssueRollbackToBeforeTheFinalizationUndoesAResumption(t *testing.T
 	})
 }
 
-// The expected status of the tenant is 404.
-func TestKnownIssueRollbackOfAllShardsReturnsADeletedTenantWithoutItsKeys(t *testing.T) {
+func TestRollbackOfAllShardsMovesADeletedTenantToTheRecycleBin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := startRollbackCluster(t, nil, version.Binary)
-		key := c.createTenantWithKey("acme")
-		earlierDisks := c.disks.cloneDisks()
-		c.api.RequireSuccess(t, http.MethodDelete, "/tenants/acme", nil, nil)
+		c, keys := startRollbackCluster(t, nil, version.Binary), map[string]string{}
+		findCollectionPath := func(name string) string {
+			var found struct{ ID string }
+			path := "/tenants/" + name + "/databases/private/collections"
+			c.api.RequireSuccess(t, http.MethodPost, path, object{"name": "notes", "get_or_create": true}, &found)
+			return path + "/" + found.ID
+		}
+		listBinIDs := func() map[string]string {
+			var items []tenant.BinItem
+			c.api.RequireSuccess(t, http.MethodGet, "/deleted_tenants", nil, &items)
+			idsByName := map[string]string{}
+			for _, item := range items {
+				idsByName[item.Name] = item.ID
+			}
+			return idsByName
+		}
+		for _, name := range []string{"recycled", "permanent", "recreated", "undeleted"} {
+			keys[name] = c.createTenantWithKey(name)
+			c.api.RequireSuccess(t, http.MethodPost, "/tenants/"+name+"/databases", object{"name": "private"}, nil)
+			c.api.RequireSuccess(t, http.MethodPost, findCollectionPath(name)+"/add", object{"ids": []string{name}, "embeddings": [][]float32{{1}}}, nil)
+		}
+		earlierDisks, backupID := c.disks.cloneDisks(), c.createBackup(time.Hour).ID
+		c.api.DeletePermanently(t, "/tenants/permanent")
+		for _, name := range []string{"recycled", "recreated", "undeleted"} {
+			c.api.RequireSuccess(t, http.MethodDelete, "/tenants/"+name, nil, nil)
+		}
+		c.api.RequireSuccess(t, http.MethodPost, "/deleted_tenants/"+listBinIDs()["undeleted"]+"/restore", object{"restore_keys": true}, nil)
+		c.createTenantWithKey("recreated")
 		c.acceptRollback(earlierDisks)
 		time.Sleep(20 * time.Second)
-		c.requireKeyStatus(key, http.StatusUnauthorized)
-		c.api.RequireSuccess(t, http.MethodGet, "/tenants/acme", nil, nil)
+
+		for _, name := range []string{"recycled", "permanent", "recreated"} {
+			c.requireKeyStatus(keys[name], http.StatusUnauthorized)
+			if status, err := c.api.SendRequest(t.Context(), http.MethodGet, "/tenants/"+name, nil, nil); status != http.StatusNotFound {
+				t.Fatalf("tenant=%s: status=%d error=%v, expected 404", name, status, err)
+			}
+		}
+		c.api.RequireSuccess(t, http.MethodPost, "/deleted_tenants/"+listBinIDs()["recycled"]+"/restore", object{"restore_keys": true}, nil)
+		keys["recreated"] = c.createTenantWithKey("recreated")
+		if usage, err := shardclient.NewClient(c.backups.Log).GetTenantUsage(t.Context(), "recreated"); err != nil || usage != (shardproto.Usage{}) {
+			t.Errorf("usage=%+v error=%v of the new tenant, expected none", usage, err)
+		}
+		c.acceptRollback(c.disks)
+		time.Sleep(20 * time.Second)
+		requireRecords := func(names ...string) {
+			for _, name := range names {
+				if ids := c.api.GetIDs(t, findCollectionPath(name)); len(ids) != 1 || ids[0] != name {
+					t.Errorf("tenant=%s has ids=%v, expected its record", name, ids)
+				}
+			}
+		}
+		requireRecords("recycled", "undeleted")
+		for _, name := range []string{"recycled", "recreated", "undeleted"} {
+			c.requireKeyStatus(keys[name], http.StatusOK)
+		}
+
+		c.testCluster = c.restoreBackup(backupID) // A restore returns deleted tenants.
+		time.Sleep(20 * time.Second)
+		requireRecords("recycled", "permanent", "recreated", "undeleted")
 	})
 }

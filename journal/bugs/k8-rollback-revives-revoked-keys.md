@@ -77,12 +77,36 @@ It overrides the suspensions and resumptions of a list from an earlier term, but
 
 **Cost.** 12 more bytes per key of a suspended tenant. The list still has no order, so by reading, a key that has missed a resumption and is then suspended under another incarnation stays enabled on the first one.
 
+## A deleted tenant was live again, and a suspension missed an undeleted one (K40)
+
+**Found by** independent tests by models: one of the list's fix, and one with random changes and returns of the disk.
+
+**Symptoms.** If the catalog had lost a deletion too, the tenant was live again with its records. A suspension missed a copy that shared neither the incarnation nor a key.
+A tenant that was suspended in the bin of a copy stayed so, although it had been undeleted and resumed.
+
+**Causes.** The list only disabled keys. It named incarnations, which an undelete changes. And resumptions were applied only to live tenants.
+
+**Fix.** A tenant has a *lineage ID* that outlasts an undelete. Suspensions, resumptions and deletions are listed under it. The command that applies the list moves a deleted tenant to the recycle bin, and resumes bin entries too.
+A restore of a backup deletes no tenant, as before.
+
+| Rule against the deletion of a live tenant | Why |
+|---|---|
+| The tenant goes to the bin, also after a permanent deletion | A wrong deletion can be undone. The reconciliation treats collections alike |
+| An undeleted tenant is deleted only if the list also has its incarnation | The upload of that entry removed the lineage's deletion, so a listed one is later. The list of a rolled-back bucket lacks it. Versions and terms cannot order two histories |
+| A rolled-back state drops its pending deletions | Their second upload deleted the undeleted tenant after a return to the latest disks |
+| The deletion that a reconciliation repeats does not list the lineage | The catalog also deletes the source of an undelete |
+| A source that returns to the bin beside its successor gets a new lineage | Otherwise the deletion of one copy would delete the other |
+| An undelete waits for the upload, for up to 2 s | A rollback directly after its 200 put the tenant into the bin. A wait without a limit would make undeletes fail in an outage of the store |
+
+**Tests.** `TestRollbackOfAllShardsMovesADeletedTenantToTheRecycleBin` and `TestSuspensionReachesAnIncarnationWithoutACommonKey` were the expected failures. `TestDeletionWithoutLocksStopsCountingForTheName` covers the usage. `TestLastDeletionAndSuspensionSurviveRandomRollbacks` also passed 1,500 seeds.
+A test in `tenant/lostdeletions_test.go` or that random one fails without each of the four middle rules. The random test on real processes passed with the three seeds that had failed.
+
+**Cost.** 12 more bytes in the list for each deleted tenant, undelete and suspended tenant. An undelete takes one GET and one PUT longer. The reconciliation waits for the list.
+A deletion that is repeated from the list takes no locks, so a query node's cached key can still write for a moment. Those records reach the bin.
+
 ## What remains
 
-- K40: the list names incarnations and keys, and an undelete changes the incarnation. So a suspension misses a copy that shares neither (`TestKnownIssueSuspensionMissesAnIncarnationWithoutACommonKey`).
-  A random test by a model found that, and one undone resumption, both with and without the listed pairs. No fix was attempted: it needs an ID that outlasts an undelete.
-- If the catalog has lost a tenant's deletion too, the tenant is live again with its records, and only its keys stay invalid (`TestKnownIssueRollbackOfAllShardsReturnsADeletedTenantWithoutItsKeys`). The same independent test found it.
-  No fix was attempted. An accepted loss may return deleted data, and the list does not say whether the deletion was permanent.
+- An undelete below `StateValidation` starts a new lineage, so only common keys link its incarnations. So does the undelete of a tenant whose earlier undelete the system shard has lost, which has no keys.
 - Below `StateValidation`, only revoked and rotated keys are listed, from the replicas' memory, and each new leader revokes them again with the old command (`TestRevocationBeforeTheFinalizationIsRepeatedAfterARollback`).
   No request waits, so a key can work for a moment after a rollback, and one that was revoked in an outage of the store can return. A suspension is not listed, because a leader of `7af6b8b` would not remove it at the resumption.
 - K9 remains for a backup from before the finalization. Only `api-keys/valid` has the revocations that `7af6b8b` made.

@@ -142,9 +142,18 @@ func deleteTenantData(ctx context.Context, log statemachine.Client, owner *tenan
 	if err := deleteTenantDatabases(ctx, log, owner, false); err != nil {
 		return err
 	}
-	lock := owner.CreateLock(0)
+	client, lock := newIntentClient(log), owner.CreateLock(0)
+	if owner.LacksLocks { // The unlock then does not free the name in the data shards.
+		table, err := client.data.ReadCurrentTable(ctx)
+		if err == nil {
+			err = client.releaseDatabases(ctx, table.ListOwners(), owner)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	lock.IsFinished = true
-	return newIntentClient(log).unlockTenant(ctx, lock)
+	return client.unlockTenant(ctx, lock)
 }
 
 func (c *Client) unlockTenant(ctx context.Context, lock deletelock.Lock) error {

@@ -89,8 +89,13 @@ func (r *reconciliation) releaseTenantNames(ctx context.Context, recycled []*ten
 	if err := r.requireVersion(ctx, statemachine.SystemShard, version.StateValidation); errcode.GetCode(err) == errcode.VersionNotActive {
 		return nil
 	}
+	return r.releaseDatabases(ctx, r.dataShardIDs, recycled...)
+}
+
+// releaseDatabases makes dataShardIDs stop counting the hidden databases of recycled for those names.
+func (c *Client) releaseDatabases(ctx context.Context, dataShardIDs []statemachine.ShardID, recycled ...*tenant.Tenant) error {
 	ids, err := collectEach(recycled, func(owner *tenant.Tenant) (ids []collection.DatabaseID, _ error) {
-		err := r.visitTenantBin(ctx, owner, func(page *reply) error {
+		err := c.visitTenantBin(ctx, owner, func(page *reply) error {
 			for _, listed := range page.BinEntries {
 				ids = append(ids, listed.DatabaseID)
 			}
@@ -99,7 +104,7 @@ func (r *reconciliation) releaseTenantNames(ctx context.Context, recycled []*ten
 		return ids, err
 	})
 	for page := range slices.Chunk(ids, restorePageLength) {
-		err = cmp.Or(err, callEach(r.dataShardIDs, func(shardID statemachine.ShardID) error { return r.data.ReleaseDatabases(ctx, shardID, page) }))
+		err = cmp.Or(err, callEach(dataShardIDs, func(shardID statemachine.ShardID) error { return c.data.ReleaseDatabases(ctx, shardID, page) }))
 	}
 	return err
 }
@@ -122,10 +127,8 @@ func (r *reconciliation) repeatTenantDeletions(ctx context.Context) error {
 		return err
 	}
 	return callEach(owners, func(owner *tenant.Tenant) error {
-		if isRecycled, isDeleted := isRecycledByIncarnation[owner.Incarnation]; isRecycled {
-			return ignoreNotFound(r.RecycleTenant(ctx, r.tenants, owner))
-		} else if isDeleted {
-			return ignoreNotFound(r.DeleteTenant(ctx, r.tenants, owner))
+		if isRecycled, isDeleted := isRecycledByIncarnation[owner.Incarnation]; isDeleted {
+			return ignoreNotFound(r.tenants.RepeatCatalogDeletion(ctx, owner, r.lockTenant, isRecycled))
 		}
 		return nil
 	})

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -25,6 +27,8 @@ type BinEntry struct {
 	// Successor is the tenant that an unfinished restore creates. Its name is reserved, and its IDs derive from Seed.
 	Successor *Tenant  `cbor:"6,keyasint,omitempty"`
 	Seed      [16]byte `cbor:"7,keyasint,omitzero"`
+	// IsSuccessorDeleted is set if a rollback has lost the end of the restore and a later deletion.
+	IsSuccessorDeleted bool `cbor:"8,keyasint,omitempty"`
 }
 
 func (e *BinEntry) hasJob() bool { return e.IsPurging || e.Successor != nil }
@@ -107,6 +111,9 @@ func (m *machine) startRestore(arguments *request, clusterVersion version.Versio
 	successor := *found.Tenant
 	successor.Name, successor.AbortVersion = cmp.Or(arguments.Name, successor.Name), 0
 	m.assignIncarnation(&successor, arguments.Seed, clusterVersion)
+	if clusterVersion >= version.StateValidation {
+		successor.LineageID = found.Tenant.getLineageID()
+	}
 	if !arguments.RestoresKeys {
 		successor.Keys = nil
 	}
@@ -124,14 +131,14 @@ func (m *machine) startRestore(arguments *request, clusterVersion version.Versio
 		return nil, err
 	}
 	restored := *found
-	restored.Successor, restored.Seed = &successor, arguments.Seed
+	restored.Successor, restored.Seed, restored.IsSuccessorDeleted = &successor, arguments.Seed, false
 	m.storeBinEntry(restored)
 	m.recordChange(successor.Name, nil, nil)
 	return &restored, nil
 }
 
 // finishRestore makes the successor visible, and starts the purge of the sources of its forks.
-func (m *machine) finishRestore(arguments *request, clusterVersion version.Version) error {
+func (m *machine) finishRestore(arguments *request, command *statemachine.Command) error {
 	running := m.bin[arguments.DeletedIncarnation]
 	if err := running.checkSeed(arguments.Seed); err != nil || running == nil || running.Successor == nil {
 		return err
@@ -139,7 +146,10 @@ func (m *machine) finishRestore(arguments *request, clusterVersion version.Versi
 	finished := *running
 	delete(m.reservedNames, finished.Successor.Name)
 	m.storeTenant(finished.Successor)
-	m.recordAccessChange(finished.Tenant, finished.Successor, clusterVersion)
+	m.recordAccessChange(finished.Tenant, finished.Successor, command.Version)
+	if finished.IsSuccessorDeleted {
+		m.repeatDeletion(finished.Successor, finished.DeletedAt, command)
+	}
 	finished.Successor, finished.IsPurging = nil, true
 	m.storeBinEntry(finished)
 	return nil
@@ -155,11 +165,14 @@ func (e *BinEntry) checkSeed(seed [16]byte) error {
 
 // abortRestores lists each tenant in the bin again whose restore, or the purge that follows it, is unfinished. Its
 // successor may be live and have its keys, or becomes unowned.
-func (m *machine) abortRestores() {
+func (m *machine) abortRestores(clusterVersion version.Version) {
 	for _, running := range m.bin {
 		if running.Seed != [16]byte{} {
 			aborted, keyless := *running, *running.Tenant
 			aborted.Tenant, keyless.Keys = &keyless, nil
+			if running.Successor == nil && clusterVersion >= version.StateValidation {
+				keyless.LineageID = DeriveIncarnation(uuid.NewSHA1(running.Seed, nil)) // The successor has the earlier one.
+			}
 			aborted.Successor, aborted.Seed, aborted.IsPurging = nil, [16]byte{}, false
 			m.storeBinEntry(aborted)
 		}

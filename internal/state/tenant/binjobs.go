@@ -20,7 +20,11 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-const binPollInterval = time.Second
+const (
+	binPollInterval = time.Second
+	// undeleteListTimeout bounds an undelete's wait for the RevocationList. Without the upload, a rollback leaves the tenant in the bin.
+	undeleteListTimeout = 2 * time.Second
+)
 
 // BinJobFunc purges the data of job.Tenant, or forks it for job.Successor. It is idempotent, and safe at any later
 // time unless CheckBinJob fails. A purge may return ErrDataRemains.
@@ -143,5 +147,8 @@ func (c *Client) RestoreTenant(
 	if err != nil {
 		return nil, errcode.Errorf(errcode.UnknownOutcome, "the restore may have been aborted, or its tenant deleted since: %v", err)
 	}
+	listContext, cancelWait := context.WithTimeout(ctx, undeleteListTimeout)
+	defer cancelWait()
+	_ = c.waitForRevocationList(listContext) // An undelete also succeeds in an outage of the store.
 	return restored.Successor, nil
 }

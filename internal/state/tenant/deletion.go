@@ -103,21 +103,30 @@ func (r *jobRunner) runDeletion(ctx context.Context, tenant *Tenant) {
 // request timeout, it returns errcode.UnknownOutcome, and the deletion continues while the locks refuse all writes.
 // It also returns that code until the RevocationList has the deletion.
 func (c *Client) DeleteTenant(ctx context.Context, target *Tenant, lockData LockFunc) error {
-	return c.deleteTenant(ctx, target, lockData, 0)
+	return c.deleteTenant(ctx, target, lockData, request{})
 }
 
 // RecycleTenant is DeleteTenant that moves the tenant to the recycle bin.
 func (c *Client) RecycleTenant(ctx context.Context, target *Tenant, lockData LockFunc) error {
-	return c.deleteTenant(ctx, target, lockData, time.Now().Unix())
+	return c.deleteTenant(ctx, target, lockData, request{DeletedAt: time.Now().Unix()})
 }
 
-func (c *Client) deleteTenant(ctx context.Context, target *Tenant, lockData LockFunc, deletedAt int64) error {
+// RepeatCatalogDeletion is DeleteTenant or RecycleTenant for a live tenant that its catalog has deleted.
+func (c *Client) RepeatCatalogDeletion(ctx context.Context, target *Tenant, lockData LockFunc, isRecycled bool) error {
+	deletion := request{FollowsCatalog: true}
+	if isRecycled {
+		deletion.DeletedAt = time.Now().Unix()
+	}
+	return c.deleteTenant(ctx, target, lockData, deletion)
+}
+
+func (c *Client) deleteTenant(ctx context.Context, target *Tenant, lockData LockFunc, deletion request) error {
 	if target.Name == DefaultName {
 		return errcode.Errorf(errcode.InvalidArgument, "Tenant [%s] cannot be deleted", target.Name)
 	}
 	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
-	if err := c.ConfirmAccessChange(ctx, c.commitDeletion(ctx, target, lockData, deletedAt)); err != nil {
+	if err := c.ConfirmAccessChange(ctx, c.commitDeletion(ctx, target, lockData, deletion)); err != nil {
 		return err
 	}
 	return c.finishDeletion(ctx, target.Name)
@@ -134,7 +143,7 @@ func (c *Client) DeleteAllTenants(ctx context.Context, lockData LockFunc) error 
 	for _, tenant := range tenants {
 		if tenant.Name != DefaultName {
 			group.Go(func() error {
-				if err := c.commitDeletion(ctx, tenant, lockData, 0); errcode.GetCode(err) != errcode.NotFound {
+				if err := c.commitDeletion(ctx, tenant, lockData, request{}); errcode.GetCode(err) != errcode.NotFound {
 					return err
 				}
 				return nil
@@ -147,12 +156,13 @@ func (c *Client) DeleteAllTenants(ctx context.Context, lockData LockFunc) error 
 	return c.ConfirmAccessChange(ctx, c.finishDeletion(ctx, ""))
 }
 
-func (c *Client) commitDeletion(ctx context.Context, target *Tenant, lockData LockFunc, deletedAt int64) error {
+func (c *Client) commitDeletion(ctx context.Context, target *Tenant, lockData LockFunc, deletion request) error {
 	return deletelock.RunDeletion(ctx, func(ctx context.Context, lockTimeout time.Duration) error {
 		if err := c.cache.waitForRefresh(ctx); err != nil {
 			return err
 		}
-		commit := request{Name: target.Name, DeletedAt: deletedAt}
+		commit := deletion
+		commit.Name = target.Name
 		if tenant := c.cache.lookUpTenant(target.Name); tenant.isSuccessorOf(target.Incarnation) {
 			return NewNotFoundError(target.Name)
 		} else if tenant != nil {

@@ -107,9 +107,9 @@ func (m *machine) applyCommand(command *statemachine.Command) ([]byte, error) {
 	case commandStartPurge:
 		return nil, m.startPurge(arguments.DeletedIncarnation)
 	case commandFinishRestore:
-		return nil, m.finishRestore(&arguments, command.Version)
+		return nil, m.finishRestore(&arguments, command)
 	case commandAbortRestores:
-		m.abortRestores()
+		m.abortRestores(command.Version)
 		return nil, nil
 	case commandFinishPurge:
 		m.finishPurge(arguments.DeletedIncarnation)
@@ -118,7 +118,7 @@ func (m *machine) applyCommand(command *statemachine.Command) ([]byte, error) {
 		m.expireBinEntries(arguments.RecycleAge, command.Time, command.Version)
 		return nil, nil
 	case commandApplyRevocations:
-		m.applyRevocations(&arguments)
+		m.applyRevocations(&arguments, command)
 		return nil, nil
 	case commandFinishRevocations:
 		m.finishRevocations(&arguments)
@@ -158,28 +158,39 @@ func (m *machine) checkName(name string) error {
 
 func (m *machine) startDeletion(arguments *request, command *statemachine.Command) error {
 	name, epoch := arguments.Name, arguments.Epoch
-	isRecycled := arguments.DeletedAt != 0 && command.Version >= version.RecycleBin
 	tenant, exists := m.live.Get(name)
 	switch {
-	case m.deleting[name] != nil && (isRecycled || !m.deleting[name].IsRecycled):
+	case m.deleting[name] != nil && (arguments.recyclesTenant(command.Version) || !m.deleting[name].IsRecycled):
 		return nil
 	case !exists: // A permanent deletion must not report the success of a concurrent move to the bin.
 		return NewNotFoundError(name)
 	case tenant.getDeletionEpoch() != epoch:
 		return errcode.Errorf(errcode.Fenced, "deletion of tenant [%s] has epoch=%d, expected %d", name, epoch, tenant.getDeletionEpoch())
 	}
+	m.commitDeletion(tenant, arguments, command)
+	return nil
+}
+
+func (r *request) recyclesTenant(clusterVersion version.Version) bool {
+	return r.DeletedAt != 0 && clusterVersion >= version.RecycleBin
+}
+
+func (m *machine) commitDeletion(tenant *Tenant, arguments *request, command *statemachine.Command) {
+	name, isRecycled := tenant.Name, arguments.recyclesTenant(command.Version)
 	m.live.Delete(name)
 	m.deleting[name] = &Tenant{
 		Name: name, Incarnation: tenant.Incarnation, CreationVersion: tenant.CreationVersion, AbortVersion: tenant.AbortVersion, IsRecycled: isRecycled,
 	}
 	m.recordChange(name, tenant, nil)
 	m.recordAccessChange(tenant, nil, command.Version)
+	if command.Version >= version.StateValidation && !arguments.FollowsCatalog {
+		m.setPendingStatus(statusDeleted, getDeletionID(tenant.getLineageID()))
+	}
 	if isRecycled {
 		m.storeBinEntry(BinEntry{
 			Tenant: tenant, Version: m.version, DeletedAt: arguments.DeletedAt, DeleteTime: command.Time,
 		})
 	}
-	return nil
 }
 
 // abortDeletion refuses commandStartDeletion up to epoch. It fails while a committed deletion is unfinished.

@@ -102,6 +102,8 @@ type request struct {
 	ListOrigin  *listOrigin    `cbor:"24,keyasint,omitempty"`
 	// IsStoreUnreachable makes commandApplyRevocations only record that the list could not be read.
 	IsStoreUnreachable bool `cbor:"25,keyasint,omitempty"`
+	// FollowsCatalog keeps commandStartDeletion from listing the lineage. The catalog also deletes the source of an undelete.
+	FollowsCatalog bool `cbor:"26,keyasint,omitempty"`
 }
 
 // changeSet brings a cache from the requested version to Version.

@@ -112,7 +112,7 @@ func (i *Image) ApplyRevocations(list *RevocationList) (keyCount int) {
 			m.storeTenant(current)
 		}
 	}
-	m.restrictBinEntries(statuses)
+	m.updateBinEntries(func(recycled *BinEntry) { recycled.Tenant = statuses.restrictTenant(recycled.Tenant, true) })
 	return keyCount
 }
 

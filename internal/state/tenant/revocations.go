@@ -23,23 +23,26 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// subjectID is a tenant's incarnation, the first eight bytes of a KeyHash, or a result of getSuspensionID.
+// subjectID is a tenant's incarnation, the first eight bytes of a KeyHash, or derives from those and a lineage ID.
 type subjectID uint64
 
 func (k *Key) getSubjectID() subjectID { return subjectID(binary.BigEndian.Uint64(k.Hash[:])) }
 
-// listSubjectIDs includes the keys, because an undelete can give them another incarnation.
-func (t *Tenant) listSubjectIDs() []subjectID {
-	ids := []subjectID{subjectID(t.Incarnation)}
+// getAccessID has the last suspension or resumption of any incarnation of the lineage. No incarnation has the highest bit.
+func (t *Tenant) getAccessID() subjectID { return subjectID(t.getLineageID() | 1<<63) }
+
+// listSubjectIDs returns tenantID and the keys, which link the incarnations of an undelete below version.StateValidation.
+func (t *Tenant) listSubjectIDs(tenantID subjectID) []subjectID {
+	ids := []subjectID{tenantID}
 	for index := range t.Keys {
 		ids = append(ids, t.Keys[index].getSubjectID())
 	}
 	return ids
 }
 
-// getSuspensionID has statusSuspended from a suspension of this incarnation with key until a resumption with key.
+// getSuspensionID has statusSuspended from a suspension of this lineage with key until a resumption with key.
 func (t *Tenant) getSuspensionID(key Key) subjectID {
-	return key.getSubjectID() ^ subjectID(t.Incarnation)
+	return key.getSubjectID() ^ t.getAccessID()
 }
 
 func (t *Tenant) listSuspensionIDs() (ids []subjectID) {
@@ -61,26 +64,35 @@ const (
 	statusRevoked
 	// statusResumed ends the suspension of a state that precedes the list.
 	statusResumed
+	// statusNotDeleted lists an incarnation for hasDeletion.
+	statusNotDeleted
 )
 
 type accessStatuses map[subjectID]accessStatus
 
-func (statuses accessStatuses) hasStatus(current *Tenant, status accessStatus) bool {
-	return slices.ContainsFunc(current.listSubjectIDs(), func(id subjectID) bool { return statuses[id] == status })
+// resumeTenant returns current itself if statuses end no suspension of it.
+func (statuses accessStatuses) resumeTenant(current *Tenant) *Tenant {
+	isResumed := func(id subjectID) bool { return statuses[id] == statusResumed }
+	if !current.IsSuspended || !slices.ContainsFunc(current.listSubjectIDs(current.getAccessID()), isResumed) {
+		return current
+	}
+	resumed := *current
+	resumed.IsSuspended = false
+	return &resumed
 }
 
 // restrictTenant returns current itself if statuses disable nothing of it.
 func (statuses accessStatuses) restrictTenant(current *Tenant, isInBin bool) *Tenant {
-	tenantStatus := statuses[subjectID(current.Incarnation)]
+	tenantStatus, isDeleted := statuses[current.getAccessID()], statuses[subjectID(current.Incarnation)] == statusDeleted
 	isSuspended := tenantStatus == statusSuspended || slices.ContainsFunc(current.Keys, func(key Key) bool {
 		// A key keeps statusSuspended if a rollback had removed it before the resumption. That resumption does not end
-		// a suspension under another incarnation, which may be the later change.
+		// a suspension under another lineage, which may be the later change.
 		isResumed := tenantStatus == statusResumed && statuses[current.getSuspensionID(key)] == statusSuspended
 		return statuses[key.getSubjectID()] == statusSuspended && !isResumed
 	})
 	isRemoved := func(key Key) bool {
 		status := statuses[key.getSubjectID()]
-		return status == statusRevoked || !isInBin && (status == statusDeleted || tenantStatus == statusDeleted)
+		return status == statusRevoked || !isInBin && (status == statusDeleted || isDeleted)
 	}
 	if (!isSuspended || current.IsSuspended) && !slices.ContainsFunc(current.Keys, isRemoved) {
 		return current
@@ -197,13 +209,21 @@ func (m *machine) setPendingStatus(status accessStatus, ids ...subjectID) {
 	}
 }
 
+// recordSuspension lists a live tenant.
 func (m *machine) recordSuspension(current *Tenant) {
 	status, suspensionStatus := statusResumed, statusEnabled
 	if current.IsSuspended {
 		status, suspensionStatus = statusSuspended, statusSuspended
 	}
 	m.setPendingStatus(suspensionStatus, current.listSuspensionIDs()...)
-	m.setPendingStatus(status, current.listSubjectIDs()...)
+	m.setPendingStatus(status, current.listSubjectIDs(current.getAccessID())...)
+	m.recordIncarnation(current)
+}
+
+// recordIncarnation ends the listed deletions of current and of its lineage.
+func (m *machine) recordIncarnation(current *Tenant) {
+	m.setPendingStatus(statusNotDeleted, subjectID(current.Incarnation))
+	m.setPendingStatus(statusEnabled, current.listDeletionIDs()...)
 }
 
 func listRemovedKeys(previous, current *Tenant) (ids []subjectID) {
@@ -231,9 +251,9 @@ func (m *machine) recordAccessChange(previous, current *Tenant, clusterVersion v
 			m.publisher.requestPublication()
 		}
 	case current == nil:
-		m.setPendingStatus(statusDeleted, previous.listSubjectIDs()...)
+		m.setPendingStatus(statusDeleted, previous.listSubjectIDs(subjectID(previous.Incarnation))...)
 	case current.Incarnation != previous.Incarnation:
-		m.setPendingStatus(statusEnabled, subjectID(previous.Incarnation))
+		m.recordIncarnation(previous)
 		m.recordSuspension(current)
 	default:
 		m.recordRemovedKeys(previous, current)
@@ -249,7 +269,7 @@ func (m *machine) finishRevocations(arguments *request) {
 }
 
 // applyRevocations is step 3. A repetition does nothing, because a tenant may have been resumed since.
-func (m *machine) applyRevocations(arguments *request) {
+func (m *machine) applyRevocations(arguments *request, command *statemachine.Command) {
 	if m.revocations.isChecked(arguments.RestartTerm) {
 		return
 	}
@@ -258,25 +278,7 @@ func (m *machine) applyRevocations(arguments *request) {
 		return
 	}
 	if m.revocations.CheckedTerm == nil || arguments.ListID != m.revocations.ListID {
-		// The list may describe a lost history, so it gets the state of each tenant that differs from it.
-		statuses := m.omitSupersededStatuses(arguments.Statuses, arguments.ListOrigin)
-		precedesList := m.revocations.precedesList(arguments.ListOrigin)
-		for _, previous := range m.live.Values() {
-			current := previous
-			if precedesList && previous.IsSuspended && statuses.hasStatus(previous, statusResumed) {
-				resumed := *previous
-				resumed.IsSuspended, current = false, &resumed
-			}
-			current = statuses.restrictTenant(current, false)
-			if current != previous {
-				m.storeTenant(current)
-				m.recordRemovedKeys(previous, current)
-			}
-			if previous.IsSuspended || current.IsSuspended || statuses[subjectID(current.Incarnation)] == statusDeleted {
-				m.recordSuspension(current)
-			}
-		}
-		m.restrictBinEntries(statuses)
+		m.applyStatuses(arguments, command)
 	}
 	if arguments.ListID == [16]byte{} {
 		// This creates the object, so that a restore can tell a lost list from an empty one.
@@ -286,14 +288,53 @@ func (m *machine) applyRevocations(arguments *request) {
 	m.revocations.CheckedTerm, m.revocations.ListID, m.areRevocationsDirty = &arguments.RestartTerm, arguments.ListID, true
 }
 
-func (m *machine) restrictBinEntries(statuses accessStatuses) {
-	for _, recycled := range m.bin {
-		restricted := *recycled
-		if restricted.Tenant = statuses.restrictTenant(recycled.Tenant, true); recycled.Successor != nil {
-			restricted.Successor = statuses.restrictTenant(recycled.Successor, true)
+// applyStatuses records the state of each tenant that differs from the list, which may describe a lost history.
+func (m *machine) applyStatuses(arguments *request, command *statemachine.Command) {
+	statuses := m.omitSupersededStatuses(arguments.Statuses, arguments.ListOrigin)
+	precedesList := m.revocations.precedesList(arguments.ListOrigin)
+	if precedesList {
+		m.discardEarlierDeletions(arguments.ListOrigin)
+	}
+	updateTenant := func(previous *Tenant, isInBin bool) *Tenant {
+		if precedesList {
+			previous = statuses.resumeTenant(previous)
 		}
-		if restricted != *recycled {
-			m.storeBinEntry(restricted)
+		return statuses.restrictTenant(previous, isInBin)
+	}
+	m.updateBinEntries(func(recycled *BinEntry) {
+		previous := recycled.Tenant
+		if recycled.Tenant = updateTenant(previous, true); recycled.Successor != nil {
+			recycled.Successor = updateTenant(recycled.Successor, true)
+			recycled.IsSuccessorDeleted = arguments.Statuses.hasDeletion(recycled.Successor)
+		}
+		if id := previous.getAccessID(); recycled.Tenant.IsSuspended != previous.IsSuspended && !recycled.IsPurging {
+			delete(m.revocations.Pending, id) // The list has the later change.
+		}
+	})
+	for _, previous := range m.live.Values() {
+		// No pending change supersedes a deletion, because an undelete changes the incarnation.
+		isDeleted := arguments.Statuses.hasDeletion(previous)
+		current := updateTenant(previous, isDeleted)
+		if current != previous {
+			m.storeTenant(current)
+			m.recordRemovedKeys(previous, current)
+		}
+		isListedAsDeleted := statuses[subjectID(current.Incarnation)] == statusDeleted || statuses[getDeletionID(current.getLineageID())] == statusDeleted
+		if previous.IsSuspended || current.IsSuspended || isListedAsDeleted {
+			m.recordSuspension(current)
+		}
+		if isDeleted {
+			m.repeatDeletion(current, arguments.DeletedAt, command)
+		}
+	}
+}
+
+// updateBinEntries passes a copy of each entry to update.
+func (m *machine) updateBinEntries(update func(*BinEntry)) {
+	for _, recycled := range m.bin {
+		updated := *recycled
+		if update(&updated); updated != *recycled {
+			m.storeBinEntry(updated)
 		}
 	}
 }
@@ -325,15 +366,21 @@ func (m *machine) findPendingVersion(maxVersion uint64) (latest uint64) {
 	return latest
 }
 
-func (m *machine) listSubjectIDs() (ids []subjectID) {
-	for _, live := range m.live.Values() {
-		ids = append(append(ids, live.listSubjectIDs()...), live.listSuspensionIDs()...)
-	}
+// listAllTenants includes those of the bin entries.
+func (m *machine) listAllTenants() []*Tenant {
+	owners := m.live.Values()
 	for _, recycled := range m.bin {
-		ids = append(ids, recycled.Tenant.listSuspensionIDs()...)
-		if ids = append(ids, recycled.Tenant.listSubjectIDs()...); recycled.Successor != nil {
-			ids = append(ids, subjectID(recycled.Successor.Incarnation))
+		if owners = append(owners, recycled.Tenant); recycled.Successor != nil {
+			owners = append(owners, recycled.Successor)
 		}
+	}
+	return owners
+}
+
+func (m *machine) listSubjectIDs() (ids []subjectID) {
+	for _, owner := range m.listAllTenants() {
+		ids = append(append(ids, subjectID(owner.Incarnation)), owner.listSubjectIDs(owner.getAccessID())...)
+		ids = append(append(ids, owner.listSuspensionIDs()...), owner.listDeletionIDs()...)
 	}
 	return ids
 }

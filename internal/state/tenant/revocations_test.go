@@ -23,13 +23,21 @@ type listFixture struct {
 	fixture
 	t     *testing.T
 	store *objectstore.Memory
+	// isPurgeFailing keeps the source of a finished undelete in the machine.
+	isPurgeFailing atomic.Bool
 }
 
 func skipBinJob(context.Context, statemachine.Client, *BinEntry) error { return nil }
 
 func (f *listFixture) createService() statemachine.Service {
 	deleteNothing := func(context.Context, statemachine.Client, *Tenant) error { return nil }
-	service := NewService(DataOperations{Delete: deleteNothing, Purge: skipBinJob, Restore: skipBinJob}, time.Hour)
+	purgeNothing := func(context.Context, statemachine.Client, *BinEntry) error {
+		if f.isPurgeFailing.Load() {
+			return errcode.Errorf(errcode.Unavailable, "the catalog is down")
+		}
+		return nil
+	}
+	service := NewService(DataOperations{Delete: deleteNothing, Purge: purgeNothing, Restore: skipBinJob}, time.Hour)
 	return AddRevocationList(service, RevocationConfig{
 		GetStore: func(statemachine.Client) ListStore { return f.store }, Logger: slog.New(slog.DiscardHandler),
 	})
@@ -414,8 +422,7 @@ func TestSuspensionUnderAnEarlierIncarnationOverridesAResumption(t *testing.T) {
 	})
 }
 
-// The expected code is errcode.PermissionDenied.
-func TestKnownIssueSuspensionMissesAnIncarnationWithoutACommonKey(t *testing.T) {
+func TestSuspensionReachesAnIncarnationWithoutACommonKey(t *testing.T) {
 	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
 		ctx, owner := t.Context(), &Tenant{Name: "acme"}
 		requireCode(t, f.local.CreateTenant(ctx, owner.Name), errcode.OK)
@@ -428,6 +435,6 @@ func TestKnownIssueSuspensionMissesAnIncarnationWithoutACommonKey(t *testing.T) 
 		f.restartMajority(earlierDisks)
 		requireCode(t, f.local.SetSuspended(ctx, owner, true), errcode.OK)
 		f.restartMajority(latestDisks)
-		requireAuthentication(t, f.local, secret, errcode.OK)
+		requireAuthentication(t, f.local, secret, errcode.PermissionDenied)
 	})
 }

@@ -3,6 +3,7 @@ package tenant
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -103,6 +104,9 @@ func (m *machine) readIncarnations(query *statemachine.Query) (statemachine.Repl
 	if pendingVersion := m.getPendingVersion(query.Log, query.Version); pendingVersion != 0 {
 		return statemachine.Reply{}, errcode.Errorf(errcode.Unavailable, "tenant version=%d is below pending_version=%d", m.version, pendingVersion)
 	}
+	if m.mayHaveRevokedKeys(query.Log) { // commandApplyRevocations may move live tenants to the recycle bin.
+		return statemachine.Reply{}, errcode.Errorf(errcode.Unavailable, "%v", errUncheckedKeys)
+	}
 	isKnown := make(map[uint64]bool, m.live.Len())
 	incarnations := &IncarnationSet{Version: m.version, IsKnown: isKnown, RecycledNames: map[uint64]string{}}
 	for _, live := range m.live.Values() {
@@ -120,7 +124,7 @@ func (m *machine) readIncarnations(query *statemachine.Query) (statemachine.Repl
 	return createReply(incarnations, len(isKnown)), nil
 }
 
-// ReadIncarnations is a linearizable read. It fails while commandSkipVersions is due.
+// ReadIncarnations is a linearizable read. It fails while commandSkipVersions or commandApplyRevocations is due.
 func (c *Client) ReadIncarnations(ctx context.Context) (incarnations IncarnationSet, _ error) {
 	body, err := c.config.Client.ReadBulk(ctx, getAddress(readIncarnations), wire.Marshal(request{}))
 	if err == nil {
@@ -174,9 +178,10 @@ func (m *machine) recycleLostTenant(command *statemachine.Command) ([]byte, erro
 		return nil, err
 	}
 	m.recordChange(arguments.Name, nil, nil) // BinEntry.Version must be unique, because it orders the listing.
-	m.storeBinEntry(BinEntry{
-		Tenant:  &Tenant{Name: arguments.Name, Incarnation: arguments.DeletedIncarnation},
-		Version: m.version, DeletedAt: arguments.DeletedAt, DeleteTime: command.Time,
-	})
+	lost := &Tenant{Name: arguments.Name, Incarnation: arguments.DeletedIncarnation}
+	if slices.ContainsFunc(m.listAllTenants(), func(other *Tenant) bool { return other.LineageID == lost.Incarnation }) {
+		lost.LineageID = m.version // A catalog has lost the undelete of this incarnation. No tenant has that version as its own.
+	}
+	m.storeBinEntry(BinEntry{Tenant: lost, Version: m.version, DeletedAt: arguments.DeletedAt, DeleteTime: command.Time})
 	return nil, nil
 }

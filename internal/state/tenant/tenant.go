@@ -42,6 +42,10 @@ type Tenant struct {
 	IsSuspended bool `cbor:"8,keyasint,omitempty"`
 	// CreationVersion is set for a random Incarnation.
 	CreationVersion uint64 `cbor:"9,keyasint,omitempty"`
+	// LineageID outlasts an undelete. It is 0 until one from version.StateValidation on. No two live tenants share it.
+	LineageID uint64 `cbor:"10,keyasint,omitempty"`
+	// LacksLocks is set in the record of an unfinished deletion that repeatDeletion has committed.
+	LacksLocks bool `cbor:"11,keyasint,omitempty"`
 
 	// usage is set only in a Client's cache, and is shared by all versions of one incarnation.
 	usage *usage
@@ -49,6 +53,8 @@ type Tenant struct {
 
 // GetCreationVersion returns the version of the machine that issued Incarnation.
 func (t *Tenant) GetCreationVersion() uint64 { return cmp.Or(t.CreationVersion, t.Incarnation) }
+
+func (t *Tenant) getLineageID() uint64 { return cmp.Or(t.LineageID, t.Incarnation) }
 
 // getDeletionEpoch is a version of the machine, so it also grows from one incarnation of a name to the next.
 func (t *Tenant) getDeletionEpoch() deletelock.Epoch {

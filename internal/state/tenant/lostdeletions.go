@@ -1,0 +1,42 @@
+package tenant
+
+// A rollback can return a tenant whose deletion the RevocationList has. commandApplyRevocations then moves it to the
+// recycle bin, also after a permanent deletion, so that the operator can undo it.
+//
+// A deletion lists the tenant's lineage, and an undelete removes that entry. The upload of an undelete also lists the new
+// incarnation. So a list with both entries has a deletion that follows the undelete, whatever the versions and clocks say.
+
+import (
+	"maps"
+
+	"github.com/nerola/logvec/internal/statemachine"
+)
+
+// getDeletionID has statusDeleted from a deletion of any incarnation of the lineage until an undelete.
+func getDeletionID(lineageID uint64) subjectID { return subjectID(^lineageID) }
+
+// listDeletionIDs includes the incarnation, which commandRecycleLostTenant makes the start of a lineage.
+func (t *Tenant) listDeletionIDs() []subjectID {
+	return []subjectID{getDeletionID(t.getLineageID()), getDeletionID(t.Incarnation)}
+}
+
+// hasDeletion is false for a list that lacks the undelete of current, such as that of a rolled-back bucket.
+func (statuses accessStatuses) hasDeletion(current *Tenant) bool {
+	_, isListed := statuses[subjectID(current.Incarnation)]
+	return statuses[getDeletionID(current.Incarnation)] == statusDeleted ||
+		isListed && statuses[getDeletionID(current.getLineageID())] == statusDeleted
+}
+
+// repeatDeletion is commandStartDeletion without locks. A write that precedes step 2 reaches the recycle bin.
+func (m *machine) repeatDeletion(deleted *Tenant, deletedAt int64, command *statemachine.Command) {
+	m.commitDeletion(deleted, &request{DeletedAt: deletedAt}, command)
+	m.deleting[deleted.Name].LacksLocks = true
+}
+
+// discardEarlierDeletions keeps a rolled-back state from listing a deletion again that an undelete has followed.
+// The list has each acknowledged one.
+func (m *machine) discardEarlierDeletions(origin *listOrigin) {
+	maps.DeleteFunc(m.revocations.Pending, func(_ subjectID, pending pendingStatus) bool {
+		return pending.Status == statusDeleted && pending.UnreachableTerm <= origin.RestartTerm
+	})
+}
