@@ -225,8 +225,9 @@ func TestRollingUpgradeAfterAnAcceptedLossDoesNotWaitForTheList(t *testing.T) {
 	})
 }
 
-// The expected status is 200.
-func TestKnownIssueRollbackToBeforeTheFinalizationUndoesAResumption(t *testing.T) {
+// runLostResumption returns the disks to before the finalization, after which "acme" was resumed. runOnDisks follows
+// their start with binary.
+func runLostResumption(t *testing.T, binary version.Version, runOnDisks func(*rollbackCluster), expectedStatus int) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startRollbackCluster(t, nil, version.CreationFences)
 		key := c.createTenantWithKey("acme")
@@ -236,10 +237,34 @@ func TestKnownIssueRollbackToBeforeTheFinalizationUndoesAResumption(t *testing.T
 		_, err := membership.NewClient(c.backups.Log).Finalize(t.Context())
 		requireNoError(t, err)
 		c.api.RequireSuccess(t, http.MethodPost, "/tenants/acme/resume", object{}, nil)
+		c.ShutDownNode("query-0") // Its requests would repeat the finalization.
+		c.build.BinaryVersion = binary
 		c.acceptRollback(earlierDisks)
+		c.StartNode("query-0")
+		c.api = c.GetAPI(0)
+		runOnDisks(c)
 		time.Sleep(20 * time.Second)
-		c.requireKeyStatus(key, http.StatusForbidden)
+		c.requireKeyStatus(key, expectedStatus)
 	})
+}
+
+func TestRollbackToBeforeTheFinalizationKeepsAResumption(t *testing.T) {
+	runLostResumption(t, version.Binary, func(*rollbackCluster) {}, http.StatusOK)
+}
+
+func TestListedResumptionEndsNoLaterSuspensionOfADowngradedCluster(t *testing.T) {
+	runLostResumption(t, version.CreationFences, func(c *rollbackCluster) {
+		c.api.RequireSuccess(c.t, http.MethodPost, "/tenants/acme/suspend", object{}, nil)
+		c.restartLogNodes(version.Binary)
+	}, http.StatusForbidden)
+}
+
+// The expected status is 200.
+func TestKnownIssueDowngradeAfterARollbackUndoesAResumption(t *testing.T) {
+	runLostResumption(t, version.CreationFences, func(c *rollbackCluster) {
+		time.Sleep(5 * time.Second)
+		c.restartLogNodes(version.Binary)
+	}, http.StatusForbidden)
 }
 
 func TestRollbackOfAllShardsMovesADeletedTenantToTheRecycleBin(t *testing.T) {

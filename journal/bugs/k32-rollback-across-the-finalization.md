@@ -39,9 +39,29 @@ A read of the list that the end of a leadership had canceled also counted as an 
 
 **Cost.** After a restart of a majority in such a cluster, also of its only log node, gateways of `7af6b8b` can still answer 500 during each new leader's first read.
 
+## Keys before the first read, and a lost resumption
+
+**Found by** the same independent test.
+
+**Symptoms.** After a rollback that nobody accepted, an unfinalized leader served disabled keys until its first GET of the list returned. A tenant that was suspended in the copy, and resumed after the finalization, was suspended again.
+
+**Causes.** A wait after every restart of a majority would have caused 500s on gateways of `7af6b8b`. And a state of version 22 does not store when a tenant was suspended, so the suspension could have followed the rollback.
+
+**Fix.** Version 22 already has a replicated event after each restart of a majority: the skip of the tenants' versions. An upgraded leader now delays it until it has applied the list, or has failed to read it.
+
+- While the skip is due, the leader refuses the reads that declare that they repeat a refusal. A gateway of `7af6b8b` is served as before. A later leader sees the skip, so an election in an outage of the store causes no second wait.
+- A suspension waits for the skip. So a state whose version is below the list's has no suspension from after the rollback, and the listed resumptions apply.
+- The leader now revokes the listed keys before it serves any. It had served them from the end of the GET.
+
+**Tests.** `TestUnfinalizedLeaderServesNoKeyBeforeItHasReadTheList` and `TestRollbackToBeforeTheFinalizationKeepsAResumption` were the expected failures.
+`TestListedResumptionEndsNoLaterSuspensionOfADowngradedCluster` and `TestUnfinalizedShardWaitsOncePerRestartForAStalledStore` check the limits.
+
+**Cost.** After a restart of a majority in an unfinalized cluster, keys wait for one GET, or 10 s if the store stalls. Suspensions and new tenants wait up to a second longer.
+
+**Rejected.** Comparing the restart term of each suspension's log entry with the list's. A checkpoint of version 22 does not have that term.
+
 ## What remains
 
-- After a rollback that nobody accepts, an unfinalized leader serves the keys of the copy until its first GET of the list returns (`TestKnownIssueUnfinalizedLeaderServesKeysBeforeItHasReadTheList`). So does one that has restarted alone after the acceptance.
-  A wait after every restart of a majority would cause those 500s in each upgrade of a single log node. While `7af6b8b` runs on those disks, nothing reads the list, and the next upgrade applies it.
-- A tenant that is suspended in the copy, and was resumed after the finalization, is suspended again (`TestKnownIssueRollbackToBeforeTheFinalizationUndoesAResumption`). The same independent test found it.
-  A state of version 22 does not store when a tenant was suspended, so the copy looks like one in which `7af6b8b` has acknowledged a new suspension after the rollback. Applying the resumption would end that one.
+- If the skip precedes the list, the resumption is still lost (`TestKnownIssueDowngradeAfterARollbackUndoesAResumption`). That needs `7af6b8b` as the first leader on those disks, or a failed first read of the list.
+  The state then equals one in which the tenant was resumed and suspended again after the rollback, but for the number of changes.
+- A leader or a gateway of `7af6b8b` does not wait for the list. By reading, such a leader can also acknowledge a suspension in the second before its skip. If it then ends without the skip, a listed resumption ends that suspension.

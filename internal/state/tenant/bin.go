@@ -200,7 +200,9 @@ func (m *machine) expireBinEntries(recycleAge time.Duration, now statemachine.Ti
 }
 
 func (m *machine) collectBinWork(query *statemachine.Query) (work binWork) {
-	work.PendingVersion = m.getPendingVersion(query.Log, query.Version)
+	if !m.delaysVersionSkip(query.Log, query.Version) {
+		work.PendingVersion = m.getPendingVersion(query.Log, query.Version)
+	}
 	work.IsCommandDue = len(m.bin) > 0 && query.IsClockEntryDue(m.recycleAge)
 	for _, candidate := range m.bin {
 		work.IsCommandDue = work.IsCommandDue || candidate.isExpired(m.recycleAge, query.Time) ||

@@ -2,7 +2,8 @@ package tenant
 
 // Below version.StateValidation the replicated state cannot track revocations, and a leader of an earlier release stores
 // none. So the RevocationList then gets only statusRevoked, which is final and never becomes wrong. Each replica
-// remembers the keys that it has seen removed, and each new leader revokes the listed keys again. No request waits for either.
+// remembers the keys that it has seen removed, and each new leader revokes the listed keys again. Only the reads of keys after
+// the restart of a majority wait for that.
 
 import (
 	"context"
@@ -67,16 +68,18 @@ func (p *revocationPublisher) repeatEarlyRevocations(ctx context.Context, client
 		return false, ctx.Err()
 	}
 	p.isRepeatingFinalization.Store(err == nil && list.origin != nil)
-	if p.hasTriedList.Store(true); err != nil || len(list.statuses) == 0 && list.origin == nil {
+	if err != nil || len(list.statuses) == 0 && list.origin == nil {
+		p.hasTriedList.Store(true)
 		return false, err
 	}
 	if list.origin != nil {
 		if err := p.repeatFinalization(ctx, client); errcode.GetCode(err) != errcode.VersionNotActive {
+			p.hasTriedList.Store(true) // isRepeatingFinalization stops the keys.
 			return false, err
 		}
 	}
-	owners, _, err := ReadAllTenants(ctx, client)
-	for _, owner := range owners {
+	state, err := readMessage[changeSet](ctx, client.ReadBulk, readChanges, request{IsFromPublisher: true})
+	for _, owner := range state.Tenants {
 		for _, key := range owner.Keys {
 			if err == nil && list.statuses[key.getSubjectID()] == statusRevoked {
 				arguments := request{Name: owner.Name, Incarnation: owner.Incarnation, Key: Key{ID: key.ID}}
@@ -85,6 +88,9 @@ func (p *revocationPublisher) repeatEarlyRevocations(ctx context.Context, client
 				}
 			}
 		}
+	}
+	if err == nil {
+		p.hasTriedList.Store(true)
 	}
 	return list.origin != nil, err
 }

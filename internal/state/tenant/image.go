@@ -121,6 +121,7 @@ func ReadAllTenants(ctx context.Context, client statemachine.Client) (_ []*Tenan
 
 // readChangeSet waits for up to statemachine.RequestTimeout while the system shard refuses with errUncheckedKeys.
 func readChangeSet(ctx context.Context, read statemachine.ReadFunc, arguments request) (changeSet, error) {
+	arguments.RepeatsRefusedRead = true
 	for deadline := time.Now().Add(statemachine.RequestTimeout); ; {
 		changes, err := readMessage[changeSet](ctx, read, readChanges, arguments)
 		if errcode.GetCode(err) != errcode.GetCode(errUncheckedKeys) {

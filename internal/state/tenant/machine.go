@@ -275,6 +275,10 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	if (command.Kind == commandSetSuspended || command.Kind == commandFinishRestore) && m.mayHaveRevokedKeys(log) {
 		return statemachine.Admission{Retry: true, Delay: pollInterval}, nil
 	}
+	// See precedesList.
+	if command.Kind == commandSetSuspended && m.publisher != nil && m.revocations.CheckedTerm == nil && m.getPendingVersion(log, command.Version) != 0 {
+		return statemachine.Admission{Retry: true, Delay: pollInterval}, nil
+	}
 	if command.Kind == commandApplyRevocations && arguments.RestartTerm != log.RestartTerm {
 		return statemachine.Admission{}, errcode.Errorf(errcode.Fenced, "the list has restart_term=%d, expected %d", arguments.RestartTerm, log.RestartTerm)
 	}
@@ -303,7 +307,7 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		if arguments.IsVersionOnly {
 			return createReply(&changeSet{Version: m.version}, 0), nil
 		}
-		if m.mayHaveRevokedKeys(query.Log) {
+		if m.refusesKeys(&arguments, query) {
 			return statemachine.Reply{}, errUncheckedKeys
 		}
 		changes := m.collectChanges(&arguments)

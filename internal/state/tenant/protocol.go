@@ -104,6 +104,10 @@ type request struct {
 	IsStoreUnreachable bool `cbor:"25,keyasint,omitempty"`
 	// FollowsCatalog keeps commandStartDeletion from listing the lineage. The catalog also deletes the source of an undelete.
 	FollowsCatalog bool `cbor:"26,keyasint,omitempty"`
+	// RepeatsRefusedRead says that the sender of readChanges repeats it after errUncheckedKeys, unlike release 7af6b8b.
+	RepeatsRefusedRead bool `cbor:"27,keyasint,omitempty"`
+	// IsFromPublisher exempts the readChanges of repeatEarlyRevocations from errUncheckedKeys.
+	IsFromPublisher bool `cbor:"28,keyasint,omitempty"`
 }
 
 // changeSet brings a cache from the requested version to Version.

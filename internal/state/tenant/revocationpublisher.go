@@ -33,7 +33,7 @@ type revocationPublisher struct {
 	demand chan struct{}
 	// isRepeatingFinalization stops the keys from the read of a list that shows a lost finalization until step 3.
 	isRepeatingFinalization atomic.Bool
-	// hasTriedList is set once this process has read the list below version.StateValidation, or has failed to read it.
+	// hasTriedList is set once this process has applied the list below version.StateValidation, or has failed to read it.
 	hasTriedList atomic.Bool
 	early        earlyRevocations
 }

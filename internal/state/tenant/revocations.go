@@ -132,10 +132,17 @@ func (s *revocationState) isListUnreachable(restartTerm uint64) bool {
 }
 
 // precedesList reports whether the list was stored after every suspension of this state, unlike one of a rolled-back
-// bucket. Suspensions from before the first commandApplyRevocations have no version.
-func (s *revocationState) precedesList(origin *listOrigin) bool {
-	return origin != nil && s.CheckedTerm != nil &&
-		cmp.Or(cmp.Compare(origin.RestartTerm, *s.CheckedTerm), cmp.Compare(origin.Version, s.LatestVersion)) > 0
+// bucket. Suspensions from before the first commandApplyRevocations have no version, so the machine's bounds them. It
+// exceeds the list's if they may follow the rollback, because commandSkipVersions precedes those.
+func (m *machine) precedesList(origin *listOrigin) bool {
+	switch state := &m.revocations; {
+	case origin == nil:
+		return false
+	case state.CheckedTerm == nil:
+		return origin.Version > m.version
+	default:
+		return cmp.Or(cmp.Compare(origin.RestartTerm, *state.CheckedTerm), cmp.Compare(origin.Version, state.LatestVersion)) > 0
+	}
 }
 
 // omitSupersededStatuses returns a list's statuses without those that a pending change follows, such as an undelete.
@@ -190,6 +197,19 @@ func (m *machine) mayHaveRevokedKeys(log statemachine.LogStatus) bool {
 	default:
 		return !m.revocations.isChecked(log.RestartTerm) && (!log.HasRollback || !m.revocations.isListUnreachable(log.RestartTerm))
 	}
+}
+
+// delaysVersionSkip reports whether commandSkipVersions waits for a leader's attempt to apply the list to an unfinalized
+// state. So the skip tells later leaders of that attempt, and precedesList sees the version of a rolled-back state.
+func (m *machine) delaysVersionSkip(log statemachine.LogStatus, clusterVersion version.Version) bool {
+	return m.publisher != nil && m.revocations.CheckedTerm == nil && m.getPendingVersion(log, clusterVersion) != 0 &&
+		(clusterVersion < version.StateValidation && !m.publisher.hasTriedList.Load() || m.publisher.isRepeatingFinalization.Load())
+}
+
+// refusesKeys is mayHaveRevokedKeys for readChanges.
+func (m *machine) refusesKeys(arguments *request, query *statemachine.Query) bool {
+	return !arguments.IsFromPublisher &&
+		(m.mayHaveRevokedKeys(query.Log) || arguments.RepeatsRefusedRead && m.delaysVersionSkip(query.Log, query.Version))
 }
 
 func (m *machine) setPendingStatus(status accessStatus, ids ...subjectID) {
@@ -291,7 +311,7 @@ func (m *machine) applyRevocations(arguments *request, command *statemachine.Com
 // applyStatuses records the state of each tenant that differs from the list, which may describe a lost history.
 func (m *machine) applyStatuses(arguments *request, command *statemachine.Command) {
 	statuses := m.omitSupersededStatuses(arguments.Statuses, arguments.ListOrigin)
-	precedesList := m.revocations.precedesList(arguments.ListOrigin)
+	precedesList := m.precedesList(arguments.ListOrigin)
 	if precedesList {
 		m.discardEarlierDeletions(arguments.ListOrigin)
 	}

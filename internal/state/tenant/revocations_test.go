@@ -359,8 +359,7 @@ func TestResumptionInAnOutageDoesNotOverrideAListedDeletion(t *testing.T) {
 	})
 }
 
-// The expected code is errcode.Unauthenticated from the first request on.
-func TestKnownIssueUnfinalizedLeaderServesKeysBeforeItHasReadTheList(t *testing.T) {
+func TestUnfinalizedLeaderServesNoKeyBeforeItHasReadTheList(t *testing.T) {
 	runWithList(t, version.CreationFences, func(t *testing.T, f *listFixture) {
 		key, secret := f.createTenantWithKey(t, "acme", false)
 		disks := f.cluster.CopyDisks()
@@ -371,9 +370,25 @@ func TestKnownIssueUnfinalizedLeaderServesKeysBeforeItHasReadTheList(t *testing.
 			return execute()
 		})
 		f.restartMajority(disks)
-		requireAuthentication(t, f.local, secret, errcode.OK)
+		_, err := readMessage[changeSet](t.Context(), f.cluster.Read, readChanges, request{}) // The read of release 7af6b8b must not fail.
+		requireCode(t, err, errcode.OK)
+		requireAuthentication(t, f.local, secret, errcode.Unauthenticated)
 		time.Sleep(time.Minute)
 		requireAuthentication(t, f.local, secret, errcode.Unauthenticated)
+	})
+}
+
+func TestUnfinalizedShardWaitsOncePerRestartForAStalledStore(t *testing.T) {
+	runWithList(t, version.CreationFences, func(t *testing.T, f *listFixture) {
+		_, secret := f.createTenantWithKey(t, "acme", false)
+		f.store.SetInterceptor(func(ctx context.Context, _ objectstore.Method, _ string, _ func() error) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		f.restartMajority(f.cluster.CopyDisks())
+		time.Sleep(listTimeout + 2*binPollInterval)
+		requireAuthentication(t, f.local, secret, errcode.OK)
+		requireCode(t, f.local.CreateTenant(t.Context(), "later"), errcode.OK)
 	})
 }
 
