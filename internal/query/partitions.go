@@ -70,8 +70,9 @@ func (e *executor) executePartitions(ctx context.Context, op *operation, now tim
 		return answer{}, err
 	}
 	if deadline, hasDeadline := ctx.Deadline(); op.leasesOffset && hasDeadline {
-		for _, rows := range tables {
+		for index, rows := range tables {
 			rows.LeaseOffset(op.snapshot.HeadOffset, deadline)
+			defer views[index].RetainFor(maxStepGap)
 		}
 	}
 	e.metrics.observeStage(stageFold, op, now)

@@ -16,6 +16,10 @@ import (
 // its lease would keep the rows and segments that a flush replaces.
 const minLeasingDuration = 250 * time.Millisecond
 
+// maxStepGap is how long a partition stays in memory after a step with a lease, which its eviction would drop. The partition
+// does not learn of the request's end, so this is far shorter than the lease.
+const maxStepGap = time.Second
+
 // RunSearches returns one list for each of searches, which is not empty, from one snapshot. The distances are the scores.
 func (s *Service) RunSearches(ctx context.Context, reference collection.Reference, searches []plan.Search, result *Result) error {
 	_, err := s.readRows(ctx, &operation{Plan: plan.Plan{Searches: searches}, key: view.Key{Collection: reference}}, result)

@@ -30,10 +30,11 @@ type slowSearchTest struct {
 }
 
 // runSlowSearchTest runs disturbSearch from 10 ms after the start of a request whose steps each take one round trip.
-func runSlowSearchTest(t *testing.T, disturbSearch func(s slowSearchTest), checkResult func(restartCount int, err error)) {
+// memoryBytes is the budget of the views, or 0 for the default.
+func runSlowSearchTest(t *testing.T, memoryBytes int64, disturbSearch func(s slowSearchTest), checkResult func(restartCount int, err error)) {
 	options := partitionedOptions
 	options.shard.PartitionRows, options.shard.MaxBacklogRecords, options.shard.FlushAge = 6000, 30_000, 50*time.Millisecond
-	options.query.HedgeDelay = time.Minute
+	options.query.HedgeDelay, options.query.MemoryBytes = time.Minute, memoryBytes
 	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
 		s := slowSearchTest{cluster, cluster.createCollection("tenant", 1)}
 		s.upsertAndFlush(slowSearchRowCount)
@@ -77,7 +78,7 @@ func (s slowSearchTest) queryPartitions() {
 	requireNoError(s.t, err)
 }
 
-// evictPartitions removes the views as the memory budget does.
+// evictPartitions removes the views as a full disk cache does, or the memory budget after maxStepGap.
 func (s slowSearchTest) evictPartitions() {
 	for _, node := range s.nodes {
 		for prefix := range uint32(1 << slowSearchPartitionBits) {
@@ -90,7 +91,7 @@ func (s slowSearchTest) evictPartitions() {
 func TestKnownIssueSlowSearchFailsIfItsViewsAreEvictedBesideFlushes(t *testing.T) {
 	for _, isEvicted := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_evicted=", isEvicted), func(t *testing.T) {
-			runSlowSearchTest(t, func(s slowSearchTest) {
+			runSlowSearchTest(t, 0, func(s slowSearchTest) {
 				for range maxResolveCount {
 					time.Sleep(2 * slowSearchStepDuration) // The second step of the attempt has leased the offset.
 					if s.upsertAndFlush(8000); isEvicted {
@@ -122,7 +123,7 @@ func TestKnownIssueSlowSearchRestartsAfterASplitOrAnEarlyFlush(t *testing.T) {
 		"split in the third step": {2, 26_000, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runSlowSearchTest(t, func(s slowSearchTest) {
+			runSlowSearchTest(t, 0, func(s slowSearchTest) {
 				time.Sleep(time.Duration(test.stepIndex) * slowSearchStepDuration)
 				s.upsertAndFlush(test.recordCount)
 				for range 3 {
@@ -138,4 +139,23 @@ func TestKnownIssueSlowSearchRestartsAfterASplitOrAnEarlyFlush(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSlowSearchKeepsItsViewsBetweenItsSteps(t *testing.T) {
+	const memoryBytes = 64 << 10
+	runSlowSearchTest(t, memoryBytes, func(s slowSearchTest) {
+		time.Sleep(2 * slowSearchStepDuration) // The second step has leased the offset.
+		s.upsertAndFlush(8000)
+		s.queryPartitions()
+		time.Sleep(slowSearchStepCount*slowSearchStepDuration + 2*time.Second)
+		for _, node := range s.nodes {
+			if usage := node.views.GetUsage(); usage.MemoryBytes > memoryBytes {
+				t.Errorf("usage=%+v after the search, expected at most memory_bytes=%d", usage, memoryBytes)
+			}
+		}
+	}, func(restartCount int, err error) {
+		if err != nil || restartCount > 0 {
+			t.Errorf("error=%v, restart_count=%d, expected one successful attempt", err, restartCount)
+		}
+	})
 }

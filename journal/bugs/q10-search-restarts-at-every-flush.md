@@ -11,14 +11,23 @@ The cost: replaced rows and segments stay for up to 10 s, outside the budget.
 
 Test: `query` `TestSlowSearchKeepsItsOffsetAcrossFlushes`. All 12 requests of three runs of the script succeeded.
 
-## What remains
+## Evicted views
 
 A later independent test, by a model, got 503 "read offset is no longer retained" for 2 of 9 searches beside a bulk load, with a query cache of 256 MiB.
 A lease belongs to a table, so the eviction of its view drops it. If another read then loads the view from a newer manifest, the search restarts, and its fifth attempt is the last.
-`TestKnownIssueSlowSearchFailsIfItsViewsAreEvictedBesideFlushes` removes the views itself. A budget of 64 KiB gave the same error on virtual time, but took 20 s.
-Whether evictions also explain the 2 of 11 failures beside updates, with 512 MiB, is unconfirmed.
+
+The memory budget now evicts no partition for 1 s after a step that has leased it. Pinning it for the whole lease was rejected: that lasts until the deadline, also if the search ends after 300 ms,
+so searches of many collections would keep 10 s of loads above the budget.
+
+Test: `TestSlowSearchKeepsItsViewsBetweenItsSteps` fails without the fix. The first script was run with a query cache of 128 MiB and six requests of 3 s, in three alternating runs each on a shared machine.
+Before, each run had one failed request and 2 to 5 restarts. After, none had either. The 503 among those failures named a split, so they may not all have been evictions.
+
+The cost: such partitions can exceed the budget for 1 s after their last step, and each step starts one timer per partition.
+
+## What remains
+
+A full disk cache still evicts such a view, and so does the budget if a node waits over 1 s for the next step. `TestKnownIssueSlowSearchFailsIfItsViewsAreEvictedBesideFlushes` removes the views itself.
+Whether evictions also explain 2 of 11 failures beside updates, with 512 MiB, is unconfirmed.
 
 A split also restarts a search, and so does a flush during a slow first step, which takes no lease: `TestKnownIssueSlowSearchRestartsAfterASplitOrAnEarlyFlush`.
-
-Pinning a leased view against eviction was rejected, by reading. A lease lasts until the request's deadline, also if the search ends after 300 ms, so a tenant's searches of many collections would keep 10 s of loads above the budget.
-A limit on those pins fails in the reported case, whose views already exceed the budget. A fix needs a message that ends a lease with its request. A flush in the first step restarts a search only once, because the next attempt leases from its first step.
+The latter happens once, because the next attempt leases from its first step.

@@ -7,8 +7,8 @@
 //     that names another tenant therefore shares neither a table nor a barrier with the collection's owner.
 //  3. A table holds exactly the log prefix [0, offset). A truncated log, a missing object or a bad checksum
 //     makes the view resolve the manifest again, or fail. A view that is not a prefix of the log is discarded.
-//  4. Views exceed the memory budget only while they are in use.
-//  5. An idle view has no goroutine and no timer.
+//  4. Views exceed the memory budget only while they are in use, or during RetainFor.
+//  5. An idle view has no goroutine, and no timer after RetainFor has ended.
 package view
 
 import (
@@ -112,6 +112,8 @@ type residency struct {
 	previous, next *View
 	chargedBytes   int64
 	pinCount       int
+	// retentionEndTime is set by RetainFor.
+	retentionEndTime time.Time
 	// useCount is -1 until the first query, so that a prefetch followed by one query counts as one use.
 	useCount          int8
 	lastUseTime       time.Time
@@ -233,6 +235,19 @@ func (c *Cache) pinLocked(key Key, now time.Time) *View {
 // Release removes one pin.
 func (v *View) Release() { v.updateCharge(-1) }
 
+// RetainFor keeps the memory budget from evicting the view for duration. Unlike a pin, it yields to a full disk cache.
+func (v *View) RetainFor(duration time.Duration) {
+	cache := v.cache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	v.retentionEndTime = time.Now().Add(duration)
+	time.AfterFunc(duration, func() {
+		cache.mutex.Lock()
+		defer cache.mutex.Unlock()
+		cache.evictLocked()
+	})
+}
+
 // updateCharge charges the view's present size to the budget, and evicts views that no longer fit.
 func (v *View) updateCharge(pinCountChange int) {
 	cache := v.cache
@@ -276,7 +291,7 @@ func (c *Cache) evictLocked() {
 			view.useCount--
 			queue.removeView(view)
 			c.protected.pushView(view)
-		case view.pinCount > 0:
+		case view.pinCount > 0 || time.Now().Before(view.retentionEndTime):
 			*pinnedCount++
 			queue.removeView(view)
 			queue.pushView(view)
