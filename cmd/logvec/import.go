@@ -66,7 +66,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringToStringVar(&options.ColumnTypes, "column-types", nil, "types of CSV columns that become metadata, such as year=int: string, int, float, bool or json")
 	flags.StringVar(&options.Table, "table", "", "table of a pg_dump file (default: the only one with embeddings)")
 	flags.BoolVar(&merges, "merge", false, "import into a collection that has had records, which can undo its later writes and deletes")
-	flags.BoolVar(&options.SkipsExisting, "skip-existing", false, "with --merge, leave the records that the collection already has, instead of upserting them")
+	flags.BoolVar(&options.SkipsExisting, "skip-existing", false, "leave the records that the collection already has, instead of upserting them")
 	flags.IntVar(&options.BatchSize, "batch-size", transfer.DefaultBatchSize, "most records in one request")
 	// Off by default because it changes the insertion order; it gains throughput. See journal/decisions/import-export.md.
 	flags.IntVar(&options.Concurrency, "concurrency", 1, "requests in flight; above 1, only the writes of one ID keep the file's order")
@@ -151,7 +151,8 @@ func newImportCommand() *cobra.Command {
 			destination, verb = &client, "Imported"
 			if client.SkipsExisting = options.SkipsExisting; options.SkipsExisting {
 				verb = "Added or skipped"
-			} else if !merges {
+			}
+			if !merges {
 				writer := transfer.NewExclusiveWriter(&client)
 				if err := writer.ReadInitialOffset(ctx); err != nil {
 					return err

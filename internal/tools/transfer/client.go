@@ -52,7 +52,7 @@ type Client struct {
 
 	selector endpointSelector
 	// issueTime is nil if the server has no idempotency keys.
-	issueTime  atomic.Pointer[string]
+	issueTime  atomic.Pointer[issueTime]
 	collection collectionDescription
 }
 
@@ -85,10 +85,14 @@ func (c *Client) GetDimension() int { return c.collection.Dimension }
 
 // UpsertRecords implements Destination. It also retries an unknown outcome.
 func (c *Client) UpsertRecords(ctx context.Context, body []byte) error {
+	return c.sendWrite(ctx, c.getImportRoute(), body)
+}
+
+func (c *Client) getImportRoute() string {
 	if c.SkipsExisting {
-		return c.sendWrite(ctx, "add", body)
+		return "add"
 	}
-	return c.sendWrite(ctx, "upsert", body)
+	return "upsert"
 }
 
 func (c *Client) sendWrite(ctx context.Context, route string, body []byte) error {

@@ -132,7 +132,7 @@ func (w *ExclusiveWriter) addSentIDs(ids []string) bool {
 
 // UpsertRecords implements Destination.
 func (w *ExclusiveWriter) UpsertRecords(ctx context.Context, body []byte) error {
-	return w.sendWrite(ctx, "upsert", body)
+	return w.sendWrite(ctx, w.getImportRoute(), body)
 }
 
 func (w *ExclusiveWriter) sendWrite(ctx context.Context, route string, body []byte) error {
@@ -140,14 +140,14 @@ func (w *ExclusiveWriter) sendWrite(ctx context.Context, route string, body []by
 		return w.Client.sendWrite(ctx, route, body)
 	}
 	ids := listWrittenIDs(body)
-	isInsertion := route == "upsert" && !w.addSentIDs(ids)
+	isInsertion := route != "delete" && !w.addSentIDs(ids)
 	err := w.commitConcurrently(ctx, route, body, len(ids))
 	// A flush or a finalization ends a token, and an expiry conflicts with it. Each attempt compares the write count again.
 	for attemptCount := 0; errors.Is(err, errConcurrentWrite) && attemptCount < maxExclusiveAttemptCount; attemptCount++ {
 		err = w.commitExclusively(ctx, route, body, len(ids))
 	}
 	if isInsertion && errors.Is(err, errConcurrentWrite) {
-		err = w.upsertIfAbsent(ctx, body, len(ids))
+		err = w.insertIfAbsent(ctx, route, body, len(ids))
 	}
 	// A cluster whose version is below version.ConditionalWrites cannot check the condition.
 	if hasStatus(err, http.StatusNotImplemented) {
@@ -225,14 +225,17 @@ func (w *ExclusiveWriter) sendCommit(ctx context.Context, token uint64, route st
 	return w.finishConditionalWrite(w.sendWriteRequest(ctx, request), idCount)
 }
 
-// upsertIfAbsent applies body unless one of its records exists.
-func (w *ExclusiveWriter) upsertIfAbsent(ctx context.Context, body []byte, idCount int) error {
+// insertIfAbsent changes no existing record: an add skips it, and an upsert fails.
+func (w *ExclusiveWriter) insertIfAbsent(ctx context.Context, route string, body []byte, idCount int) error {
 	if err := w.requests.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer w.requests.Release(1)
-	versions, _ := json.Marshal(make([]uint64, idCount)) // Integers always encode.
-	return w.finishConditionalWrite(w.Client.sendWrite(ctx, "upsert", slices.Concat([]byte(`{"if_versions":`), versions, []byte(","), body[1:])), idCount)
+	if route == "upsert" {
+		versions, _ := json.Marshal(make([]uint64, idCount)) // Integers always encode.
+		body = slices.Concat([]byte(`{"if_versions":`), versions, []byte(","), body[1:])
+	}
+	return w.finishConditionalWrite(w.Client.sendWrite(ctx, route, body), idCount)
 }
 
 // finishConditionalWrite counts the operations of an applied write, and converts the error of a failed condition.

@@ -301,3 +301,24 @@ func TestImportKeepsAWriteBetweenItsTokenAndItsCommit(t *testing.T) {
 		}
 	})
 }
+
+func TestSkippingImportDoesNotRestoreADeletedRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := startCluster(t).openCollection("notes", "")
+		client.SkipsExisting = true
+		writer := NewExclusiveWriter(client)
+		importLines := func(lines string) error {
+			return importBytes(t.Context(), FormatJSONLines, []byte(lines), writer, ImportOptions{SkipsExisting: true, BatchSize: 1})
+		}
+		requireNoError(t, importLines(`{"id":"expired","embedding":[1],"metadata":{"logvec:expires_at":1}}`+"\n"+
+			`{"id":"kept","embedding":[1]}`+"\n"+`{"id":"kept","embedding":[2]}`+"\n"+`{"id":"deleted","embedding":[1]}`))
+		requireNoError(t, client.sendWrite(t.Context(), "delete", []byte(`{"ids":["deleted"]}`)))
+		requireNoError(t, client.sendWrite(t.Context(), "upsert", []byte(`{"ids":["other"],"embeddings":[[1]]}`)))
+		requireNoError(t, importLines(`{"id":"other","embedding":[2]}`+"\n"+`{"id":"new","embedding":[1]}`))
+		err := importLines(`{"id":"deleted","embedding":[2]}`)
+		stored, readErr := client.getLines(t.Context(), []string{"expired", "kept", "deleted", "other", "new"})
+		if requireNoError(t, readErr); !errors.Is(err, errConcurrentWrite) || len(stored) != 3 || strings.Contains(fmt.Sprintf("%s", stored), "[2.0]") {
+			t.Errorf("error = %v, records=%q", err, stored)
+		}
+	})
+}

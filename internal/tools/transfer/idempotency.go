@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -11,6 +12,18 @@ import (
 
 // cancelTimeout bounds the delay with which a failed or interrupted import ends.
 const cancelTimeout = 5 * time.Second
+
+// maxIssueTimeAge makes a write's issue time outlast any outage that is clearly shorter than --idempotency-age.
+const maxIssueTimeAge = 10 * time.Second
+
+var errForgottenOutcome = errors.New("the request may have been applied, but its response was lost and the cluster no longer knows its " +
+	"idempotency key; it is not repeated, because that could undo later writes")
+
+// issueTime is a result of the route issue_time.
+type issueTime struct {
+	value       string
+	receiveTime time.Time
+}
 
 // enableKeys sets issueTime, unless the server lacks the route or its upgrade is not finalized.
 func (c *Client) enableKeys(ctx context.Context) error {
@@ -30,21 +43,31 @@ func (c *Client) renewIssueTime(ctx context.Context) error {
 		err = json.Unmarshal(response, &result)
 	}
 	if result.IssueTime != nil {
-		c.issueTime.Store(result.IssueTime)
+		c.issueTime.Store(&issueTime{value: *result.IssueTime, receiveTime: time.Now()})
 	}
 	return err
 }
 
 // sendKeyedWrite applies request at most once. No attempt is applied after it returns, unless its error says so.
 func (c *Client) sendKeyedWrite(ctx context.Context, request *apiRequest) error {
+	if time.Since(c.issueTime.Load().receiveTime) > maxIssueTimeAge {
+		if err := c.renewIssueTime(ctx); err != nil {
+			return err
+		}
+	}
 	deadline := time.Now().Add(max(c.RetryTimeout, attemptTimeout))
-	request.idempotencyKey, request.issueTime = rand.Text(), *c.issueTime.Load()
+	request.idempotencyKey, request.issueTime = rand.Text(), c.issueTime.Load().value
 	_, err := c.sendRequest(ctx, request)
 	// Only after a 412 is every earlier attempt invalid, so only then may the key get a later issue time.
-	for hasStatus(err, http.StatusPreconditionFailed) && !isStaleRead(err) && time.Now().Before(deadline) {
+	for hasStatus(err, http.StatusPreconditionFailed) && !isStaleRead(err) {
+		if request.hasUnknownOutcome {
+			return errForgottenOutcome
+		} else if time.Now().After(deadline) {
+			break
+		}
 		err = c.renewIssueTime(ctx)
 		if err == nil {
-			request.issueTime = *c.issueTime.Load()
+			request.issueTime = c.issueTime.Load().value
 			_, err = c.sendRequest(ctx, request)
 		}
 	}

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -73,6 +74,36 @@ func TestNoAttemptIsAppliedAfterUpsertRecordsReturns(t *testing.T) {
 			proxy.deliverRequest(t)
 			if ids := api.GetIDs(t, path); !slices.Equal(ids, []string{"next"}) {
 				t.Errorf("%+v: ids=%v, expected [next]", test, ids)
+			}
+		})
+	}
+}
+
+func TestWriteIsNotRepeatedOnceItsOutcomeIsForgotten(t *testing.T) {
+	const keyAge = time.Minute
+	// In the second case, the client's first issue time expires during a short outage.
+	for _, test := range []struct {
+		idleDuration, outageDuration time.Duration
+		isDelivered                  bool
+		expectedErr                  error
+	}{{0, 3 * keyAge, true, errForgottenOutcome}, {keyAge - 5*time.Second, keyAge / 2, false, nil}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startClusterWithPartitionRows(t, 500, func(config *node.LogConfig) { config.Policy.IdempotencyAge = keyAge })
+			client, application := c.openCollection("notes", ""), c.openCollection("notes", "")
+			proxy := &delayingProxy{upstream: c.HTTPClient.Transport}
+			proxy.onLoss = func() {
+				if test.isDelivered {
+					proxy.deliverRequest(t)
+					requireNoError(t, application.sendWrite(t.Context(), "delete", []byte(`{"ids":["a"]}`)))
+				}
+				time.Sleep(test.outageDuration)
+			}
+			client.HTTPClient, client.RetryTimeout = &http.Client{Transport: proxy}, time.Hour
+			time.Sleep(test.idleDuration)
+			err := client.UpsertRecords(t.Context(), []byte(`{"ids":["a"],"embeddings":[[1]]}`))
+			ids, readErr := application.listIDs(t.Context())
+			if requireNoError(t, readErr); !errors.Is(err, test.expectedErr) || (len(ids) == 0) != test.isDelivered {
+				t.Errorf("%+v: error=%v ids=%q", test, err, ids)
 			}
 		})
 	}
