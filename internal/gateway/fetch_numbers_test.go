@@ -25,7 +25,11 @@ func TestLargeFloatsOfJavaScriptAreAcceptedOnlyFromFetch(t *testing.T) {
 		const array = `{"ids":["d"],"embeddings":[[1]],"metadatas":[{"k":[4611686018427388000,0.5]}]}`
 		s.requireResponse(testAdminKey, "POST", path+"/add", array, 400, "float64 would round")
 		requireFetchResponse("/add", strings.Replace(array, "8000", "8001", 1), 400, "float64 would round")
-		requireFetchResponse("/add", array, 201)
-		requireFetchResponse("/get", `{"ids":["d"]}`, 200, `"k":[4.611686018427388e`)
+		// A filter reads that text as an int64, so it would miss the float.
+		requireFetchResponse("/add", array, 400, "float64 would round")
+		requireFetchResponse("/add", strings.Replace(array, "0.5", "1", 1), 201)
+		requireFetchResponse("/get", `{"where":{"k":{"$contains":4611686018427388000}}}`, 200, `"ids":["d"]`)
+		requireFetchResponse("/add", `{"ids":["e"],"embeddings":[[1]],"metadatas":[{"k":[18446744073709552000,0.5]}]}`, 201)
+		requireFetchResponse("/get", `{"where":{"k":{"$contains":18446744073709552000}}}`, 200, `"ids":["e"]`)
 	})
 }

@@ -28,3 +28,17 @@ That is a new type in the log, the postings, the sort keys and the filters, and 
 
 **Open.** The script is restored as an expected failure, and also compares the stored value. With `--node` it sends the request through the `fetch` of Node.js, which
 `7af6b8b` refuses and the fix accepts. No other runtime was tested.
+
+## M29: the rule for arrays is reverted
+
+**Found by** an independent test of the clients, by a model.
+
+**Symptom.** With `t = 1700000000123 * 1e6`, JavaScript stored `[t, 0.5]`. `$contains: t` missed the record, and a delete by `$not_contains: t` removed it. No release has that bug.
+
+**Cause.** The array stored the float 1700000000123000064, and the filter read the same text as the int64 1700000000123000000.
+
+**Fix.** Such an array gets 400 again, so one text has one value everywhere. A float outside int64 is still accepted in an array.
+
+**Rejected.** An operand that matches both values would also match the stored integer 1700000000123000064, which is A5.
+
+**Test.** `TestLargeFloatsOfJavaScriptAreAcceptedOnlyFromFetch` now expects the 400, and filters by each array that is accepted.

@@ -100,15 +100,11 @@ func (p *Parser) appendNumber(destination []byte) record.Value {
 	number, err := strconv.ParseFloat(string(text), 64)
 	if err != nil {
 		p.decoder.Failf("%.40s is outside the range of float64", text)
-	} else if isInteger && strconv.FormatFloat(number, 'f', 0, 64) != string(text) && !p.isJavaScriptText(number, string(text)) {
+	} else if isInteger && strconv.FormatFloat(number, 'f', 0, 64) != string(text) &&
+		(!p.HasJavaScriptNumbers || strconv.FormatFloat(number, 'f', -1, 64) != string(text)) {
 		p.decoder.Failf("the integer %.40s is outside the range of int64, and float64 would round it; send it as a string", text)
 	}
 	return record.AppendFloatValue(destination, number)
-}
-
-// isJavaScriptText reports whether text is how the sender prints the float number.
-func (p *Parser) isJavaScriptText(number float64, text string) bool {
-	return p.HasJavaScriptNumbers && strconv.FormatFloat(number, 'f', -1, 64) == text
 }
 
 // readScalarList reads a non-empty array of scalars of one JSON type into values.
@@ -141,8 +137,7 @@ func (p *Parser) readArrayValue() {
 		for _, value := range p.values {
 			if value.GetType() == record.TypeInt {
 				integer := value.GetInt()
-				isRounded := float64(integer) == 1<<63 || int64(float64(integer)) != integer
-				if isRounded && !p.isJavaScriptText(float64(integer), strconv.FormatInt(integer, 10)) {
+				if float64(integer) == 1<<63 || int64(float64(integer)) != integer {
 					p.decoder.Failf("the array has a float, and float64 would round its integer %d", integer)
 				}
 				record.AppendFloatValue(value[:0], float64(integer))
