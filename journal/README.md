@@ -73,6 +73,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [Q18: a request's body was answered as the next request](bugs/q18-http-framing.md)
 - Bug: [M26: an import misread null partitions, and dropped a pandas index](bugs/m26-parquet-fields-without-columns.md)
 - Bug: [M27 and M28: an import without `--merge` needed the query node's caches, and stopped after an expiry](bugs/m27-conditional-import-needs-caches.md)
+- Bug: [M30 and M31: an import restored deleted records after an outage, or with `--skip-existing`](bugs/m30-import-repeats-forgotten-write.md)
 - Bug: [M16: copies from Chroma never finished, and some exports could not be imported](bugs/m16-unfinished-copies.md)
 - Bug: [M17: ordinary files were refused, and `--dry-run` passed a file that failed](bugs/m17-refused-files.md)
 - Bug: [K2: the restore of a tenant reported success without a collection's records](bugs/k2-tenant-restore-omits-collection.md)

@@ -130,6 +130,7 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 		NodeName: config.Name, GetClusterStatus: membership.NewClient(client).GetStatus,
 		GetShardCount:      getShardCount,
 		GetShardStatistics: shards.GetStatistics,
+		ProbeObjectStore:   node.store.ProbeEndpoints,
 		FetchTopReport: func(ctx context.Context) accounting.Report {
 			current := member.GetMap()
 			return accounting.FetchReport(ctx, config.Network, slices.Concat(current.QueryNodes, current.PoolNodes))

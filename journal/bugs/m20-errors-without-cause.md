@@ -17,7 +17,18 @@
 
 **Cost.** None.
 
-**Open.** The status page has no source for the state of the object store. `status_page_ignores_paused_store.py` shows it.
-
 An independent test of the `spann` fix, by a model, found two more cases. After `modify`, chromadb's copy of the schema has a setting beside the empty `hnsw`, and a creation with it got 400.
-A schema is now ambiguous only if both indexes have settings (`TestSchemaMayHaveSettingsInOnlyOneOfItsIndexes`). The other case is open: an export does not keep the name `spann`.
+A schema is now ambiguous only if both indexes have settings (`TestSchemaMayHaveSettingsInOnlyOneOfItsIndexes`). The other case is below.
+
+## The status page, and copies of a `spann` collection
+
+| Symptom | Cause and fix | Test, which fails without the fix |
+|---|---|---|
+| The status page stayed green while the object store was paused | It had no source for the store's state. It now reads the identity record of each endpoint, within the page's 2 s | `TestStatusPageReportsAPausedObjectStore`, which replaces a script that passed 3 of 3 runs |
+| `modify` with `spann` raised for an imported collection | An export and a copy from Chroma dropped the name. The export's settings now have `is_spann` | `TestCopiesKeepTheNameOfTheIndex` |
+| It raised at every attempt for a collection without that name | An update that uses the name now stores it, so a client that reads the collection again succeeds | `TestUpdateThatNamesSPANNAddsThatIndexToTheSchema` |
+
+**Cost.** One GET per endpoint for each load of the page. An earlier release refuses an export with `is_spann`.
+
+**Open.** The first such `modify` still raises (`python_modify_of_spann_collection_raises.py --created-as-hnsw`). The client checks only its own copy of the schema, and earlier releases
+stored nothing that distinguishes these collections. A 400 before the change would make the error true, but would break the clients for which that request works.

@@ -190,7 +190,7 @@ func (s *indexSettings) encodeWithIndexName(indexName, unusedName string) []byte
 }
 
 // encodeStoredConfiguration returns the text for the catalog: configuration_json, with the field schema if there is one,
-// and with the index under the name of its creation. Every release reads both names.
+// and with the index under the name spann if a request has used it. Every release reads both names.
 func (s *indexSettings) encodeStoredConfiguration() []byte {
 	text := s.encodeConfiguration()
 	if s.isSPANN {
@@ -200,6 +200,12 @@ func (s *indexSettings) encodeStoredConfiguration() []byte {
 		return text
 	}
 	return append(s.schema.appendSchema(append(text[:len(text)-1], `,"schema":`...), ""), '}')
+}
+
+// IsSPANN reports whether a stored configuration has its index under the name spann.
+func IsSPANN(configuration []byte) bool {
+	settings, _ := decodeStoredConfiguration(configuration) // An invalid one has the defaults.
+	return settings.isSPANN
 }
 
 // EncodeDefaultConfiguration returns the configuration_json of a collection that was created without settings.
@@ -233,6 +239,7 @@ func (s *indexSettings) updateConfiguration(current []byte, metadataSpace string
 		}
 	}
 	settings.applyOverrides(s)
+	settings.isSPANN = settings.isSPANN || s.isSPANN
 	return settings.encodeStoredConfiguration(), nil
 }
 

@@ -41,3 +41,20 @@ func TestSchemaMayHaveSettingsInOnlyOneOfItsIndexes(t *testing.T) {
 		}
 	}
 }
+
+func TestUpdateThatNamesSPANNAddsThatIndexToTheSchema(t *testing.T) {
+	configuration := EncodeDefaultConfiguration()
+	for _, test := range []struct {
+		indexName string
+		hasSPANN  bool
+	}{{"hnsw", false}, {"spann", true}, {"hnsw", true}} {
+		request, err := new(Parser).ParseUpdateCollection([]byte(`{"new_configuration":{"` + test.indexName + `":{"ef_search":50}}}`))
+		if err == nil {
+			configuration, err = request.UpdateConfiguration(configuration)
+		}
+		described := AppendCollection(nil, "", "", &catalog.Collection{Configuration: configuration})
+		if err != nil || strings.Contains(string(described), `"hnsw":{},"spann":{}`) != test.hasSPANN {
+			t.Errorf("%+v: error = %v, collection=%s", test, err, described)
+		}
+	}
+}

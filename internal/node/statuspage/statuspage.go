@@ -39,6 +39,7 @@ type Config struct {
 	GetShardCount      func() int
 	GetShardStatistics func(context.Context, statemachine.ShardID) (map[string]float64, error)
 	FetchTopReport     func(context.Context) accounting.Report
+	ProbeObjectStore   func(context.Context) error
 }
 
 type page struct {
@@ -89,7 +90,12 @@ func (c *Config) collectPage(ctx context.Context) page {
 		readers.Go(func() { collected.Shards[shard].Statistics, shardErrors[shard] = c.GetShardStatistics(ctx, shard) })
 	}
 	readers.Go(func() { collected.Top = c.FetchTopReport(ctx).SelectTop(topRowCount, accounting.Rankings...) })
+	var storeErr error
+	readers.Go(func() { storeErr = c.ProbeObjectStore(ctx) })
 	readers.Wait()
+	if storeErr != nil {
+		collected.addProblem("A read from the object store failed: %v", storeErr)
+	}
 	if status != nil {
 		collected.Version, collected.Resharding = status.DescribeVersion(), status.DescribeResharding()
 	}

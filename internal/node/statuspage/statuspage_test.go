@@ -22,6 +22,7 @@ func requirePage(t *testing.T, status *membership.Status, statusErr error, expec
 	NewHandler(Config{
 		NodeName: "<i>", GetShardCount: func() int { return 2 },
 		GetClusterStatus: func(context.Context) (*membership.Status, error) { return status, statusErr },
+		ProbeObjectStore: func(context.Context) error { return errors.New("denied <i>") },
 		FetchTopReport: func(context.Context) accounting.Report {
 			rows := []accounting.Row{{Target: accounting.Target{Tenant: "refused<i>", Database: "<i>"}, Totals: accounting.Totals{RefusalCount: 1}}}
 			return accounting.Report{Tenants: rows, Collections: rows, MissingNodes: []string{"silent<i>"}}
@@ -35,7 +36,7 @@ func requirePage(t *testing.T, status *membership.Status, statusErr error, expec
 	}).ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
 	body := recorder.Body.String()
 	for _, part := range append(expectedParts, "1.5 MiB", "1m1.5s", "Shard 2 did not answer: no leader &lt;i&gt;", "</html>",
-		"refused&lt;i&gt;", "did not report: silent&lt;i&gt;") {
+		"refused&lt;i&gt;", "object store failed: denied &lt;i&gt;", "did not report: silent&lt;i&gt;") {
 		if !strings.Contains(body, part) || strings.Contains(body, "<i>") {
 			t.Fatalf("expected %q and no <i> element in:\n%s", part, body)
 		}

@@ -56,6 +56,16 @@ func visitEndpoints(store objectstore.Store, visit func(index int, endpoint obje
 	return visits.Wait()
 }
 
+// ProbeEndpoints makes one read of each endpoint, also before the prefix is verified.
+func (s *GuardedStore) ProbeEndpoints(ctx context.Context) error {
+	return visitEndpoints(s.config.Store, func(index int, endpoint objectstore.Store) error {
+		if _, err := endpoint.GetObject(ctx, formatRecordKey(index)); err != nil && errcode.GetCode(err) != errcode.NotFound {
+			return fmt.Errorf("endpoint_index=%d: %w", index, err)
+		}
+		return nil
+	})
+}
+
 // readPrefixRecords returns the record of each endpoint, which is zero if the endpoint has none.
 func readPrefixRecords(ctx context.Context, store objectstore.Store) ([]prefixRecord, error) {
 	records := make([]prefixRecord, len(objectstore.GetStripes(store)))

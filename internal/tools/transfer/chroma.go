@@ -84,6 +84,8 @@ func (c *ChromaCollection) convertSettings() (settings Settings, err error) {
 		space = c.Configuration.SPANN["space"]
 	}
 	_ = json.Unmarshal(space, &settings.Space) // Chroma 1.0.0 names none.
+	// logvec reports the name spann only in the schema.
+	settings.IsSPANN = c.Configuration.SPANN != nil || bytes.Contains(c.Schema.Defaults["float_list"], []byte(`"spann":{`))
 	// The configuration has the vector index. Chroma lists every key that was ever written, with the default indexes.
 	schema := c.Schema
 	schema.Defaults, schema.Keys = maps.Clone(schema.Defaults), maps.Clone(schema.Keys)

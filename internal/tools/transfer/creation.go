@@ -84,9 +84,13 @@ func (s Settings) encodeCreateRequest(name string, metadata jsonObject) (body []
 	if len(metadata) == 0 {
 		metadata = nil // The API refuses {}.
 	}
+	indexName := "hnsw"
+	if s.IsSPANN {
+		indexName = "spann"
+	}
 	body, err = encodeJSON(map[string]any{
 		"name": name, "get_or_create": true, "metadata": metadata, "schema": s.Schema,
-		"configuration": map[string]jsonObject{"hnsw": index, "embedding_function": s.EmbeddingFunction},
+		"configuration": map[string]jsonObject{indexName: index, "embedding_function": s.EmbeddingFunction},
 	})
 	if err == nil {
 		parsed, err = new(payload.Parser).ParseCreateCollection(body)

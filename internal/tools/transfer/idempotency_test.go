@@ -80,13 +80,13 @@ func TestNoAttemptIsAppliedAfterUpsertRecordsReturns(t *testing.T) {
 }
 
 func TestWriteIsNotRepeatedOnceItsOutcomeIsForgotten(t *testing.T) {
-	const keyAge = time.Minute
+	const keyAge = 20 * time.Second
 	// In the second case, the client's first issue time expires during a short outage.
 	for _, test := range []struct {
 		idleDuration, outageDuration time.Duration
 		isDelivered                  bool
 		expectedErr                  error
-	}{{0, 3 * keyAge, true, errForgottenOutcome}, {keyAge - 5*time.Second, keyAge / 2, false, nil}} {
+	}{{0, 2 * keyAge, true, errForgottenOutcome}, {keyAge - 5*time.Second, keyAge / 2, false, nil}} {
 		synctest.Test(t, func(t *testing.T) {
 			c := startClusterWithPartitionRows(t, 500, func(config *node.LogConfig) { config.Policy.IdempotencyAge = keyAge })
 			client, application := c.openCollection("notes", ""), c.openCollection("notes", "")

@@ -41,6 +41,8 @@ type Settings struct {
 	EmbeddingFunction jsonObject `json:"embedding_function,omitempty"`
 	// HNSW has the tuning fields that differ from their defaults.
 	HNSW jsonObject `json:"hnsw,omitempty"`
+	// IsSPANN gives the index the name spann, without which Chroma's Python client raises after a modify that uses it.
+	IsSPANN bool `json:"is_spann,omitempty"`
 	// Schema is absent for the built-in indexes.
 	Schema json.RawMessage `json:"schema,omitempty"`
 }
@@ -60,7 +62,7 @@ func EncodeSettings(entry *catalog.Collection) (string, error) {
 		return "", fmt.Errorf("decode the settings of collection %q: %w", entry.Name, err)
 	}
 	settings := described.Configuration
-	settings.Metadata, settings.Schema = jsonObject{}, schema.EncodeJSON()
+	settings.Metadata, settings.Schema, settings.IsSPANN = jsonObject{}, schema.EncodeJSON(), payload.IsSPANN(entry.Configuration)
 	for key, value := range described.Metadata {
 		if key != catalog.TTLKey || !catalog.HasTTL(entry.Metadata) {
 			key = payload.EscapeKey(key)
@@ -70,7 +72,7 @@ func EncodeSettings(entry *catalog.Collection) (string, error) {
 	maps.DeleteFunc(settings.HNSW, func(name string, value json.RawMessage) bool {
 		return name == "space" || bytes.Equal(value, defaults.HNSW[name])
 	})
-	if len(settings.Metadata)+len(settings.EmbeddingFunction)+len(settings.HNSW)+len(settings.Schema) == 0 {
+	if len(settings.Metadata)+len(settings.EmbeddingFunction)+len(settings.HNSW)+len(settings.Schema) == 0 && !settings.IsSPANN {
 		return "", nil
 	}
 	text, err := json.Marshal(settings)

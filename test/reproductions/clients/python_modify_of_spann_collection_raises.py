@@ -1,6 +1,7 @@
 """chromadb's modify raises an error after it has renamed a collection that was created with `spann`.
 
 The server returns the `spann` configuration as `hnsw`. --control uses `hnsw` in both requests.
+--created-as-hnsw uses it only in the creation, which stores what an earlier release did for `spann`.
 """
 
 import argparse
@@ -18,7 +19,9 @@ def check_modify(directory: str, options: argparse.Namespace) -> tuple[bool, str
     index_type = "hnsw" if options.control else "spann"
     collection = client.create_collection(
         "notes",
-        configuration={index_type: {"space": "cosine"}},
+        configuration={
+            "hnsw" if options.created_as_hnsw else index_type: {"space": "cosine"}
+        },
         embedding_function=None,
     )
     try:
@@ -29,4 +32,8 @@ def check_modify(directory: str, options: argparse.Namespace) -> tuple[bool, str
     return False, "modify succeeded"
 
 
-run_scenario(check_modify)
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--created-as-hnsw", action="store_true")
+
+
+run_scenario(check_modify, add_arguments)
