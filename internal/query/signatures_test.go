@@ -110,8 +110,13 @@ func TestStoredTextSectionsMatchModel(t *testing.T) {
 }
 
 func TestTextIndexOfTheEarlierAnalyzerIsRewrittenOnce(t *testing.T) {
+	t.Run("large", func(t *testing.T) { checkRewriteOfEarlierTextIndex(t, 4<<10) })
+	t.Run("small", func(t *testing.T) { checkRewriteOfEarlierTextIndex(t, 1<<30) })
+}
+
+func checkRewriteOfEarlierTextIndex(t *testing.T, largeBytes int64) {
 	options := clusterOptions{diskCacheBytes: 1 << 30, startVersion: version.StateValidation - 1}
-	options.shard.LargeBytes = 4 << 10
+	options.shard.LargeBytes = largeBytes
 	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
 		model := createLargeTextModel(cluster)
 		readManifestAfter := func(analyzer text.Analyzer) *collection.Manifest {
@@ -120,6 +125,11 @@ func TestTextIndexOfTheEarlierAnalyzerIsRewrittenOnce(t *testing.T) {
 			requireNoError(t, err)
 			time.Sleep(5 * time.Second)
 			return cluster.getManifest(model.modelCollection)
+		}
+		if readManifestAfter(text.AnalyzerLowerCase); int64(cluster.getManifest(model.modelCollection).Segments[0].Length) < largeBytes {
+			model.writeRecords(record.OperationUpsert, formatIDs(0, 1)) // Only the next merge of a small collection stores an index.
+			cluster.truncateLog()
+			time.Sleep(time.Minute)
 		}
 		if segments := readManifestAfter(text.AnalyzerLowerCase).Segments; !segments[0].IsTextIndexed || segments[0].IsTextCaseFolded {
 			t.Fatalf("segments=%+v, expected an index in lower case", segments)

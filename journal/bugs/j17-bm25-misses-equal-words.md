@@ -39,3 +39,6 @@ and `Strasse Straße` missed `Strasse`. The query now has the terms of both anal
 
 **The dotless `ı`,** found by an independent test of searches, by a model. `ışık` missed `Işık`, because Unicode's default folding maps `I` to `i` and keeps `ı`. The analyzer now equates all four letters
 (`TestEqualWordsHaveOneTerm`). The cost: Turkish words that differ only by that dot match each other. Choosing by language would need a setting.
+
+**A small collection kept its earlier index,** found by the same test. Its merge policy ignored the flag, so J17 lasted until its next write. That merge is now due at once
+(the case `small` of `TestTextIndexOfTheEarlierAnalyzerIsRewrittenOnce`). Ignoring the earlier index of every small segment was rejected, because a large collection can have many, which is Q21.

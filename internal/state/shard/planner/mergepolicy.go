@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
@@ -121,7 +122,8 @@ func (q *Queues) ChargeIndexing(c *registry.Collection, recordCount uint64, now 
 // While a collection stays busy it is rewritten only once its changes are half of its size.
 func (p mergePolicy) listSmallMerges(c *registry.Collection, entries []manifest.Entry) []plannedMerge {
 	deadRowTime, hasDeadRows := manifest.FindDeadRowTime(entries)
-	if !hasDeadRows || c.HasClaimedEntry(entries) {
+	isTextOutdated := slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return hasOutdatedTextIndex(c, &entry) })
+	if !hasDeadRows && !isTextOutdated || c.HasClaimedEntry(entries) {
 		return nil
 	}
 	indexed, deltas := manifest.SplitByKind(entries)
@@ -132,7 +134,7 @@ func (p mergePolicy) listSmallMerges(c *registry.Collection, entries []manifest.
 		dueTime = min(dueTime, getIdleTime(c, p.config.GetSmallIdleDelay()))
 	}
 	hasManySegments := len(entries) > MaxSmallSegments
-	if hasManySegments && (2*changedBytes >= baseBytes || len(indexed) > 1) {
+	if isTextOutdated || hasManySegments && (2*changedBytes >= baseBytes || len(indexed) > 1) {
 		dueTime = c.Stored.LastFlushTime
 	}
 	merges := []plannedMerge{

@@ -35,10 +35,15 @@ func (p mergePolicy) appendTextIndexMerge(merges []plannedMerge, c *registry.Col
 		return merges
 	}
 	mayLackTextIndex := func(entry manifest.Entry) bool {
-		return (!entry.IsTextIndexed || c.Stored.NeedsCaseFoldedText && !entry.IsTextCaseFolded) && entry.Length >= collection.MinTextIndexBytes
+		return !entry.IsTextIndexed && entry.Length >= collection.MinTextIndexBytes || hasOutdatedTextIndex(c, &entry)
 	}
 	if run := p.selectRun(indexed, mayLackTextIndex); len(run) > 0 && !c.HasClaimedEntry(run) {
 		merges = append(merges, newMerge(c, shardproto.TaskMerge, run, queueLargeMerge, c.Stored.LastFlushTime))
 	}
 	return merges
+}
+
+// hasOutdatedTextIndex reports whether entry may store a text index that a search has asked to replace.
+func hasOutdatedTextIndex(c *registry.Collection, entry *manifest.Entry) bool {
+	return c.Stored.NeedsCaseFoldedText && entry.IsTextIndexed && !entry.IsTextCaseFolded && entry.Length >= collection.MinTextIndexBytes
 }
