@@ -169,7 +169,14 @@ func (g *Gateway) forkCollection(ctx context.Context, e *exchange) error {
 	if err != nil {
 		return err
 	}
-	finishFork, err := g.config.Tenants.AdmitFork(ctx, owner)
+	nodeCount := 1
+	if g.config.GetMap != nil {
+		placementMap := g.config.GetMap()
+		nodeCount = len(placementMap.QueryNodes) + len(placementMap.PoolNodes)
+	}
+	finishFork, err := g.config.Tenants.AdmitFork(ctx, owner, nodeCount, func() (int64, error) {
+		return g.config.Catalog.ReadForkBytes(ctx, owner, e.reference.Database, e.reference.ID)
+	})
 	if err != nil {
 		return err
 	}

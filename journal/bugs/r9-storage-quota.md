@@ -15,6 +15,12 @@ A fork now always waits for its measurement, which takes 2 s beside such a shard
 That refused 68 of 150 concurrent forks of a nearly empty tenant in a healthy cluster, as the next independent test found, because each turn takes a measurement of 50 ms.
 A fork now reserves twice the tenant's stored bytes, in 64ths of the quota, and the forks that fit share a measurement. If that shows the reservation to be too small, or lacks a shard, the fork queues again.
 A collection that grows between the measurement and its forks can so be copied 32 times unmeasured. `TestForksFarBelowTheQuotaRunConcurrently` fails without the change, and `TestConcurrentForksExceedTheQuotaByAtMostOne` checks the bound.
-From a quarter of the quota the forks still take turns (`TestKnownIssueForkBurstAtHalfOfTheQuotaIsRefused`). A tighter reservation needs the size of the source.
+
+From a quarter of the quota those forks still took turns, and each query node had all the shares. An independent test of the operator's tools, by a model, so reached 2.5 times the quota through five nodes.
+A fork now reserves the size of its source and a quarter more, and reads that size again after its measurement. A node's reservations fit the unused quota divided by the number of query nodes, or are those of one fork.
+`TestForkBurstAtHalfOfTheQuotaIsAdmitted` was the expected failure, and `TestForksOnSeveralNodesExceedTheQuotaByAtMostOneEach` fails without the division. On five servers, three runs admitted 34 to 37 forks where 33 fit, instead of 85.
+
+That costs two reads of the catalog and two of the source's shard per fork. If 200 slow forks of 2.9% of the quota all go to one of five nodes, 28 are admitted instead of 33 before the rest get 429.
+With half of that budget it was 19. By reading, a node whose forks stall while the others fill the quota can exceed it by its share. An exact bound needs reservations in one shard.
 
 Tests: `gateway` `TestForksExceedTheStorageQuotaByAtMostOne` and `TestQuotasCoverConditionalWritesAndForks`.

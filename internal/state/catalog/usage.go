@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -68,6 +69,21 @@ func (c *Client) GetTenantUsage(ctx context.Context, owner *tenant.Tenant) (shar
 	result, err := c.sendRead(ctx, readTenantCollectionCount, newRequest(owner, ""))
 	usage.StoredBytes += uint64(result.AttributeBytes)
 	return usage, err
+}
+
+// ReadForkBytes returns what a fork of source adds to its tenant's stored bytes.
+func (c *Client) ReadForkBytes(ctx context.Context, owner *tenant.Tenant, database string, source collection.ID) (int64, error) {
+	arguments := newRequest(owner, database)
+	arguments.Collection.ID = source
+	found, err := c.lookUpCollection(ctx, readCollection, *arguments)
+	if err != nil {
+		return 0, err
+	}
+	descriptions, err := c.data.DescribeCollections(ctx, []collection.Reference{{Tenant: owner.Name, Database: database, ID: source}})
+	if err != nil {
+		return 0, err
+	}
+	return int64(descriptions[0].StoredBytes) + countAttributeBytes(len(found.Collections[0].Metadata), len(found.Collections[0].Configuration)), nil
 }
 
 // GetStoredBytes is the measurement of tenant.Config. At the quota it also asks the shards to free deleted rows.

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -18,10 +17,6 @@ const (
 	measurementInterval = 2 * time.Second
 	// firstMeasurementTimeout bounds the time for which an unavailable shard delays a tenant's first writes on a node.
 	firstMeasurementTimeout = 500 * time.Millisecond
-	// forkQueueTimeout leaves a fork the time for two measurements beside an unavailable shard.
-	forkQueueTimeout = 4 * time.Second
-	// forkShareCount is the number of equal shares of a storage quota that the running forks of a node reserve.
-	forkShareCount = 64
 	// A tenant at its quota is also measured every repeatInterval, until repeatPeriod after its last write.
 	repeatInterval = 30 * time.Second
 	repeatPeriod   = 2 * time.Hour
@@ -38,8 +33,8 @@ type usage struct {
 	storage             atomic.Pointer[storageUsage]
 	nextMeasurementTime atomic.Int64
 	isRepeatScheduled   atomic.Bool
-	// forkShares has forkShareCount units. It is created by the first fork.
-	forkShares atomic.Pointer[semaphore.Weighted]
+	// forks is created by the first fork.
+	forks atomic.Pointer[forkQueue]
 }
 
 // Measurement has a tenant's stored bytes in each part of the cluster that can fail separately.
@@ -66,17 +61,6 @@ type storageUsage struct {
 	confirmedBytes int64
 	// isComplete is set if every part answered.
 	isComplete bool
-}
-
-// countForkShares returns the shares of quota that exceed the size of any collection, or all of them. s may be nil.
-func (s *storageUsage) countForkShares(quota Quota) int64 {
-	switch {
-	case s == nil:
-		return 1
-	case !s.isComplete || s.reachesQuota(quota):
-		return forkShareCount
-	}
-	return min(forkShareCount, 1+int64(forkShareCount*float64(s.storedBytes)/float64(quota.MaxStoredBytes)))
 }
 
 // reachesQuota is false for a nil s, which precedes the first measurement.
@@ -110,35 +94,6 @@ func (c *Client) AdmitWrite(tenant *Tenant) error {
 	default:
 		return errcode.Errorf(errcode.QuotaExceeded,
 			"Quota exceeded: tenant [%s] has stored_bytes=%d and max_stored_bytes=%d", tenant.Name, storage.confirmedBytes, maxStoredBytes)
-	}
-}
-
-// AdmitFork is AdmitWrite for a fork, which can add a whole collection. It reserves the tenant's stored bytes, and then waits for a
-// new measurement. The forks on this node that the measurement lacks hold reservations, so they stay below the quota together.
-// After a nil error, the caller calls finish once the fork has ended.
-func (c *Client) AdmitFork(ctx context.Context, tenant *Tenant) (finish func(), err error) {
-	if tenant.Quota.MaxStoredBytes == 0 || c.config.GetStoredBytes == nil {
-		return func() {}, nil
-	}
-	tenant.usage.forkShares.CompareAndSwap(nil, semaphore.NewWeighted(forkShareCount))
-	shares := tenant.usage.forkShares.Load()
-	for storage := tenant.usage.storage.Load(); ; {
-		// The factor covers the growth by the forks that precede this one in the queue.
-		shareCount := min(forkShareCount, 2*storage.countForkShares(tenant.Quota))
-		queueContext, cancel := context.WithTimeout(ctx, forkQueueTimeout)
-		err = shares.Acquire(queueContext, shareCount)
-		if cancel(); err != nil {
-			return nil, errcode.Errorf(errcode.Overloaded, "the forks of a tenant with max_stored_bytes take turns, and this one has waited for up to %s", forkQueueTimeout)
-		}
-		if storage, err = c.waitForNewMeasurement(ctx, tenant); err == nil {
-			err = c.AdmitWrite(tenant)
-		}
-		if err == nil && storage.countForkShares(tenant.Quota) <= shareCount {
-			return func() { shares.Release(shareCount) }, nil
-		}
-		if shares.Release(shareCount); err != nil {
-			return nil, err
-		}
 	}
 }
 

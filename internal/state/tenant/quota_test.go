@@ -61,7 +61,7 @@ func TestNoForkIsAdmittedWithoutAMeasurementOfTheEarlierOnes(t *testing.T) {
 		var forks sync.WaitGroup
 		for range 20 {
 			forks.Go(func() {
-				finish, err := client.AdmitFork(t.Context(), tenant)
+				finish, err := client.AdmitFork(t.Context(), tenant, 1, func() (int64, error) { return 600, nil })
 				if err == nil {
 					f.storedBytes.Add(600)
 					finish()
@@ -83,7 +83,7 @@ func (f *fixture) runForkBurst(t *testing.T, maxStoredBytes, forkBytes int64) ma
 	codes, counts := make(chan errcode.Code), map[errcode.Code]int{}
 	for range 150 {
 		go func() {
-			finish, err := client.AdmitFork(t.Context(), tenant)
+			finish, err := client.AdmitFork(t.Context(), tenant, 1, func() (int64, error) { return forkBytes, nil })
 			if err == nil {
 				time.Sleep(time.Millisecond)
 				f.storedBytes.Add(forkBytes)
@@ -120,12 +120,47 @@ func TestConcurrentForksExceedTheQuotaByAtMostOne(t *testing.T) {
 	}
 }
 
-// The expected result is 150 admitted forks.
-func TestKnownIssueForkBurstAtHalfOfTheQuotaIsRefused(t *testing.T) {
+func TestForkBurstAtHalfOfTheQuotaIsAdmitted(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.storedBytes.Store(500)
-		if counts := f.runForkBurst(t, 1000, 1); counts[errcode.Overloaded] == 0 {
-			t.Errorf("counts=%v by code; remove the known issue R9 from README.md", counts)
+		if counts := f.runForkBurst(t, 1000, 1); counts[errcode.OK] != 150 {
+			t.Errorf("counts=%v by code, expected 150 admitted forks", counts)
 		}
 	})
+}
+
+// Each fork outlasts several measurements. The source has 1 byte until growthTime.
+func TestForksOnSeveralNodesExceedTheQuotaByAtMostOneEach(t *testing.T) {
+	const forkBytes, maxStoredBytes = 29, 1000
+	for _, growthTime := range []time.Duration{0, 75 * time.Millisecond} {
+		for _, nodeCount := range []int{1, 5, 20} {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				var forks sync.WaitGroup
+				startTime := time.Now()
+				readForkBytes := func() (int64, error) {
+					if time.Since(startTime) < growthTime {
+						return 1, nil
+					}
+					return forkBytes, nil
+				}
+				for range nodeCount {
+					client, tenant := f.startSlowClient(t, 100*time.Millisecond), newLimitedTenant(1)
+					tenant.usage.storage.Store(&storageUsage{isComplete: true})
+					for range 60 {
+						forks.Go(func() {
+							if finish, err := client.AdmitFork(t.Context(), tenant, nodeCount, readForkBytes); err == nil {
+								time.Sleep(250 * time.Millisecond)
+								f.storedBytes.Add(forkBytes)
+								finish()
+							}
+						})
+					}
+				}
+				forks.Wait()
+				if storedBytes, limit := f.storedBytes.Load(), int64(maxStoredBytes+nodeCount*forkBytes); storedBytes >= limit || storedBytes < maxStoredBytes/2 {
+					t.Errorf("node_count=%d growth_time=%v: stored_bytes=%d, expected %d to %d", nodeCount, growthTime, storedBytes, maxStoredBytes/2, limit)
+				}
+			})
+		}
+	}
 }
