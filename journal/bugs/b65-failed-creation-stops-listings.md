@@ -25,3 +25,6 @@ Omitting it would contradict reads by ID, which ignore locks and still return it
 
 Two ways to omit it were considered, and not built. If reads refused every locked collection, a live one whose deletion had failed would be unreadable on full disks, and each deletion would delay reads.
 If they refused only an expired lock, an election would undo that, because it loses the shard time since the last entry. A read would have to ask the catalog whenever it meets a lock.
+
+A third way, also only considered, lists the collection while its data shard still has it. Only a deletion to the recycle bin keeps the metadata for that. The page would have to merge bin entries into its order and offsets,
+after a read of each one's data shard, and start again whenever one of those deletions had finished.

@@ -18,7 +18,8 @@
 **Tests.** `TestShardsLeaveACellWithTwoSlowNodesForTheResidencePeriod` fails without the fix. `TestShardsStayWhileTwoCellsHaveSlowMajorities` and `TestShardsWithASlowMajorityStayIfNoCellHasTheCPU` cover the limits.
 
 On real processes, six log nodes had 12 shards, and two of one cell were stopped for 150 ms of every 250 ms. The p99 of writes was about 150 ms until 135 s, and 6 to 23 ms from then on.
-None of 21,122 writes failed, and the counts matched. That is one run, at about 100 writes per second, before the refill was added. Neither the full load nor the refill was run on real processes.
+None of 21,122 writes failed, and the counts matched. That is one run, at about 100 writes per second, before the refill was added.
+A second run had six servers, and a build with periods of 10 and 20 s. The slow cell had the system shard, and a receiver was killed and restarted at 18 s. All 12 shards left and returned, and none of 20,270 writes failed. The full load was not run.
 
 **Cost.** Three snapshots per shard and cold caches, in each direction. The other cells carry the load meanwhile.
 
