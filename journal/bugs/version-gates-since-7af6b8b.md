@@ -13,4 +13,4 @@ The four tests of `internal/state/shard/newerfields_test.go` fail without that.
 - `api-keys/revoked` and a history's salt are written before the finalization. `7af6b8b` reads neither.
 - Its nodes omit `IsDiscarding`, and its query nodes accept a query of another dimension on a collection whose only write had wholly expired.
 
-The upgrade tests were not run for this review.
+The four upgrade tests from `7af6b8b` passed once with the fix. None combines a rollback with that release's replicas.
