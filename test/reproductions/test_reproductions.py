@@ -104,9 +104,5 @@ def test_promise_holds(script_results, command):
 def test_every_known_issue_has_a_script():
     text = (Path(__file__).parents[2] / "README.md").read_text()
     rows = re.findall(r"^\| ([A-Z]\d+)[ ,](.*)", text, re.MULTILINE)
-    tested_ids = [
-        issue_id
-        for issue_id, row in rows
-        if not row.endswith("No test |") and "`TestKnownIssue" not in row
-    ]
+    tested_ids = [issue_id for issue_id, row in rows if "`TestKnownIssue" not in row]
     assert sorted(tested_ids) == sorted(KNOWN_ISSUES)
