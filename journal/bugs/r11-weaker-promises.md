@@ -151,4 +151,4 @@ These are from the difference of the manual to that release.
 | A clock step delays expiry by 10 minutes | By about 20 beside further steps | No | Row J19. [The delay had no limit](j19-repeated-clock-steps.md) at `7af6b8b` |
 | A restored cluster reuses no object key of its source | Only its founding shards continue above the source's epochs. An added shard can issue such a key, under the new prefix | Yes | No bug. The statement was false at `7af6b8b`. [K1](k1-restored-cluster-deletes-live-blobs.md) fixed the loss that followed, and rejected a first epoch for added shards. One prefix still reuses no key |
 | ISO-4: requests hold at most 1 GiB per node | Requests above 256 MiB may reserve 2.75 GiB more, which all tenants share. One above 2 GiB gets 413 | Yes | Row R11. `7af6b8b` did not count those bytes, and [Q2](q2-one-search-exhausts-memory.md) took a node past 4 GiB |
-| A fork gets 429 only at `--max-tenant-log-bytes` | Also for many unflushed writes, and after 4 s in the queue of a tenant with a storage quota | Yes | Required by [Q4](q4-forks-fill-log-node-memory.md). The queue is row [R9](r9-storage-quota.md) |
+| A fork gets 429 only at `--max-tenant-log-bytes` | Also for many unflushed writes, and after 4 s in the queue of a tenant with a storage quota | Yes | Required by [Q4](q4-forks-fill-log-node-memory.md) and [R9](r9-storage-quota.md) |

@@ -19,6 +19,8 @@ Otherwise the promise stays, and the README has a row with a test. Labels such a
 | A read-only key's text search builds an index (KEY-5). The quota need not count that index | Tenants | R11 |
 | An import stops after an expiry, and needs a collection that fits the caches | Import and export | M28, M27 |
 
+Parts of J19 [have no fix](../bugs/j19-repeated-clock-steps.md#no-answer-is-right-in-both-runs).
+
 ## Not an exception: the promise is restored
 
 **A machine that is suspended with its monotonic clock.** The guarantees had put it outside the fault model, so outside every promise. Only CON-9 is in question: such a leader does not see a command's deadline pass.
@@ -46,5 +48,7 @@ But the order does not depend on that clock. A command that arrives after a late
 | An import into a used collection needs `--merge` | It otherwise overwrites newer values: [M11](../bugs/m11-repeated-import.md) |
 | Keys in plain HTTP need a flag | The operator can still choose them: [J14](../bugs/j14-keys-in-plain-http.md) |
 | A fork with many unflushed writes gets 429 | Each fork holds those in a log node's memory, which is finite: [Q4](../bugs/q4-forks-fill-log-node-memory.md) |
+| Near the storage quota, forks queue and can get 429 | Concurrent forks would each pass the same measurement, and exceed the quota together: [R9](../bugs/r9-storage-quota.md) |
+| An import stops after `--idempotency-age` without an answer | The key is forgotten then, so a repetition could apply the write twice |
 
 The Python guide's new sentence is stronger than PYC-2 and PYC-3. The receipts were in the cache directory at `7af6b8b` too (RBK-3).
