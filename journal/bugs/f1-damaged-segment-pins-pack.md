@@ -84,5 +84,6 @@ The revert includes the stand-in's checksum, the `KEY.source` objects and the fi
 - **Zero only the dead segments whose own checksums match, and keep the key and all other bytes.** A compressed pack would stay unchanged, and copying an intact object back
   would still repair it. But the upload also replaces the damaged segment with what a read returned. A response that is corrupt only in that segment would become permanent, as in the first attempt.
 - **Also require the store's checksum of the object.** That excludes both losses. It leaves only an upload that changed bytes within one live segment and no others, and neither script is such a case.
+- **Delete the pack's objects that hold no live segment.** That is safe, but a pack of up to 8 MiB is one object, and a larger one keeps the object with the damage.
 - **Correct one byte from the segment's CRC-32C.** That covers only damage of one byte. In a segment of 1 MB, about 6% of all larger damage has the checksum of
   such an error, so a failed read could become a wrong answer.

@@ -22,6 +22,7 @@ count of operations, and commits with that token. The comparison excludes other 
 
 **Tests.** `TestImportWithoutOtherWritersReadsNoSegment` and `TestExpiryIsNoConflictForARepeatedID` fail without the fix. `TestImportKeepsAWriteBetweenItsTokenAndItsCommit`,
 `TestExpiriesAreCountedFromStateValidation` and `TestMoveKeepsTheExpiryCount` cover its parts. They replace the script, in which the 1.5 million records took 11 s, with and without `--merge`.
+On three servers, 900,000 lines with repeated and expiring IDs were imported at `--concurrency 4`, beside about 100 expiries. Every lasting record had its last line's value, also in a run that killed each server in turn.
 
 **Cost.** One more request per batch, and 4 stored bytes per collection that has had an expiry. Seconds for 500,000 records of 96 dimensions that fit the caches, in one run each on three cores:
 

@@ -14,3 +14,11 @@ A search with `#id` in `group_by` returned one record of 16.
 **Tests.** `TestNoWriteIgnoresAnIdempotencyKey` enumerates the routes. `TestGroupingRefusesTheID`.
 
 **Cost.** A client or proxy that adds the header to every write must stop that for the catalog routes.
+
+## Tried: a longer deadline
+
+With `RequestTimeout` at 60 s, both attempts of `many_query_vectors_always_get_429.py` got 200, after 29 s on average. So only the deadline stops that query. The change was not kept:
+
+- The retention of deduplicated commands, the tracking of conditional writes and the fences of histories and expiries derive from that constant, and some are part of `Apply`.
+- No fixed value suffices, because the time grows with the row count, and the shipped HAProxy ends a request after 60 s.
+- A gateway could instead give each group of vectors its own deadline. The groups would then read different snapshots, and the request would outlast a shutdown. That was not built.
