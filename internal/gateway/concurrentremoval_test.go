@@ -44,9 +44,9 @@ func TestListingBesideADeletionOmitsNoDimension(t *testing.T) {
 		collectionsPath := owner.databasePath + "/collections"
 		id := s.requireResponse(owner.key, "POST", collectionsPath, `{"name":"deleted"}`, 200).getField(t, "id")
 		s.requireResponse(owner.key, "POST", collectionsPath+"/"+id+"/add", `{"ids":["a"],"embeddings":[[1]]}`, 201)
-		s.requireResponse(owner.key, "GET", collectionsPath+"?limit=1&offset=1", "", 200) // Only "deleted" needs a description.
 		s.runBeforeRead(shardproto.ReadDescriptions, 0, func() { s.sendText(owner.key, "DELETE", collectionsPath+"/deleted", "") })
-		if body := s.requireResponse(owner.key, "GET", collectionsPath, "", 200, `"dimension":1`).body; strings.Contains(body, `"deleted"`) {
+		// With the limit, only "deleted" needs a description.
+		if body := s.requireResponse(owner.key, "GET", collectionsPath+"?limit=1", "", 200, `"dimension":1`).body; strings.Contains(body, `"deleted"`) {
 			t.Errorf("body=%s, expected no deleted collection", body)
 		}
 	})
@@ -90,9 +90,9 @@ func replaceCollectionBeforeEachDescription(s *testServer, owner testTenant) *at
 func TestListingRepeatsAPageOnceBesideContinualDeletions(t *testing.T) {
 	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		owner := s.createTenant("acme")
-		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections", "", 200) // Only "replaced" needs a description.
 		replacementCount := replaceCollectionBeforeEachDescription(s, owner)
-		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections", "", 200, `"replaced"`)
+		// With the offset, only "replaced" needs a description.
+		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections?offset=1", "", 200, `"replaced"`)
 		if count := replacementCount.Load(); count != 2 {
 			t.Errorf("description_count=%d, expected 2", count)
 		}
@@ -103,8 +103,7 @@ func TestListingRepeatsAPageOnceBesideContinualDeletions(t *testing.T) {
 func TestKnownIssueListingOmitsDimensionOfACollectionThatLivesWithinIt(t *testing.T) {
 	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
 		owner := s.createTenant("acme")
-		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections", "", 200)
 		replaceCollectionBeforeEachDescription(s, owner)
-		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections", "", 200, `"dimension":null`)
+		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections?offset=1", "", 200, `"dimension":null`)
 	})
 }

@@ -23,15 +23,13 @@ type Client struct {
 	deferred deferredIntents
 	versions statemachine.VersionCache
 	firstIDs firstIDCache
-	// These are nil in a client that only executes intents.
-	dimensions    *dimensionCache
+	// largeRequests is nil in a client that only executes intents.
 	largeRequests *overload.LimiterSet
 }
 
 // NewClient returns a Client. It has no goroutine.
 func NewClient(log statemachine.Client) *Client {
 	client := newIntentClient(log)
-	client.dimensions = &dimensionCache{}
 	client.SetScheduler(overload.NewScheduler(overload.Config{}, nil))
 	return client
 }
@@ -220,27 +218,22 @@ func (c *Client) completeCollections(ctx context.Context, arguments *request, re
 }
 
 // describeCollections sets the dimensions of result.Collections, and returns those that their data shards lack.
+// It caches no dimension, because only the data shard knows whether a rollback has undone the first write.
 func (c *Client) describeCollections(ctx context.Context, arguments *request, result *reply) (missing []collection.ID, err error) {
-	var uncached []*Collection
-	var references []collection.Reference
-	for index := range result.Collections {
-		listed := &result.Collections[index]
-		if listed.Dimension = c.dimensions.getDimension(listed.ID, result.History); listed.Dimension == 0 {
-			uncached = append(uncached, listed)
-			references = append(references, collection.Reference{Tenant: arguments.Tenant, Database: arguments.Database, ID: listed.ID})
-		}
-	}
-	if len(uncached) == 0 {
+	if len(result.Collections) == 0 {
 		return nil, nil
+	}
+	references := make([]collection.Reference, len(result.Collections))
+	for index := range result.Collections {
+		references[index] = collection.Reference{Tenant: arguments.Tenant, Database: arguments.Database, ID: result.Collections[index].ID}
 	}
 	descriptions, err := c.data.DescribeCollections(ctx, references)
 	if err != nil {
 		return nil, err
 	}
 	for index, description := range descriptions {
-		described := uncached[index]
+		described := &result.Collections[index]
 		described.Dimension = description.Dimension
-		c.dimensions.storeDimension(described.ID, result.History, described.Dimension)
 		if !description.Exists {
 			missing = append(missing, described.ID)
 		}
