@@ -12,8 +12,8 @@ A tenant's restore then copies it again. A collection's restore fails and asks f
 
 **Rejected.** Comparing row counts needs a query node, and the count falls as records expire. Offsets alone can be raised again by expiries or by another run, so they only cover the rollbacks that start no history.
 
-**What remains.** Below the cluster version `StateValidation` the history key is zero, so only the offsets are compared.
+**What remains.** While a leader runs `7af6b8b`, only the offsets are compared. See [K42](k42-finalization-fails-tenant-restore.md).
 
 **Tests.** `TestResumedRestoreTrustsNoProgressBeyondTheLog`, `TestRestoreCopiesAgainAfterALossDuringItsRun`.
 
-**Cost.** Three reads per collection. Any accepted loss, and a finalization, restarts the unfinished collections.
+**Cost.** Three reads per collection. Any accepted loss restarts the unfinished collections.

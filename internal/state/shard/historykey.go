@@ -3,6 +3,8 @@ package shard
 import (
 	"crypto/sha256"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -17,4 +19,8 @@ func (m *Machine) computeHistoryKey(query *statemachine.Query) (historyKey shard
 		copy(historyKey[:], digest[:])
 	}
 	return historyKey
+}
+
+func (m *Machine) computeHistoryID() uint64 {
+	return xxhash.Sum64String(m.config.ClusterID) + uint64(m.blobs.GetHistory())
 }

@@ -115,7 +115,7 @@ func newMachine(shardID statemachine.ShardID, config *policy.Config, metrics *me
 		slots: slots.NewTable(shardID), jobs: jobs.NewTable(shardID), uploads: &uploads.Table{}, feed: feed.New(config),
 	}
 	m.registry = registry.New(m.slots)
-	m.registry.GetHistoryKey = m.computeHistoryKey
+	m.registry.GetHistoryKey, m.registry.GetHistoryID = m.computeHistoryKey, m.computeHistoryID
 	m.blobs = blobs.NewTable(shardID, config, m.jobs, m.feed)
 	m.queues = planner.NewQueues(config, m.registry)
 	m.writeKeys = idempotency.NewTable(config, m.registry)

@@ -11,6 +11,7 @@ import (
 	"errors"
 
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
@@ -25,6 +26,8 @@ type stagingMetadata struct {
 	EndOffset collection.Offset `json:"end_offset,omitempty"`
 	// History is the formatHistory of those appends.
 	History string `json:"history,omitempty"`
+	// HistoryID is their formatHistoryID, which outlasts a finalization.
+	HistoryID string `json:"history_id,omitempty"`
 	// PreviousForkCount is nil until a run is about to fork the complete copy.
 	PreviousForkCount *int `json:"previous_fork_count,omitempty"`
 }
@@ -57,17 +60,38 @@ func (c *collectionCopy) checkProgress(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	history := formatHistory(&description)
-	if c.progress.EndOffset > 0 && (history != c.progress.History || description.HeadOffset < c.progress.EndOffset) {
+	if c.progress.EndOffset > 0 && (!c.progress.isInHistory(&description) || description.HeadOffset < c.progress.EndOffset) {
 		return errStagingRolledBack
 	}
-	c.progress.History = history
+	c.progress.History, c.progress.HistoryID = formatHistory(&description), formatHistoryID(&description)
 	return nil
+}
+
+// isInHistory reports whether description is from the history of the appends. Below version.StateValidation the key is
+// zero in every history, so only the IDs can tell a finalization from an accepted loss.
+func (m stagingMetadata) isInHistory(description *shardproto.Description) bool {
+	hasSameKey := m.History == formatHistory(description)
+	if historyID := formatHistoryID(description); historyID != "" && m.HistoryID != "" {
+		return historyID == m.HistoryID && (hasSameKey || m.History == formatHistory(&shardproto.Description{}))
+	}
+	return hasSameKey
 }
 
 // formatHistory identifies the shardproto.HistoryKey, which clients must not learn.
 func formatHistory(description *shardproto.Description) string {
-	digest := sha256.Sum256(description.HistoryKey[:])
+	return formatDigest(description.HistoryKey[:])
+}
+
+// formatHistoryID is empty if the leader's release has no Description.HistoryID.
+func formatHistoryID(description *shardproto.Description) string {
+	if description.HistoryID == 0 {
+		return ""
+	}
+	return formatDigest(wire.AppendUint64(nil, description.HistoryID))
+}
+
+func formatDigest(data []byte) string {
+	digest := sha256.Sum256(data)
 	return hex.EncodeToString(digest[:8])
 }
 

@@ -88,7 +88,7 @@ func (c *collectionCopy) checkMarkerEntry(ctx context.Context) error {
 	description, err := c.shards.DescribeCollection(ctx, collection.Reference{Tenant: c.owner.Name, Database: c.getMarkerName(), ID: entry.ID})
 	if err != nil && errcode.GetCode(err) != errcode.NotFound {
 		return err
-	} else if err == nil && formatHistory(&description) == stored.History {
+	} else if err == nil && stored.isInHistory(&description) {
 		c.progress = stored
 		return errPublished
 	}

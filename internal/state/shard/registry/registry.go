@@ -16,8 +16,9 @@ import (
 
 // Registry holds a shard's tenants, databases and collections, and what has been deleted. It knows no job and no blob.
 type Registry struct {
-	// GetHistoryKey must be set before the first read.
+	// GetHistoryKey and GetHistoryID must be set before the first read.
 	GetHistoryKey func(*statemachine.Query) shardproto.HistoryKey
+	GetHistoryID  func() uint64
 
 	collections collectionTable
 	tenants     *slab.Table[string, Tenant]
@@ -267,7 +268,8 @@ func (r *Registry) describeCollections(
 	references []collection.Reference,
 	query *statemachine.Query,
 ) ([]shardproto.Description, error) {
-	descriptions, historyKey := make([]shardproto.Description, len(references)), r.GetHistoryKey(query)
+	descriptions := make([]shardproto.Description, len(references))
+	historyKey, historyID := r.GetHistoryKey(query), r.GetHistoryID()
 	for index, reference := range references {
 		c, err := r.ResolveReference(
 			&shardproto.EncodedReference{
@@ -286,6 +288,7 @@ func (r *Registry) describeCollections(
 				StoredBytes:        c.getCountedBytes() + c.GetTailSize(c.Stored.CompactedOffset).Bytes,
 				CanRequestIndexing: c.Derived.DeltaSize.Records > 0 && !c.GetSchedule().IsIndexingRequested,
 				HistoryKey:         historyKey,
+				HistoryID:          historyID,
 				ExpiryCount:        c.Stored.ExpiryCount,
 			}
 		}

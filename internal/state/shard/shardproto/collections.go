@@ -35,6 +35,8 @@ type Description struct {
 	CanRequestIndexing bool `cbor:",omitempty"`
 	// HistoryKey is zero below version.StateValidation.
 	HistoryKey HistoryKey `cbor:",omitzero"`
+	// HistoryID differs between clusters and between history numbers, at every cluster version. Releases up to 7af6b8b omit it.
+	HistoryID uint64 `cbor:",omitempty"`
 	// ExpiryCount counts the offsets below HeadOffset that expiries have taken, from version.StateValidation.
 	ExpiryCount uint32 `cbor:",omitempty"`
 }
