@@ -12,8 +12,19 @@
 
 **Cost.** Each reconciliation reads the bin of every recycled tenant, and sends each data shard one command per 512 entries.
 
-**Limit.** If the name was in use again before the reconciliation, `records_written` has the writes of both tenants.
-An independent test of the fix, by a model, showed that with a data shard that had lost the unlock (`operations/recreated_tenant_inherits_usage_after_loss.py`). It is open.
+## `records_written` of a name that is in use again
+
+**Found by** an independent test of that fix, by a model. A data shard lost the unlock, and the name was in use again before the reconciliation. `records_written` then had the writes of both tenants.
 
 **Failed attempt.** The command also reset the count if it took a name's last database on the shard. The script still failed for tenants in the recycle bin, and the attempt was removed.
-An unconditional reset would drop the writes of the new tenant. An exact fix needs counts by the tenant's incarnation, which data shards do not know.
+An unconditional reset would drop the writes of the new tenant.
+
+**Fix.** Data shards seemed not to know a tenant's incarnation, but each collection ID names it. From `StateValidation` a shard also counts a name's records by that incarnation,
+and a tenant's usage omits the counts of the others. That needs no reconciliation. The counts are stored, moved and reset with the name's total.
+
+**Tests.** `TestRecreatedTenantInheritsNoWrittenRecordsAfterALoss` fails without the subtraction, for a recycled and a permanently deleted tenant. `TestCountsByIncarnationOutlastAMoveAndARestartFromStateValidation` covers the format and the gate.
+The finder's script passed 3 of 3 runs, also with `--permanent`, and was removed.
+
+**Cost.** About 40 bytes of memory per tenant and shard.
+
+**What remains.** Records that were written before the finalization, or to a collection with an ID of version 4, still count for the name. No stored data tells their tenant.

@@ -62,10 +62,11 @@ func (c *Client) CreateTenant(ctx context.Context, tenants *tenant.Client, name 
 
 // GetTenantUsage returns the usage of the data shards, with the collections' own attributes in StoredBytes.
 func (c *Client) GetTenantUsage(ctx context.Context, owner *tenant.Tenant) (shardproto.Usage, error) {
-	usage, err := c.data.GetTenantUsage(ctx, owner.Name)
+	nameUsage, err := c.data.GetNameUsage(ctx, owner.Name)
 	if err != nil {
-		return usage, err
+		return shardproto.Usage{}, err
 	}
+	usage := nameUsage.SelectIncarnation(owner.Incarnation)
 	result, err := c.sendRead(ctx, readTenantCollectionCount, newRequest(owner, ""))
 	usage.StoredBytes += uint64(result.AttributeBytes)
 	return usage, err

@@ -69,7 +69,7 @@ func (m *Machine) applyBatch(command *statemachine.Command, condition *shardprot
 	if offsetCount == 0 {
 		return result, nil
 	}
-	m.registry.AppendBatch(c, &decoded.Batch, location, command.Time)
+	m.registry.AppendBatch(c, &decoded.Batch, location, command)
 	m.trackedWrites.RecordBatch(&decoded, offsets)
 	m.expiries.RecordBatch(c, &decoded.Batch)
 	m.queues.UpdateTailQueues(c)

@@ -83,7 +83,7 @@ func (m *Machine) readTransfer(query *statemachine.Query) (statemachine.Reply, e
 		m.writeKeys.ExportKeys(&transfer.Keys, id, request.Target.KeyCursors, math.MaxInt, query.Time)
 	}
 	if m.isBeingEmptied() {
-		transfer.RecordsWritten = m.registry.ExportRecordsWritten()
+		transfer.RecordsWritten, transfer.IncarnationCounts = m.registry.ExportRecordsWritten()
 	}
 	uploads := m.uploads.GetSnapshot()
 	mayPack := query.Version >= version.StateValidation
@@ -244,6 +244,7 @@ func (m *Machine) importSlots(installed *slots.Copy, now statemachine.Time, shar
 	})
 	m.registry.ImportDeletions(transfer, shift)
 	if m.registry.ImportRecordsWritten(transfer.RecordsWritten); len(transfer.RecordsWritten) > 0 && shardVersion >= version.StateValidation {
+		m.registry.ImportIncarnationCounts(transfer.IncarnationCounts)
 		m.slots.RecordUsageImport(transfer)
 	}
 	m.writeKeys.ImportKeys(&transfer.Keys, transfer.ListCollectionIDs(), shift, shardVersion)

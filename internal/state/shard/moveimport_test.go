@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -268,6 +270,43 @@ func TestMoveCountsRecordsOnceIfItsSourceReceivesSlotsMeanwhile(t *testing.T) {
 	f.finishMove(third, f.installSlots(third, f.makeEmptyingOrder(third, source)))
 	f.finishMove(source, lastMove)
 	f.requireRecordsWritten(3)
+}
+
+func TestCountsByIncarnationOutlastAMoveAndARestartFromStateValidation(t *testing.T) {
+	for shardVersion, expected := range map[version.Version][2]uint64{version.CreationFences: {7, 7}, version.StateValidation: {3, 5}} {
+		f := newManualMoveFixture(t, shardVersion)
+		f.appendRecords(f.createCollection(1, "tenant"), 1) // Its ID names no incarnation.
+		var id collection.ID
+		for incarnation := range uint64(2) {
+			spec := makeSpec(2, "tenant")
+			spec.Reference.ID = collection.StampID(uuid.UUID(spec.Reference.ID), incarnation)
+			f.expectCode(f.client.CreateCollection(f.Context(), spec), errcode.OK)
+			f.appendRecords(spec.Reference, 2+2*int(incarnation))
+			id = spec.Reference.ID
+		}
+		if source := f.findOwner(id); shardVersion == version.StateValidation {
+			f.finishMove(source, f.installSlots(source, f.makeEmptyingOrder(source, f.getNextShard(id))))
+		}
+		f.cluster.Restart()
+		usage := requireResult(shardclient.NewClient(f.cluster).GetNameUsage(f.Context(), "tenant"))
+		if actual := [2]uint64{usage.SelectIncarnation(0).RecordsWritten, usage.SelectIncarnation(1).RecordsWritten}; actual != expected {
+			t.Errorf("version=%d: the incarnations have records_written=%v, expected %v", shardVersion, actual, expected)
+		}
+	}
+}
+
+// This shows the remainder of the known issue K37.
+func TestKnownIssueRecordsFromBeforeTheFinalizationCountForEveryIncarnation(t *testing.T) {
+	f, spec := newManualMoveFixture(t, version.CreationFences), makeSpec(1, "tenant")
+	spec.Reference.ID = collection.StampID(uuid.UUID(spec.Reference.ID), 1)
+	f.expectCode(f.client.CreateCollection(f.Context(), spec), errcode.OK)
+	f.appendRecords(spec.Reference, 3)
+	f.cluster.RaiseVersion(version.StateValidation)
+	f.appendRecords(spec.Reference, 4)
+	usage := requireResult(shardclient.NewClient(f.cluster).GetNameUsage(f.Context(), "tenant"))
+	if count := usage.SelectIncarnation(2).RecordsWritten; count != 3 {
+		t.Errorf("another incarnation has records_written=%d, expected 3; with 0, remove K37 from README.md", count)
+	}
 }
 
 func TestMoveThatItsSourceHasLostCountsRecordsOnce(t *testing.T) {

@@ -136,7 +136,7 @@ func TestReplicasAgreeDespiteConfigAndRestarts(t *testing.T) {
 		for number := range 10 {
 			name := fmt.Sprint("tenant-", number)
 			usage, expected := requireResult(replica.registry.GetUsage(name, nil)), requireResult(leader.registry.GetUsage(name, nil))
-			if usage != expected {
+			if usage.Usage != expected.Usage || !slices.Equal(usage.IncarnationCounts, expected.IncarnationCounts) {
 				t.Fatalf("seed=%d, tenant=%s: usage=%+v, expected %+v", seed, name, usage, expected)
 			}
 		}

@@ -21,7 +21,7 @@ func (m *Machine) DiscardSlotState() { m.slots.ResetState() }
 func (m *Machine) PassSlots(target *Machine, run slottable.Run, foundingShardCount int, now, targetTime statemachine.Time) {
 	transfer, _ := m.exportSlots(run, foundingShardCount, now, nil)
 	transfer.Databases = m.registry.ExportDatabaseMarks(new(target.registry.ComputeDatabaseDigest()), now)
-	transfer.RecordsWritten = m.registry.ExportRecordsWritten()
+	transfer.RecordsWritten, transfer.IncarnationCounts = m.registry.ExportRecordsWritten()
 	m.registry.RetainUsage(nil)
 	m.releaseSlots(run, foundingShardCount, now)
 	target.importSlots(&slots.Copy{Transfer: transfer, TimeShift: shardproto.TimeShift(targetTime - now)}, targetTime, version.Binary)

@@ -4,6 +4,7 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -18,14 +19,17 @@ func (r *Registry) RequireCollection(reference collection.Reference) (*Collectio
 
 // AppendBatch adds a batch with at least one offset to the tail of c, and counts it for the tenant.
 func (r *Registry) AppendBatch(
-	c *Collection, batch *record.Batch, location statemachine.PayloadLocation, now statemachine.Time,
+	c *Collection, batch *record.Batch, location statemachine.PayloadLocation, command *statemachine.Command,
 ) {
 	if c.Stored.Dimension == 0 {
 		c.Stored.Dimension = uint32(batch.Dimension)
 	}
 	tenant, offsetCount := c.GetDatabase().Tenant, batch.GetOffsetCount()
-	r.addBatch(c, location, offsetCount, now)
+	r.addBatch(c, location, offsetCount, command.Time)
 	tenant.usage.RecordsWritten += uint64(offsetCount)
+	if incarnationBits, namesIncarnation := c.ID.GetIncarnationBits(); namesIncarnation && command.Version >= version.StateValidation {
+		tenant.incarnationCounts = tenant.incarnationCounts.AddRecords(incarnationBits, uint64(offsetCount))
+	}
 	r.markTenant(tenant)
 	r.MarkCollection(c)
 }

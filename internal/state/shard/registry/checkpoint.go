@@ -68,7 +68,7 @@ func (r *Registry) WriteChanges(writer statemachine.ChangeWriter) {
 	for _, tenant := range changes.tenants {
 		tenant.isDirty = false
 		if key := checkpoint.MakeKey(checkpoint.KeyTenant, []byte(tenant.Name)); tenant.usage.RecordsWritten > 0 {
-			writer.SetKey(key, checkpoint.EncodeRecord(tenant.usage.RecordsWritten))
+			writer.SetKey(key, checkpoint.EncodeRecord(tenant.createRecord()))
 		} else {
 			writer.DeleteKey(key)
 		}
@@ -169,8 +169,29 @@ func (c *Collection) appendStored(destination []byte) []byte {
 	return destination
 }
 
+// tenantRecord needs version.StateValidation. A tenant without IncarnationCounts is stored as only its RecordsWritten.
+type tenantRecord struct {
+	_                 struct{} `cbor:",toarray"`
+	RecordsWritten    uint64
+	IncarnationCounts shardproto.IncarnationCounts
+}
+
+func (t *Tenant) createRecord() any {
+	if len(t.incarnationCounts) == 0 {
+		return t.usage.RecordsWritten
+	}
+	return tenantRecord{RecordsWritten: t.usage.RecordsWritten, IncarnationCounts: t.incarnationCounts}
+}
+
 func (r *Registry) loadTenant(name, value []byte) error {
-	return wire.Unmarshal(value, &r.ensureTenant(string(name)).usage.RecordsWritten)
+	var stored tenantRecord
+	err := wire.Unmarshal(value, &stored)
+	if err != nil {
+		err = wire.Unmarshal(value, &stored.RecordsWritten)
+	}
+	tenant := r.ensureTenant(string(name))
+	tenant.usage.RecordsWritten, tenant.incarnationCounts = stored.RecordsWritten, stored.IncarnationCounts
+	return err
 }
 
 func (r *Registry) loadDatabaseTombstone(identifier, _ []byte) error {

@@ -15,9 +15,11 @@ import (
 const BtreeDegree = 32
 
 type Tenant struct {
-	Name     string
-	usage    shardproto.Usage
-	LogBytes uint64
+	Name  string
+	usage shardproto.Usage
+	// incarnationCounts divides usage.RecordsWritten.
+	incarnationCounts shardproto.IncarnationCounts
+	LogBytes          uint64
 	// LogBatchCount is the number of batches in the tails that LogBytes measures.
 	LogBatchCount int
 	isDirty       bool

@@ -4,6 +4,7 @@ package registry
 import (
 	"cmp"
 	"iter"
+	"slices"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -296,11 +297,11 @@ func (r *Registry) describeCollections(
 	return descriptions, nil
 }
 
-func (r *Registry) GetUsage(tenantName string, _ *statemachine.Query) (shardproto.Usage, error) {
+func (r *Registry) GetUsage(tenantName string, _ *statemachine.Query) (shardproto.NameUsage, error) {
 	if tenant := r.tenants.FindValue(tenantName); tenant != nil {
-		return tenant.usage, nil
+		return shardproto.NameUsage{Usage: tenant.usage, IncarnationCounts: slices.Clone(tenant.incarnationCounts)}, nil
 	}
-	return shardproto.Usage{}, nil
+	return shardproto.NameUsage{}, nil
 }
 
 func (r *Registry) scanCollections(

@@ -35,7 +35,8 @@ func (r *Registry) removeTenant(name string) {
 		return
 	}
 	r.tenants.DeleteKey(name)
-	removed.Name, removed.usage.RecordsWritten = deletedTenantName, 0
+	removed.Name = deletedTenantName
+	removed.resetRecordsWritten()
 	r.markTenant(&Tenant{Name: name})
 	renamed := map[collection.DatabaseID]struct{}{}
 	maps.Copy(renamed, removed.hiddenDatabases)
@@ -82,9 +83,11 @@ func (r *Registry) releaseDatabases(ids []collection.DatabaseID, _ statemachine.
 	return shardproto.Empty{}, nil
 }
 
+func (t *Tenant) resetRecordsWritten() { t.usage.RecordsWritten, t.incarnationCounts = 0, nil }
+
 func (r *Registry) resetUsage(request shardproto.UsageReset, _ statemachine.Time) (shardproto.Empty, error) {
 	if tenant := r.tenants.FindValue(request.Tenant); tenant != nil && tenant.usage.RecordsWritten == request.RecordsWritten {
-		tenant.usage.RecordsWritten = 0
+		tenant.resetRecordsWritten()
 		r.markTenant(tenant)
 	}
 	return shardproto.Empty{}, nil
@@ -94,7 +97,7 @@ func (r *Registry) resetUsage(request shardproto.UsageReset, _ statemachine.Time
 func (r *Registry) RetainUsage(tenantNames map[string]bool) {
 	for tenant := range r.tenants.IterateValues() {
 		if !tenantNames[tenant.Name] {
-			tenant.usage.RecordsWritten = 0
+			tenant.resetRecordsWritten()
 			r.markTenant(tenant)
 		}
 	}

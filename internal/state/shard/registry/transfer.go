@@ -144,15 +144,29 @@ func (r *Registry) RemoveDeletions(isMoved func(collection.ID) bool) {
 	}
 }
 
-// ExportRecordsWritten returns the count of each tenant that has one.
-func (r *Registry) ExportRecordsWritten() map[string]uint64 {
-	counts := map[string]uint64{}
+// ExportRecordsWritten returns the counts of each tenant that has one.
+func (r *Registry) ExportRecordsWritten() (map[string]uint64, map[string]shardproto.IncarnationCounts) {
+	counts, incarnationCounts := map[string]uint64{}, map[string]shardproto.IncarnationCounts{}
 	for tenant := range r.tenants.IterateValues() {
 		if tenant.usage.RecordsWritten > 0 {
 			counts[tenant.Name] = tenant.usage.RecordsWritten
 		}
+		if len(tenant.incarnationCounts) > 0 {
+			incarnationCounts[tenant.Name] = slices.Clone(tenant.incarnationCounts)
+		}
 	}
-	return counts
+	return counts, incarnationCounts
+}
+
+// ImportIncarnationCounts accompanies ImportRecordsWritten, from version.StateValidation.
+func (r *Registry) ImportIncarnationCounts(countsByName map[string]shardproto.IncarnationCounts) {
+	for name, counts := range countsByName {
+		tenant := r.ensureTenant(name)
+		for _, count := range counts {
+			tenant.incarnationCounts = tenant.incarnationCounts.AddRecords(count.IncarnationBits, count.RecordsWritten)
+		}
+		r.markTenant(tenant)
+	}
 }
 
 // ImportRecordsWritten adds counts to those of the tenants.

@@ -135,11 +135,11 @@ func (c *Client) GetShardUsage(
 	return usage, err
 }
 
-func (c *Client) readUsageByShard(ctx context.Context, tenant string) (map[statemachine.ShardID]shardproto.Usage, error) {
+func (c *Client) readUsageByShard(ctx context.Context, tenant string) (map[statemachine.ShardID]shardproto.NameUsage, error) {
 	var mutex sync.Mutex // guards usages
-	usages := map[statemachine.ShardID]shardproto.Usage{}
+	usages := map[statemachine.ShardID]shardproto.NameUsage{}
 	err := c.readEachSlotOnce(ctx, func(ctx context.Context, shardID statemachine.ShardID) ([]slottable.Run, error) {
-		usage, runs, err := readShardWide[shardproto.Usage](ctx, c, shardID, shardproto.ReadUsage, tenant)
+		usage, runs, err := readShardWide[shardproto.NameUsage](ctx, c, shardID, shardproto.ReadUsage, tenant)
 		mutex.Lock()
 		defer mutex.Unlock()
 		usages[shardID] = usage
@@ -151,12 +151,18 @@ func (c *Client) readUsageByShard(ctx context.Context, tenant string) (map[state
 // GetTenantUsage sums a tenant's usage over all shards. The collections of a deleted database count
 // until the shard has removed them, about a second later.
 func (c *Client) GetTenantUsage(ctx context.Context, tenant string) (shardproto.Usage, error) {
+	total, err := c.GetNameUsage(ctx, tenant)
+	return total.Usage, err
+}
+
+// GetNameUsage is GetTenantUsage with the written records of each incarnation.
+func (c *Client) GetNameUsage(ctx context.Context, tenant string) (total shardproto.NameUsage, _ error) {
 	usages, err := c.readUsageByShard(ctx, tenant)
 	if err != nil {
-		return shardproto.Usage{}, err
+		return total, err
 	}
-	var total shardproto.Usage
 	for _, usage := range usages {
+		total.IncarnationCounts = append(total.IncarnationCounts, usage.IncarnationCounts...)
 		total.CollectionCount += usage.CollectionCount
 		total.StoredBytes += usage.StoredBytes
 		total.RecordsWritten += usage.RecordsWritten
@@ -168,11 +174,11 @@ func (c *Client) GetTenantUsage(ctx context.Context, tenant string) (shardproto.
 // under tenantName. isNameFree must be a linearizable read that waits for an unfinished deletion.
 func (c *Client) ResetOrphanedUsage(ctx context.Context, tenantName string, isNameFree func() (bool, error)) error {
 	// The first counts may be those of a tenant whose deletion ends before isNameFree returns.
-	var usages map[statemachine.ShardID]shardproto.Usage
+	var usages map[statemachine.ShardID]shardproto.NameUsage
 	for range 2 {
 		var err error
 		usages, err = c.readUsageByShard(ctx, tenantName)
-		maps.DeleteFunc(usages, func(_ statemachine.ShardID, usage shardproto.Usage) bool { return usage.RecordsWritten == 0 })
+		maps.DeleteFunc(usages, func(_ statemachine.ShardID, usage shardproto.NameUsage) bool { return usage.RecordsWritten == 0 })
 		if err != nil || len(usages) == 0 {
 			return err
 		}

@@ -42,6 +42,8 @@ type Transfer struct {
 	PackedManifests []byte `cbor:",omitempty"`
 	// RecordsWritten has the counts of all tenants if the source passes its last slots.
 	RecordsWritten map[string]uint64 `cbor:",omitempty"`
+	// IncarnationCounts divides RecordsWritten.
+	IncarnationCounts map[string]IncarnationCounts `cbor:",omitempty"`
 }
 
 // ListCollectionIDs returns the IDs of Collections.
