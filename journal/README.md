@@ -263,6 +263,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K32: a rollback to before the finalization ended suspensions and deletions](bugs/k32-rollback-across-the-finalization.md)
 - Bug: [K35: each new leader of a resumed cluster refused keys again](bugs/k35-new-leader-waits-for-the-list.md)
 - Bug: [K37: a new tenant was charged for a lost tenant with its name](bugs/k37-lost-tenant-counts-for-its-name.md)
+- Bug: [K42: a finalization failed a running `restore --tenant`](bugs/k42-finalization-fails-tenant-restore.md)
 - Bug: [K4: two nodes discarded their latest disks after one start without them](bugs/k4-latest-disks-discarded.md)
 - Bug: [K5: a flipped bit in Pebble's MANIFEST discarded an intact WAL](bugs/k5-damaged-manifest.md)
 - Bug: [K6: another shard's snapshot deleted the last copies in the quarantine](bugs/k6-last-copy-in-quarantine.md)
