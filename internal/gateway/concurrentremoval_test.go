@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -65,7 +66,7 @@ func TestForkThatIsDeletedBeforeItsResponseHasItsDimension(t *testing.T) {
 
 // replaceCollectionBeforeEachDescription deletes the collection "replaced" before each description of a listing, and
 // creates it again with a record. It returns the number of replacements.
-func replaceCollectionBeforeEachDescription(s *testServer, owner testTenant) *atomic.Int32 {
+func replaceCollectionBeforeEachDescription(s *testServer, owner testTenant, isPermanent, restartsShards bool) *atomic.Int32 {
 	collectionsPath := owner.databasePath + "/collections"
 	createCollection := func() {
 		id := s.requireResponse(owner.key, "POST", collectionsPath, `{"name":"replaced"}`, 200).getField(s.t, "id")
@@ -79,7 +80,10 @@ func replaceCollectionBeforeEachDescription(s *testServer, owner testTenant) *at
 		if isDescription && replacementCount.Load() < 100 && isReplacing.CompareAndSwap(false, true) {
 			defer isReplacing.Store(false)
 			replacementCount.Add(1)
-			s.requireResponse(owner.key, "DELETE", collectionsPath+"/replaced", "", 200)
+			s.deleteWithHeader(owner.key, collectionsPath+"/replaced", strconv.FormatBool(isPermanent), 200)
+			if restartsShards {
+				s.log.Restart()
+			}
 			createCollection()
 		}
 		return execute()
@@ -90,7 +94,7 @@ func replaceCollectionBeforeEachDescription(s *testServer, owner testTenant) *at
 func TestListingRepeatsAPageOnceBesideContinualDeletions(t *testing.T) {
 	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		owner := s.createTenant("acme")
-		replacementCount := replaceCollectionBeforeEachDescription(s, owner)
+		replacementCount := replaceCollectionBeforeEachDescription(s, owner, false, false)
 		// With the offset, only "replaced" needs a description.
 		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections?offset=1", "", 200, `"replaced"`)
 		if count := replacementCount.Load(); count != 2 {
@@ -99,11 +103,21 @@ func TestListingRepeatsAPageOnceBesideContinualDeletions(t *testing.T) {
 	})
 }
 
-// This asserts the remainder of J25. It fails once that is fixed.
-func TestKnownIssueListingOmitsDimensionOfACollectionThatLivesWithinIt(t *testing.T) {
+func TestListingHasTheDimensionOfACollectionThatLivesWithinIt(t *testing.T) {
+	for _, isPermanent := range []bool{false, true} {
+		runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
+			owner := s.createTenant("acme")
+			replaceCollectionBeforeEachDescription(s, owner, isPermanent, false)
+			s.requireResponse(owner.key, "GET", owner.databasePath+"/collections?offset=1", "", 200, `"replaced"`, `"dimension":1`)
+		})
+	}
+}
+
+// The expected dimension is 1.
+func TestKnownIssueListingOmitsADimensionThatARestartHasDiscarded(t *testing.T) {
 	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
 		owner := s.createTenant("acme")
-		replaceCollectionBeforeEachDescription(s, owner)
+		replaceCollectionBeforeEachDescription(s, owner, true, true)
 		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections?offset=1", "", 200, `"dimension":null`)
 	})
 }

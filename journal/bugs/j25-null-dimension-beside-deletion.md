@@ -14,4 +14,11 @@ Tests: `gateway` `TestListingBesideADeletionOmitsNoDimension` and `TestForkThatI
 An independent test of the fix, by a model, had 32 clients create and delete collections in a database of 3,000. Listings took 4.5 to 10 s, and one got 503, because each repetition found other missing collections.
 A page is now repeated at most once, and the slowest listing took 1.1 s. `TestListingRepeatsAPageOnceBesideContinualDeletions` fails without that.
 
-**What remains.** A collection that is created, written and deleted within one listing can still have a null dimension in it. A complete fix needs the dimension in the catalog, and so a catalog commit in each first write.
+## A collection that lived within one listing
+
+The repeated page could have a new collection that was deleted before its description too. The data shard now also returns the dimension of a hidden collection, and each replica keeps those of its last 1,024 to 2,048 removed ones in memory.
+That covers the response of a fork as well. `TestListingHasTheDimensionOfACollectionThatLivesWithinIt` was the expected failure. The cost is up to about 100 KB per replica, and no stored format changes.
+
+Storing the dimension in the catalog was rejected, because each first write would need a catalog commit. Omitting the collection would return a set of names that never existed.
+
+**What remains.** The dimension is still null if that second deletion is permanent, and before the description the shard forgets it: by 1,024 further deletions, a move of the slot, or a new leader that has loaded a later checkpoint (`TestKnownIssueListingOmitsADimensionThatARestartHasDiscarded`). A leader of `7af6b8b` returns none.

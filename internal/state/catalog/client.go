@@ -233,7 +233,7 @@ func (c *Client) describeCollections(ctx context.Context, arguments *request, re
 	}
 	for index, description := range descriptions {
 		described := &result.Collections[index]
-		described.Dimension = description.Dimension
+		described.Dimension = max(description.Dimension, description.LastDimension)
 		if !description.Exists {
 			missing = append(missing, described.ID)
 		}

@@ -272,7 +272,7 @@ func (c *Client) proposeFork(ctx context.Context, kind statemachine.Kind, argume
 	missing, err := c.describeCollections(ctx, arguments, &result)
 	if len(missing) > 0 {
 		// The fork was deleted since, or a loss has removed its source after requireSource.
-		result.Collections[0].Dimension = sourceDimension
+		result.Collections[0].Dimension = max(result.Collections[0].Dimension, sourceDimension)
 		err = c.ConfirmAbsence(ctx, &tenant.Tenant{Name: arguments.Tenant, Incarnation: arguments.Incarnation}, arguments.Database, missing[0])
 	}
 	if err != nil {

@@ -26,8 +26,9 @@ type Registry struct {
 	databases   *slab.Table[collection.DatabaseID, Database]
 	tombstones  tombstoneTable
 	// The tombstones of databases never expire, because a create may be delayed for any time.
-	deletedDatabases map[collection.DatabaseID]struct{}
-	hiddenDatabases  map[collection.DatabaseID]*Database
+	deletedDatabases  map[collection.DatabaseID]struct{}
+	hiddenDatabases   map[collection.DatabaseID]*Database
+	removedDimensions removedDimensions
 	// origins has the undeleted collections.
 	origins map[collection.ID]shardproto.Origin
 	// slots decides which collections the shard answers for. The registry only reads it.
@@ -170,6 +171,7 @@ func (r *Registry) RemoveCollection(c *Collection) {
 	r.setOrigin(c.ID, shardproto.Origin{})
 	r.countBatches(c, -1, c.GetTail())
 	database.isDeleted = database.isDeleted || c.hasOwnDatabase()
+	r.removedDimensions.addCollection(c)
 	r.collections.removeCollection(c)
 	r.releaseDatabase(database)
 }
@@ -292,6 +294,8 @@ func (r *Registry) describeCollections(
 				HistoryID:          historyID,
 				ExpiryCount:        c.Stored.ExpiryCount,
 			}
+		} else {
+			descriptions[index].LastDimension = r.findLastDimension(reference.ID)
 		}
 	}
 	return descriptions, nil

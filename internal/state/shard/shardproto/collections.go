@@ -31,6 +31,8 @@ type Description struct {
 	BacklogRecords uint64
 	// StoredBytes is the size of the tail and the segments.
 	StoredBytes uint64
+	// LastDimension is set only without Exists, for a hidden or recently deleted collection of any tenant with that ID.
+	LastDimension int `cbor:",omitempty"`
 	// CanRequestIndexing is true if RequestIndexing would have an effect.
 	CanRequestIndexing bool `cbor:",omitempty"`
 	// HistoryKey is zero below version.StateValidation.
