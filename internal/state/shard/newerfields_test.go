@@ -120,3 +120,23 @@ func TestCaseFoldingFlagOfACopyNeedsStateValidation(t *testing.T) {
 		}), errcode.OK)
 	})
 }
+
+// The target stores a copy until its import. A replica of 7af6b8b has dropped the counts if the finalization falls in between.
+func TestIncarnationCountsOfACopyNeedStateValidation(t *testing.T) {
+	runAroundStateValidation(t, func(t *testing.T, shardVersion version.Version) {
+		f := newManualMoveFixture(t, shardVersion)
+		reference, _ := f.createFlushedCollection()
+		source, target := f.findOwner(reference.ID), f.getNextShard(reference.ID)
+		move, request := f.freezeSlots(source, f.makeOrder(reference.ID, target))
+		f.expectCode(f.proposeEditedCopy(source, target, request, func(transfer *shardproto.Transfer) {
+			transfer.RecordsWritten = map[string]uint64{"other": 5}
+			transfer.IncarnationCounts = map[string]shardproto.IncarnationCounts{"other": {{IncarnationBits: 7, RecordsWritten: 5}}}
+		}), errcode.OK)
+		f.cluster.RaiseVersion(version.StateValidation)
+		f.finishMove(source, move)
+		usage := requireResult(f.client.GetNameUsage(t.Context(), "other"))
+		if usage.RecordsWritten != 5 || (len(usage.IncarnationCounts) > 0) != (shardVersion >= version.StateValidation) {
+			t.Errorf("usage=%+v after a copy at shard_version=%d", usage, shardVersion)
+		}
+	})
+}

@@ -208,7 +208,7 @@ func DecodeTransfer(body []byte) (transfer *Transfer, tailPosition int, _ error)
 // RemoveNewerFields makes a validated transfer what release 7af6b8b decodes, for a target below version.StateValidation.
 // It refuses the manifests that that release cannot read. A rollback can lower that version after ReadTargetStatus.
 func (t *Transfer) RemoveNewerFields() error {
-	t.History, t.TargetRemovalCount = 0, 0
+	t.History, t.TargetRemovalCount, t.IncarnationCounts = 0, 0, nil
 	return t.VisitManifests(func(moved *MovedCollection, encoded []byte) error {
 		moved.NeedsCaseFoldedText, moved.ExpiryCount = false, 0
 		entries, _ := manifest.DecodeEntries(encoded) // They were validated.
