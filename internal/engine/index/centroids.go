@@ -58,10 +58,11 @@ func newCentroidBounds(query *codeQuery, lists *listCentroids) centroidBounds {
 		scoreOffset = -query.originProduct
 		magnitude += math.Abs(scoreOffset) + (norm+vector.ComputeNorm(query.uncentered))*lists.maxCentroidNorm
 	}
+	marginScale := math.Sqrt(vector.EstimateRedundancy(query.transformed, nil))
 	return centroidBounds{
 		query: query, records: lists.centroidRecords, maxSquaredDistance: maxDistance * maxDistance,
 		scoreOffset:   scoreOffset - relativeRoundingError*magnitude - minResidualNorm*norm,
-		productOffset: query.marginScale*queryDeviationCount*(nibbleErrorFactor*norm+query.byteErrorDeviation) - query.nibbleOffset,
+		productOffset: marginScale*queryDeviationCount*(nibbleErrorFactor*norm+query.byteErrorDeviation) - query.nibbleOffset,
 	}
 }
 

@@ -38,8 +38,6 @@ type codeQuery struct {
 	distanceError float64
 	// transformError bounds the norm of the error of query - row in the code space, for a row near the query.
 	transformError float64
-	// marginScale corrects the error model, whose components have independent errors, for vectors such as zero-padded ones.
-	marginScale float64
 
 	tables     vector.SignTables
 	secondBits vector.SecondBitQuery
@@ -68,11 +66,7 @@ func (c *codeQuery) prepareQuery(q *quantizer, values []float32, needsTables, is
 		c.distanceError = cosineRoundingError
 	}
 	c.transformed, c.uncentered = resizeSlice(c.transformed, q.paddedDimension), resizeSlice(c.uncentered, q.paddedDimension)
-	if scale == 0 {
-		return false
-	}
-	q.centerVector(c.uncentered, values, scale)
-	if c.marginScale = math.Sqrt(vector.EstimateRedundancy(c.uncentered)); !q.rotateVector(c.transformed, c.uncentered) {
+	if scale == 0 || !q.transformVector(c.transformed, c.uncentered, values, scale) {
 		return false
 	}
 	c.transformError = minResidualNorm + relativeRoundingError*vector.ComputeNorm(c.transformed)
@@ -125,30 +119,32 @@ func (c *codeQuery) computeCentroidTerms(centroid []float32) centroidTerms {
 	if c.isInnerProduct {
 		squaredDistance = float64(vector.ComputeSquaredDistance(c.transformed, centroid))
 	}
-	return c.deriveTerms(base, squaredDistance)
+	return c.deriveTerms(base, squaredDistance, vector.EstimateRedundancy(c.transformed, centroid))
 }
 
-// deriveTerms returns the terms of a centroid with the score base, at squaredDistance from the query.
-func (c *codeQuery) deriveTerms(base, squaredDistance float64) centroidTerms {
+// deriveTerms returns the terms of a centroid with the score base, at squaredDistance from the query. redundancy is
+// the vector.EstimateRedundancy of their difference.
+func (c *codeQuery) deriveTerms(base, squaredDistance, redundancy float64) centroidTerms {
+	marginScale := math.Sqrt(redundancy)
 	return centroidTerms{
 		base:          base,
 		roundingError: c.distanceError + relativeRoundingError*math.Abs(base) + c.transformError*(c.transformError+math.Sqrt(squaredDistance)),
-		signMargin:    c.computeMargin(signErrorFactor, squaredDistance, c.tables.GetErrorDeviation()),
-		nibbleMargin:  c.computeMargin(getNibbleErrorFactor(len(c.transformed)), squaredDistance, c.byteErrorDeviation),
+		signMargin:    marginScale * computeMargin(signErrorFactor, squaredDistance, c.tables.GetErrorDeviation()),
+		nibbleMargin:  marginScale * computeMargin(getNibbleErrorFactor(len(c.transformed)), squaredDistance, c.byteErrorDeviation),
 	}
 }
 
 // computeMargin bounds the error of a code, for a query at squaredDistance from the centroid, and that of the query.
-func (c *codeQuery) computeMargin(errorFactor, squaredDistance, queryDeviation float64) float64 {
+func computeMargin(errorFactor, squaredDistance, queryDeviation float64) float64 {
 	deviation := math.Sqrt(errorFactor*errorFactor*squaredDistance + queryDeviation*queryDeviation)
-	return c.marginScale * max(marginDeviationCount*deviation, queryDeviationCount*queryDeviation)
+	return max(marginDeviationCount*deviation, queryDeviationCount*queryDeviation)
 }
 
 // computeSecondBitTerms is computeCentroidTerms for an Index without lists, whose centroid is zero.
 func (c *codeQuery) computeSecondBitTerms(x *Index) centroidTerms {
 	terms, norm, tableDeviation := c.computeCentroidTerms(x.getCentroid(0)), vector.ComputeNorm(c.transformed), c.tables.GetErrorDeviation()
 	queryDeviation := math.Hypot(vector.FirstBitLevel*tableDeviation, vector.SecondBitLevel*c.byteErrorDeviation/nibbleMagnitude)
-	terms.twoBitMargin = c.computeMargin(twoBitErrorFactor, norm*norm, queryDeviation)
+	terms.twoBitMargin = math.Sqrt(vector.EstimateRedundancy(c.transformed, x.getCentroid(0))) * computeMargin(twoBitErrorFactor, norm*norm, queryDeviation)
 	return terms
 }
 

@@ -156,7 +156,7 @@ func (c *codeScan) prepareQuery() bool {
 	}
 	if c.hasLists() {
 		c.centroidBounds = newCentroidBounds(&c.query, &c.index.listCentroids)
-		c.terms = c.query.deriveTerms(0, c.centroidBounds.maxSquaredDistance)
+		c.terms = c.query.deriveTerms(0, c.centroidBounds.maxSquaredDistance, vector.GetMaxRedundancy(c.quantizer.paddedDimension))
 	} else if c.index != nil {
 		c.terms = c.query.computeSecondBitTerms(c.index)
 		if needsTables {

@@ -130,25 +130,15 @@ func getRowScale(space collection.Space, inputScale float64, row []float32) floa
 // transformVector writes the rotation of values*scale - center to destination, and reports whether its
 // norm is at most maxTransformedNorm. scratch has the length of destination.
 func (q *quantizer) transformVector(destination, scratch, values []float32, scale float64) bool {
-	q.centerVector(scratch, values, scale)
-	return q.rotateVector(destination, scratch)
-}
-
-// centerVector writes values*scale - center, with its padding, to destination.
-func (q *quantizer) centerVector(destination, values []float32, scale float64) {
 	if 1e-30 < scale && scale < 1e30 {
-		vector.ScaleAndSubtract(destination[:q.dimension], values, float32(scale), q.center)
+		vector.ScaleAndSubtract(scratch[:q.dimension], values, float32(scale), q.center)
 	} else {
 		for index, value := range values {
-			destination[index] = float32(float64(value)*scale) - q.center[index]
+			scratch[index] = float32(float64(value)*scale) - q.center[index]
 		}
 	}
-	clear(destination[q.dimension:])
-}
-
-// rotateVector is the second step of transformVector, and overwrites centered.
-func (q *quantizer) rotateVector(destination, centered []float32) bool {
-	q.rotation.Rotate(destination, centered)
+	clear(scratch[q.dimension:])
+	q.rotation.Rotate(destination, scratch)
 	return vector.ComputeDotProduct(destination, destination) <= maxTransformedNorm*maxTransformedNorm
 }
 

@@ -81,3 +81,24 @@ func TestZeroPaddedVectorsFindAllNeighbors(t *testing.T) {
 		})
 	}
 }
+
+func TestMarginsFollowTheDifferenceFromACentroid(t *testing.T) {
+	const dimension, usedDimension = 4096, 384
+	random, q := rand.New(rand.NewPCG(1, 2)), newQuantizer(collection.SpaceL2, 1, 1, make([]float32, dimension))
+	category, centroid := make([]float32, dimension), make([]float32, dimension)
+	addGaussian(random, category, 3)
+	newRowEncoder(q).transformRow(centroid, category)
+	computeMargin := func(itemDimension int) float64 {
+		item, values := make([]float32, itemDimension), slices.Clone(category)
+		drawUnitVector(random, 0, item)
+		for index, value := range item {
+			values[index] += value
+		}
+		var query codeQuery
+		query.prepareQuery(q, values, false, false)
+		return query.computeCentroidTerms(centroid).signMargin
+	}
+	if ratio := computeMargin(usedDimension) / computeMargin(dimension); ratio < 2.5 {
+		t.Errorf("margin_ratio=%.2f, expected about 2.83 for a difference in %d components", ratio, usedDimension)
+	}
+}

@@ -18,36 +18,7 @@ type Rotation struct {
 	signs []float32 // per round and component, +-1/8, which also normalizes the transform
 }
 
-// Two rounds mix twoRoundDimension consecutive components.
-const twoRoundDimension, maxThreeRoundDimension = 512, 4096
-
-// EstimateRedundancy bounds how many components of the rotation of values have each magnitude, and is about 1 for a vector
-// whose norm is spread over all components. Those components have the same quantization error. The third round copies its
-// input, with changed signs, if only one window of twoRoundDimension components has contributed to it.
-func EstimateRedundancy(values []float32) float64 {
-	checkLength(len(values), PadDimension(len(values)))
-	if len(values) <= twoRoundDimension || len(values) > maxThreeRoundDimension {
-		return 1
-	}
-	var buffer [maxThreeRoundDimension / DimensionMultiple]float64
-	blockSums, totalSum, maxWindowSum := buffer[:len(values)/DimensionMultiple], 0.0, 0.0
-	for index := range blockSums {
-		block := values[index*DimensionMultiple:][:DimensionMultiple]
-		blockSums[index] = float64(ComputeDotProduct(block, block))
-		totalSum += blockSums[index]
-	}
-	if totalSum == 0 {
-		return 1
-	}
-	for startIndex := range blockSums {
-		windowSum := 0.0
-		for offset := range twoRoundDimension / DimensionMultiple {
-			windowSum += blockSums[(startIndex+offset)%len(blockSums)]
-		}
-		maxWindowSum = max(maxWindowSum, windowSum)
-	}
-	return maxWindowSum / totalSum * float64(len(values)) / twoRoundDimension
-}
+const maxThreeRoundDimension = 4096
 
 // NewRotation returns the rotation of paddedDimension components.
 func NewRotation(paddedDimension int) Rotation {
@@ -70,12 +41,16 @@ func (r Rotation) Rotate(destination, values []float32) {
 	checkLength(len(destination), count)
 	checkLength(count, PadDimension(count))
 	for signs := r.signs; len(signs) > 0; signs = signs[count:] {
-		if roundSigns := signs[:count]; activeInstructionSet < avx2 {
-			applyRotationRound(destination, values, roundSigns)
-		} else {
-			applyRotationRoundAVX2(&destination[0], &values[0], &roundSigns[0], count)
-		}
+		rotateOnce(destination, values, signs[:count])
 		destination, values = values, destination
+	}
+}
+
+func rotateOnce(destination, values, signs []float32) {
+	if activeInstructionSet < avx2 {
+		applyRotationRound(destination, values, signs)
+	} else {
+		applyRotationRoundAVX2(&destination[0], &values[0], &signs[0], len(values))
 	}
 }
 

@@ -1,0 +1,28 @@
+package vector
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestRedundancyFollowsThePartOfTheComponentsThatDiffers(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, test := range []struct {
+		dimension, usedDimension int
+		expected                 float64
+	}{{4096, 4096, 1}, {1536, 1536, 1}, {4096, 384, 8}, {4096, 1024, 4}, {3072, 384, 6}, {1024, 512, 2}, {512, 64, 1}} {
+		left, right := make([]float32, test.dimension), make([]float32, test.dimension)
+		for index := range left {
+			if left[index] = float32(random.NormFloat64()); index >= test.usedDimension {
+				right[index] = left[index]
+			}
+		}
+		rotation := NewRotation(test.dimension)
+		rotation.Rotate(left, slices.Clone(left))
+		rotation.Rotate(right, slices.Clone(right))
+		if ratio := EstimateRedundancy(left, right) / test.expected; ratio < 0.85 || ratio > 1.2 {
+			t.Errorf("%+v: redundancy=%.2f", test, ratio*test.expected)
+		}
+	}
+}
