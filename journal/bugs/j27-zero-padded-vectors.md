@@ -12,8 +12,10 @@ The copies have the same quantization error, so the deviation was up to 2.83 tim
 **A first fix missed a case.** It took the largest share of the query's centered norm in one window, before the rotation. The finder then concatenated each item's vector with a dense one of its category. Only the difference from a list's
 centroid is then concentrated, and topics again had a recall of 0 (`TestMarginsFollowTheDifferenceFromACentroid`).
 
+One topic of 30,000 still had 0.8, because a clipped 4-bit component is repeated too. Its allowance now counts only the independent components, and that topic has 1.
+
 **Rejected.** Five rounds remove the cause, but need a new index format, and stored indexes would keep the bug. The worst factor for every query would widen the margins of ordinary vectors of 1,536 dimensions by 73%.
 
 **Result.** The finder's script had a recall of 1 for every query in five runs: two seeds at 4,096 dimensions, and 3,072, 1,536 and 1,024 of 4,096. The concatenated vectors had it in three. `TestZeroPaddedVectorsFindAllNeighbors` has 0.97 and 0.98 without the fix.
 
-**Cost.** Between 513 and 4,096 dimensions, one round of the rotation per probed list, and wider margins for concentrated differences. The time was not measured.
+**Cost.** Between 513 and 4,096 dimensions, one round of the rotation per probed list, and wider margins for concentrated differences. With the first fix, the finder measured 4.9 ms instead of 3.3 per padded query, in two noisy runs each.

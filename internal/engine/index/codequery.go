@@ -130,7 +130,7 @@ func (c *codeQuery) deriveTerms(base, squaredDistance, redundancy float64) centr
 		base:          base,
 		roundingError: c.distanceError + relativeRoundingError*math.Abs(base) + c.transformError*(c.transformError+math.Sqrt(squaredDistance)),
 		signMargin:    marginScale * computeMargin(signErrorFactor, squaredDistance, c.tables.GetErrorDeviation()),
-		nibbleMargin:  marginScale * computeMargin(getNibbleErrorFactor(len(c.transformed)), squaredDistance, c.byteErrorDeviation),
+		nibbleMargin:  marginScale * computeMargin(getNibbleErrorFactor(float64(len(c.transformed))/redundancy), squaredDistance, c.byteErrorDeviation),
 	}
 }
 

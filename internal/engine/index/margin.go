@@ -16,9 +16,9 @@ const (
 
 // getNibbleErrorFactor returns nibbleErrorFactor for the rows with the largest errors. A 4-bit code clips a component at 2.7
 // standard deviations, and one component of 4 has the squared error of clippedComponentCount others.
-func getNibbleErrorFactor(paddedDimension int) float64 {
+func getNibbleErrorFactor(independentComponentCount float64) float64 {
 	const clippedComponentCount = 128
-	return nibbleErrorFactor * math.Sqrt(1+clippedComponentCount/float64(paddedDimension))
+	return nibbleErrorFactor * math.Sqrt(1+clippedComponentCount/independentComponentCount)
 }
 
 // SmallResultCount is the least number of rows from which a threshold is predicted. That of fewer rows varies too much.

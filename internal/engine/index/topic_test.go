@@ -88,7 +88,7 @@ func TestMarginsFollowTheDifferenceFromACentroid(t *testing.T) {
 	category, centroid := make([]float32, dimension), make([]float32, dimension)
 	addGaussian(random, category, 3)
 	newRowEncoder(q).transformRow(centroid, category)
-	computeMargin := func(itemDimension int) float64 {
+	computeTerms := func(itemDimension int) centroidTerms {
 		item, values := make([]float32, itemDimension), slices.Clone(category)
 		drawUnitVector(random, 0, item)
 		for index, value := range item {
@@ -96,9 +96,11 @@ func TestMarginsFollowTheDifferenceFromACentroid(t *testing.T) {
 		}
 		var query codeQuery
 		query.prepareQuery(q, values, false, false)
-		return query.computeCentroidTerms(centroid).signMargin
+		return query.computeCentroidTerms(centroid)
 	}
-	if ratio := computeMargin(usedDimension) / computeMargin(dimension); ratio < 2.5 {
-		t.Errorf("margin_ratio=%.2f, expected about 2.83 for a difference in %d components", ratio, usedDimension)
+	concentrated, dense := computeTerms(usedDimension), computeTerms(dimension)
+	signRatio, nibbleRatio := concentrated.signMargin/dense.signMargin, concentrated.nibbleMargin/dense.nibbleMargin
+	if signRatio < 2.5 || nibbleRatio < 1.05*signRatio {
+		t.Errorf("sign_ratio=%.2f nibble_ratio=%.2f, expected about 2.83, and a tenth more for clipped components", signRatio, nibbleRatio)
 	}
 }
