@@ -226,8 +226,8 @@ func TestRollingUpgradeAfterAnAcceptedLossDoesNotWaitForTheList(t *testing.T) {
 }
 
 // runLostResumption returns the disks to before the finalization, after which "acme" was resumed. runOnDisks follows
-// their start with binary.
-func runLostResumption(t *testing.T, binary version.Version, runOnDisks func(*rollbackCluster), expectedStatus int) {
+// their start with binary. The query node runs through the rollback unless restartsQueryNode is set.
+func runLostResumption(t *testing.T, binary version.Version, restartsQueryNode bool, runOnDisks func(*rollbackCluster), expectedStatus int) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startRollbackCluster(t, nil, version.CreationFences)
 		key := c.createTenantWithKey("acme")
@@ -237,11 +237,14 @@ func runLostResumption(t *testing.T, binary version.Version, runOnDisks func(*ro
 		_, err := membership.NewClient(c.backups.Log).Finalize(t.Context())
 		requireNoError(t, err)
 		c.api.RequireSuccess(t, http.MethodPost, "/tenants/acme/resume", object{}, nil)
-		c.ShutDownNode("query-0") // Its requests would repeat the finalization.
+		if restartsQueryNode {
+			c.ShutDownNode("query-0") // Its requests would repeat the finalization.
+		}
 		c.build.BinaryVersion = binary
-		c.acceptRollback(earlierDisks)
-		c.StartNode("query-0")
-		c.api = c.GetAPI(0)
+		if c.acceptRollback(earlierDisks); restartsQueryNode {
+			c.StartNode("query-0")
+			c.api = c.GetAPI(0)
+		}
 		runOnDisks(c)
 		time.Sleep(20 * time.Second)
 		c.requireKeyStatus(key, expectedStatus)
@@ -249,11 +252,13 @@ func runLostResumption(t *testing.T, binary version.Version, runOnDisks func(*ro
 }
 
 func TestRollbackToBeforeTheFinalizationKeepsAResumption(t *testing.T) {
-	runLostResumption(t, version.Binary, func(*rollbackCluster) {}, http.StatusOK)
+	for _, restartsQueryNode := range []bool{false, true} {
+		runLostResumption(t, version.Binary, restartsQueryNode, func(*rollbackCluster) {}, http.StatusOK)
+	}
 }
 
 func TestListedResumptionEndsNoLaterSuspensionOfADowngradedCluster(t *testing.T) {
-	runLostResumption(t, version.CreationFences, func(c *rollbackCluster) {
+	runLostResumption(t, version.CreationFences, true, func(c *rollbackCluster) {
 		c.api.RequireSuccess(c.t, http.MethodPost, "/tenants/acme/suspend", object{}, nil)
 		c.restartLogNodes(version.Binary)
 	}, http.StatusForbidden)
@@ -261,7 +266,7 @@ func TestListedResumptionEndsNoLaterSuspensionOfADowngradedCluster(t *testing.T)
 
 // The expected status is 200.
 func TestKnownIssueDowngradeAfterARollbackUndoesAResumption(t *testing.T) {
-	runLostResumption(t, version.CreationFences, func(c *rollbackCluster) {
+	runLostResumption(t, version.CreationFences, true, func(c *rollbackCluster) {
 		time.Sleep(5 * time.Second)
 		c.restartLogNodes(version.Binary)
 	}, http.StatusForbidden)
@@ -329,4 +334,27 @@ func TestRollbackOfAllShardsMovesADeletedTenantToTheRecycleBin(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		requireRecords("recycled", "permanent", "recreated", "undeleted")
 	})
+}
+
+// This asserts the known issue K40. An undelete below version.StateValidation starts a new lineage, so only a common key
+// links its incarnations. The expected status is 403 in both cases.
+func TestKnownIssueSuspensionMissesAnIncarnationFromBeforeAnUnfinalizedUndelete(t *testing.T) {
+	for restoresKeys, expectedStatus := range map[bool]int{true: http.StatusForbidden, false: http.StatusOK} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startRollbackCluster(t, nil, version.CreationFences)
+			key := c.createTenantWithKey("acme")
+			c.restartLogNodes(version.Binary)
+			earlierDisks := c.disks.cloneDisks()
+			c.api.RequireSuccess(t, http.MethodDelete, "/tenants/acme", nil, nil)
+			var items []tenant.BinItem
+			c.api.RequireSuccess(t, http.MethodGet, "/deleted_tenants", nil, &items)
+			c.api.RequireSuccess(t, http.MethodPost, "/deleted_tenants/"+items[0].ID+"/restore", object{"restore_keys": restoresKeys}, nil)
+			_, err := membership.NewClient(c.backups.Log).Finalize(t.Context())
+			requireNoError(t, err)
+			c.api.RequireSuccess(t, http.MethodPost, "/tenants/acme/suspend", object{}, nil)
+			c.acceptRollback(earlierDisks)
+			time.Sleep(20 * time.Second)
+			c.requireKeyStatus(key, expectedStatus)
+		})
+	}
 }

@@ -30,4 +30,5 @@ func TestLargeMetadataRetainsAboutItsDecodedBytes(t *testing.T) {
 	if retainedBytes := measureLiveHeapBytes() - initialBytes; retainedBytes > parser.GetDecodedBytes()*5/4 {
 		t.Errorf("retained_bytes=%d, expected at most 125%% of decoded_bytes=%d", retainedBytes, parser.GetDecodedBytes())
 	}
+	runtime.KeepAlive(body) // initialBytes includes body, so its release would hide a retained copy of that size.
 }
