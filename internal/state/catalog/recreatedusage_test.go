@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
 // The shards other than the catalog's lose the deletion. The new tenant writes before and after the reconciliation.
@@ -44,6 +46,22 @@ func TestRecreatedTenantInheritsNoWrittenRecordsAfterALoss(t *testing.T) {
 				c.requireNoError(Reconcile(ctx, c.cluster, lifecycleShardCount))
 				c.requireNoError(c.addDatabase(owner, "after"))
 				requireCount()
+				time.Sleep(settleDelay)
+				usage, err := c.GetTenantUsage(ctx, owner)
+				c.requireNoError(err)
+				expected := shardproto.Usage{RecordsWritten: usage.RecordsWritten}
+				for _, database := range []string{"before", "after"} {
+					collections, err := c.ListCollections(ctx, owner, database, 0, -1)
+					c.requireNoError(err)
+					for _, listed := range collections {
+						forkBytes, err := c.ReadForkBytes(ctx, owner, database, listed.ID)
+						c.requireNoError(err)
+						expected.CollectionCount, expected.StoredBytes = expected.CollectionCount+1, expected.StoredBytes+uint64(forkBytes)
+					}
+				}
+				if usage != expected {
+					t.Errorf("usage=%+v after the reconciliation, expected %+v of the new tenant's collections", usage, expected)
+				}
 			})
 		})
 	}
