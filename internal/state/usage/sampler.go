@@ -23,12 +23,13 @@ const (
 
 // NewService returns the service of the ledger.
 func NewService() statemachine.Service {
+	minSampleTime := time.Now().Add(MinSampleInterval)
 	return statemachine.Service{
 		ID:         statemachine.ServiceUsage,
 		NewMachine: func(statemachine.ShardID) statemachine.Machine { return NewLedger() },
 		RunLeader: func(ctx context.Context, shardID statemachine.ShardID, log statemachine.Client) {
 			if shardID == samplerShard {
-				(&sampler{log: log, shards: shardclient.NewClient(log)}).runSamples(ctx)
+				(&sampler{log: log, shards: shardclient.NewClient(log)}).runSamples(ctx, minSampleTime)
 			}
 		},
 	}
@@ -44,8 +45,11 @@ type sampler struct {
 	storedSamples  map[uint64]Storage
 }
 
-func (s *sampler) runSamples(ctx context.Context) {
-	for interval := MinSampleInterval; clock.SleepFor(ctx, interval); {
+// runSamples starts at the next whole minute, so that changes of the leader do not postpone the sample. A process that
+// has just started waits until minSampleTime.
+func (s *sampler) runSamples(ctx context.Context, minSampleTime time.Time) {
+	firstDelay := max(time.Until(minSampleTime), time.Until(time.Now().Truncate(MinSampleInterval).Add(MinSampleInterval)))
+	for interval := firstDelay; clock.SleepFor(ctx, interval); {
 		startTime := time.Now()
 		interval = MinSampleInterval
 		if s.takeSample(ctx) == nil {

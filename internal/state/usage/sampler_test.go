@@ -1,0 +1,31 @@
+package usage
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
+)
+
+func TestShortLeadershipsDoNotPostponeSamples(t *testing.T) {
+	runLedgerTest(t, 1, func(t *testing.T, log *statemachinetest.Cluster, _ *Meter) {
+		startTime, service := time.Now(), NewService()
+		var attemptTimes []time.Duration
+		log.SetInterceptor(func(context.Context, statemachine.Address, bool, func() ([]byte, error)) ([]byte, error) {
+			attemptTimes = append(attemptTimes, time.Since(startTime))
+			return nil, errcode.Errorf(errcode.Unavailable, "injected")
+		})
+		for range 8 {
+			ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
+			service.RunLeader(ctx, samplerShard, log)
+			cancel()
+		}
+		if expected := []time.Duration{time.Minute, 2 * time.Minute, 3 * time.Minute}; !slices.Equal(slices.Compact(attemptTimes), expected) {
+			t.Errorf("attempt_times=%v, expected %v", attemptTimes, expected)
+		}
+	})
+}
