@@ -14,6 +14,9 @@ centroid is then concentrated, and topics again had a recall of 0 (`TestMarginsF
 
 One topic of 30,000 still had 0.8, because a clipped 4-bit component is repeated too. Its allowance now counts only the independent components, and that topic has 1.
 
+**A regression of the second fix,** found by an independent test of it, by a model. The fourth moment assumes that the rows are as concentrated as the query. With half of a query's squared norm in the rows' padding, it gave 2.75 instead of 4.5,
+and one topic in 40,000 missed its group. The estimate is now a bound for any rows (`TestRedundancyCoversRowsThatAreMoreConcentratedThanTheQuery`). That widens the margins of Gaussian vectors by 2% to 6% on average.
+
 **Rejected.** Five rounds remove the cause, but need a new index format, and stored indexes would keep the bug. The worst factor for every query would widen the margins of ordinary vectors of 1,536 dimensions by 73%.
 
 **Result.** The finder's script had a recall of 1 for every query in five runs: two seeds at 4,096 dimensions, and 3,072, 1,536 and 1,024 of 4,096. The concatenated vectors had it in three. `TestZeroPaddedVectorsFindAllNeighbors` has 0.97 and 0.98 without the fix.

@@ -1,6 +1,9 @@
 package vector
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // Two rounds of a Rotation mix this many consecutive components.
 const twoRoundDimension = 512
@@ -42,7 +45,10 @@ func EstimateRedundancy(left, right []float32) float64 {
 	if sum == 0 {
 		return 1
 	}
-	return max(1, float64(count/groupLength)*squareSum/(sum*sum)/gaussianRatio)
+	// That is the factor for rows like the difference itself. By the Cauchy-Schwarz inequality, the result covers the most
+	// concentrated rows too.
+	excess := max(0, float64(count/groupLength)*squareSum/(sum*sum)/gaussianRatio-1)
+	return 1 + max(excess, math.Sqrt(excess*(GetMaxRedundancy(count)-1)))
 }
 
 // GetMaxRedundancy returns the EstimateRedundancy of a vector with one nonzero window of components.
