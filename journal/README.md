@@ -350,6 +350,7 @@ Each file records one design decision, bug or measurement, with the options that
 ## Queries and views
 
 - Bug: [Q10: a slow search restarted at every flush](bugs/q10-search-restarts-at-every-flush.md)
+- Bug: [R13: changes of the leader postponed the storage sample](bugs/r13-leader-changes-postpone-usage-samples.md)
 - Bug: [R12: unselected metadata exceeded the limit of a result](bugs/r12-unselected-metadata-exceeds-result.md)
 - Decision: [The tail of cold queries](decisions/cold-bursts.md)
 - Decision: [Limiting cold loads](decisions/cold-loads.md)
