@@ -107,6 +107,14 @@ func (c *Client) RestoreDatabase(
 func (c *Client) RestoreTenant(
 	ctx context.Context, tenants *tenant.Client, restore tenant.RestoreRequest,
 ) (*tenant.Tenant, error) {
+	name, err := tenants.ReadDeletedName(ctx, restore.ID)
+	if err != nil {
+		return nil, err
+	}
+	// Each attempt of the reconciliation aborts the committed restores and removes their keys, so the wait precedes the commit.
+	if _, err := c.requireReconciliation(ctx, name, collection.ID{}); err != nil {
+		return nil, err
+	}
 	if err := c.prepareIncarnation(ctx, tenants); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/tenant"
 )
 
 func TestCollectionWhoseUndeleteWillBeRepeatedIsNotLost(t *testing.T) {
@@ -43,4 +44,37 @@ func TestCollectionWhoseUndeleteWillBeRepeatedIsNotLost(t *testing.T) {
 		}
 		c.requireNoError(<-reconciled)
 	})
+}
+
+func TestUndeleteThatWaitsForTheReconciliationKeepsTheKeys(t *testing.T) {
+	for _, reconciliationDelay := range []time.Duration{3 * time.Second, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, c := t.Context(), startLifecycleCluster(t, nil)
+			c.requireNoError(c.addTenant("acme"))
+			_, secret, err := c.tenants.CreateKey(ctx, &tenant.Tenant{Name: "acme"}, tenant.KeyOptions{})
+			c.requireNoError(err)
+			c.requireNoError(c.tenants.RecycleTenant(ctx, &tenant.Tenant{Name: "acme"}, c.lockTenant))
+			items, err := c.tenants.ListDeletedTenants(ctx, 0, -1)
+			c.requireNoError(err)
+			time.Sleep(settleDelay)
+			disks := c.cluster.CopyDisks()
+			c.stopCluster()
+
+			c = startLifecycleCluster(t, disks)
+			defer c.stopCluster()
+			time.Sleep(settleDelay)
+			reconciled := make(chan error, 1)
+			time.AfterFunc(reconciliationDelay, func() { reconciled <- Reconcile(ctx, c.cluster, lifecycleShardCount) })
+			restore := tenant.RestoreRequest{ID: items[0].ID, RestoresKeys: true}
+			_, err = c.RestoreTenant(ctx, c.tenants, restore)
+			c.requireNoError(<-reconciled)
+			if reconciliationDelay == time.Minute {
+				requireCode(t, err, errcode.Unavailable)
+				_, err = c.RestoreTenant(ctx, c.tenants, restore)
+			}
+			c.requireNoError(err)
+			_, err = c.tenants.Authenticate(ctx, secret)
+			c.requireNoError(err)
+		})
+	}
 }

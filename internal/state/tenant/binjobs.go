@@ -101,6 +101,21 @@ func (c *Client) ListDeletedTenants(ctx context.Context, offset, limit int) (ite
 	return items, err
 }
 
+// ReadDeletedName is a linearizable read. It returns the name of the tenant with that BinItem.ID.
+func (c *Client) ReadDeletedName(ctx context.Context, id string) (string, error) {
+	incarnation, err := c.resolveBinID(ctx, id)
+	if err != nil {
+		return "", err
+	}
+	recycled, err := findBinEntry(ctx, c.config.Client, incarnation)
+	if err != nil {
+		return "", err
+	} else if recycled == nil || recycled.IsPurging {
+		return "", NewNotInBinError(formatBinID(incarnation))
+	}
+	return recycled.Tenant.Name, nil
+}
+
 // PurgeTenant removes a deleted tenant from the recycle bin. The system shard's leader then deletes its data.
 func (c *Client) PurgeTenant(ctx context.Context, id string) error {
 	incarnation, err := c.resolveBinID(ctx, id)
