@@ -146,7 +146,9 @@ func (w *ExclusiveWriter) sendWrite(ctx context.Context, route string, body []by
 	for attemptCount := 0; errors.Is(err, errConcurrentWrite) && attemptCount < maxExclusiveAttemptCount; attemptCount++ {
 		err = w.commitExclusively(ctx, route, body, len(ids))
 	}
-	if isInsertion && errors.Is(err, errConcurrentWrite) {
+	// Release 7af6b8b accepts a null expiry time in a plain add, but not in the add of a commit.
+	isRejectedAdd := route == "add" && hasStatus(err, http.StatusBadRequest)
+	if isInsertion && (isRejectedAdd || errors.Is(err, errConcurrentWrite)) {
 		err = w.insertIfAbsent(ctx, route, body, len(ids))
 	}
 	// A cluster whose version is below version.ConditionalWrites cannot check the condition.
