@@ -153,8 +153,12 @@ func (m *machine) omitSupersededStatuses(statuses accessStatuses, origin *listOr
 	}
 	remaining := maps.Clone(statuses)
 	maps.DeleteFunc(remaining, func(id subjectID, status accessStatus) bool {
-		pending := m.revocations.Pending[id]
+		pending, isPending := m.revocations.Pending[id]
 		if (status == statusSuspended || status == statusResumed) && pending.UnreachableTerm > origin.RestartTerm {
+			return true
+		}
+		// The machine has applied a list since that restart term, so this one is a late upload, or from a rolled-back bucket.
+		if checkedTerm := m.revocations.CheckedTerm; status == statusDeleted && isPending && checkedTerm != nil && *checkedTerm > origin.RestartTerm {
 			return true
 		}
 		return status != statusRevoked && m.revocations.isChecked(origin.RestartTerm) && pending.Version > origin.Version

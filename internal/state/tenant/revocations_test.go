@@ -25,6 +25,8 @@ type listFixture struct {
 	store *objectstore.Memory
 	// isPurgeFailing keeps the source of a finished undelete in the machine.
 	isPurgeFailing atomic.Bool
+	// lateStore, if not nil, replaces store for the leader.
+	lateStore atomic.Pointer[lateUploadStore]
 }
 
 func skipBinJob(context.Context, statemachine.Client, *BinEntry) error { return nil }
@@ -39,7 +41,7 @@ func (f *listFixture) createService() statemachine.Service {
 	}
 	service := NewService(DataOperations{Delete: deleteNothing, Purge: purgeNothing, Restore: skipBinJob}, time.Hour)
 	return AddRevocationList(service, RevocationConfig{
-		GetStore: func(statemachine.Client) ListStore { return f.store }, Logger: slog.New(slog.DiscardHandler),
+		GetStore: f.getStore, Logger: slog.New(slog.DiscardHandler),
 	})
 }
 
@@ -452,4 +454,56 @@ func TestSuspensionReachesAnIncarnationWithoutACommonKey(t *testing.T) {
 		f.restartMajority(latestDisks)
 		requireAuthentication(t, f.local, secret, errcode.PermissionDenied)
 	})
+}
+
+// The upload of the deletion arrives after the first restart has read the list, and every later upload fails.
+func TestLateUploadOfADeletionRemovesNoUndeletedKey(t *testing.T) {
+	for _, precedesRestart := range []bool{false, true} {
+		runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+			ctx, owner := t.Context(), &Tenant{Name: "acme"}
+			_, secret := f.createTenantWithKey(t, owner.Name, false)
+			lateStore := &lateUploadStore{ListStore: f.store}
+			f.lateStore.Store(lateStore)
+			requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.UnknownOutcome)
+			if precedesRestart {
+				f.undeleteTenant(owner.Name)
+			}
+			f.restartMajority(f.cluster.CopyDisks())
+			time.Sleep(5 * time.Second)
+			if !precedesRestart {
+				f.undeleteTenant(owner.Name)
+			}
+			requireAuthentication(t, f.local, secret, errcode.OK)
+			requireCode(t, (*lateStore.finishUpload.Load())(), errcode.OK)
+			f.restartMajority(f.cluster.CopyDisks())
+			f.lateStore.Store(nil)
+			for range 2 {
+				time.Sleep(time.Minute)
+				requireAuthentication(t, f.local, secret, errcode.OK)
+				f.restartMajority(f.cluster.CopyDisks())
+			}
+		})
+	}
+}
+
+// lateUploadStore fails every upload, and keeps the first one in finishUpload.
+type lateUploadStore struct {
+	ListStore
+	finishUpload atomic.Pointer[func() error]
+}
+
+func (s *lateUploadStore) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected objectstore.ETag) (tag objectstore.ETag, _ error) {
+	finishUpload := func() error {
+		_, err := s.ListStore.PutObjectIfMatch(context.WithoutCancel(ctx), key, data, expected)
+		return err
+	}
+	s.finishUpload.CompareAndSwap(nil, &finishUpload)
+	return tag, errcode.Errorf(errcode.Unavailable, "the upload of key=%s has no response", key)
+}
+
+func (f *listFixture) getStore(statemachine.Client) ListStore {
+	if lateStore := f.lateStore.Load(); lateStore != nil {
+		return lateStore
+	}
+	return f.store
 }
