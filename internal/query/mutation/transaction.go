@@ -155,6 +155,9 @@ func (c *Coordinator) requireUnnamed(
 func (c *Coordinator) requireUnremoved(
 	ctx context.Context, reference collection.Reference, ids [][]byte, token ReadToken,
 ) error {
+	if len(ids) == 0 { // A Selector without IDs matches every record.
+		return nil
+	}
 	rows, err := c.reader.ListMatches(ctx, reference, Selector{IDs: ids}, table.NoLimit)
 	isPresent := map[string]bool{}
 	for row := range rows.IterateRows() {
