@@ -101,6 +101,10 @@ func (o *Observation) CanElectSuccessor() bool {
 	if o.Leader.Faults.IsDiskFull && o.Tick-o.Leader.LastFreeSpaceTick < fullDiskDelayTicks {
 		return false
 	}
+	return o.hasVotingMajority()
+}
+
+func (o *Observation) hasVotingMajority() bool {
 	canVote := func(v Voter) bool { return !raftgroup.IsRecent(v.LastVoteRefusalTick, o.Tick) }
 	return o.hasMajority(canVote(o.Leader.Voter), func(f Follower) bool { return f.IsLive && canVote(f.Voter) })
 }
@@ -108,6 +112,11 @@ func (o *Observation) CanElectSuccessor() bool {
 // HasSuccessor reports whether a follower accepts leadership, and could be elected.
 func (o *Observation) HasSuccessor() bool {
 	return slices.ContainsFunc(o.Followers, o.acceptsLeadership) && o.CanElectSuccessor()
+}
+
+// MayHaveSuccessor is HasSuccessor without the wait for fullDiskDelayTicks.
+func (o *Observation) MayHaveSuccessor() bool {
+	return slices.ContainsFunc(o.Followers, o.acceptsLeadership) && o.hasVotingMajority()
 }
 
 // hasHealthyMajority reports whether the voters that can lead and are not slow form a quorum. Otherwise every request

@@ -16,6 +16,8 @@ const (
 	maxQueueDelay = 1500 * time.Millisecond
 	// stagingMargin is what the queue's delay may grow while the body of a command is transferred.
 	stagingMargin = time.Second
+	// On a full disk, a command waits for the handover for up to maxHandoverWait after its arrival.
+	maxHandoverWait, handoverPollInterval = 1500 * time.Millisecond, 50 * time.Millisecond
 )
 
 // admitProposal queues, delays or rejects pending. isConfirmed says that a read barrier has followed its arrival.
@@ -66,6 +68,11 @@ func (l *leadership) requestAdmission(pending *proposal) (statemachine.Admission
 		return statemachine.Admission{Delay: delay, Retry: true}, nil
 	}
 	if err := l.replica.handle.CheckWritable(); err != nil {
+		// The end of the leadership makes the client repeat a delayed command at the successor.
+		waitEndTime := min(pending.arrivalTime+statemachine.Time(maxHandoverWait), pending.envelope.Deadline.Time)
+		if l.replica.handle.MayHaveSuccessor() && l.getTime()+statemachine.Time(2*handoverPollInterval) < waitEndTime {
+			return statemachine.Admission{Delay: handoverPollInterval, Retry: true}, nil
+		}
 		return statemachine.Admission{}, err
 	}
 	l.replica.stateMutex.RLock()

@@ -39,6 +39,7 @@ func (r *Replica) reconcileMembers() {
 	desired := r.session.host.getDesiredNodes(r.group)
 	observation := r.observeGroup(desired)
 	r.hasSuccessor.Store(observation.HasSuccessor())
+	r.mayHaveSuccessor.Store(observation.MayHaveSuccessor())
 	if !r.isChangingConfig() && (r.addMissingReplica(desired) || r.changeExistingReplica(desired)) {
 		return
 	}

@@ -27,6 +27,8 @@ type Replica struct {
 	hasProposal atomic.Bool
 	// hasSuccessor is set on a leader while another voter accepts leadership.
 	hasSuccessor atomic.Bool
+	// mayHaveSuccessor is also set while a full disk delays the handover.
+	mayHaveSuccessor atomic.Bool
 	// hasRecordingVoter is as of the last tick before this node's first commit record.
 	hasRecordingVoter atomic.Bool
 	status            atomic.Pointer[Status]
@@ -132,6 +134,9 @@ func (r *Replica) CheckWritable() error {
 	}
 	return nil
 }
+
+// MayHaveSuccessor reports whether, as of this leader's last tick, another voter could take over from a full disk.
+func (r *Replica) MayHaveSuccessor() bool { return r.mayHaveSuccessor.Load() }
 
 // GetStatus returns the status as of the last tick or leadership change.
 func (r *Replica) GetStatus() Status { return *r.status.Load() }
