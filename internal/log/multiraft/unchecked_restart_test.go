@@ -198,3 +198,56 @@ func TestNodeStoresAnUncheckedRestartOnlyFromStateValidation(t *testing.T) {
 		})
 	}
 }
+
+// checkRollbackIsUnreported is the expected failure of checkLateRollbackReport.
+func (c *testCluster) checkRollbackIsUnreported() {
+	c.t.Helper()
+	time.Sleep(time.Minute)
+	for _, n := range c.nodes {
+		if len(n.fatalErrors) > 0 {
+			c.t.Fatalf("node=%s has failed with error=%v; if it reports the rollback, narrow the known issue K39 in README.md", n.Name, <-n.fatalErrors)
+		}
+	}
+	c.writeToAllGroups(1, 64)
+}
+
+// Every node loses the poll of the first resumption, because later ones evict it. The expected result is a report of the rollback.
+func TestKnownIssueRollbackIsUnreportedOnceItsPollIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 3, 1)
+		c.startNodes(c.nodes...)
+		c.writeToAllGroups(1, 64)
+		c.rollBackDuringOutage(2)
+		for range 3 * rollback.MaxUncheckedRestartCount {
+			c.cutPowerOfNodes(c.nodes...)
+			c.startNodesWithoutRecords(c.nodes...)
+			c.writeToAllGroups(1, 64)
+			time.Sleep(time.Second)
+		}
+		c.isStoreDown.Store(false)
+		c.checkRollbackIsUnreported()
+	})
+}
+
+// This is TestReplacedRecordStillShowsARolledBackMajority with two further restarts. The expected result is a report of the rollback.
+func TestKnownIssueRollbackIsUnreportedOnceARecordHasTwoLaterRestarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 3, 1)
+		c.startNodes(c.nodes...)
+		c.writeToAllGroups(1, 64)
+		c.rollBackDuringOutage(2)
+		earlyNodes := c.getOtherNodes(c.nodes[1])
+		isUnreadable := c.hideRecords(rollback.RecordKeyPrefix, earlyNodes...)
+		for range 3 {
+			c.cutPowerOfNodes(c.nodes...)
+			c.startNodes(c.nodes...)
+			c.resumeWithoutRecords(earlyNodes...)
+			c.writeToAllGroups(1, 64)
+			c.isStoreDown.Store(false)
+			c.waitUntil("node 1 has uploaded its record", time.Minute, c.nodes[1].host.session.Load().guard.Load().recorder.IsRecording)
+			time.Sleep(5 * time.Second)
+		}
+		isUnreadable.Store(false)
+		c.checkRollbackIsUnreported()
+	})
+}

@@ -12,7 +12,9 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -189,6 +191,52 @@ func TestForksAreChargedForTheBatchesOfTheirTails(t *testing.T) {
 		startTime := time.Now()
 		if requireCode(t, f.appendRecord(source), errcode.OK); time.Since(startTime) > 100*time.Millisecond {
 			t.Errorf("a write took %v after the refused forks", time.Since(startTime))
+		}
+	})
+}
+
+// The write is admitted before the fork's lock, and the data shard gets the fork after the pacing delay. The expected
+// result is that the fork lacks the write, because a read after the end of the fork's request lacks it.
+func TestKnownIssueInterruptedForkCopiesAPacedWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := statemachinetest.NewCluster(3, shard.NewService(shard.Config{MaxBacklogRecords: 10_000, CompactionRate: 400}),
+			NewService(recycleAge), NewTenantService(recycleAge))
+		defer cluster.Close()
+		f := &fixture{Client: NewClient(cluster), t: t, cluster: cluster, tenants: tenant.NewClient(tenant.Config{Client: cluster})}
+		defer f.tenants.Close()
+		_, source := f.fillTenant(1)
+		appendRecords := func(recordCount int) {
+			builder := record.StartBatch(nil, record.OperationUpsert, nil)
+			for index := range recordCount {
+				builder.AddRecord(&record.Record{ID: fmt.Append(nil, index), Vector: []float32{1}})
+			}
+			if _, err := f.data.Append(t.Context(), source, builder.FinishBatch()); err != nil {
+				t.Error(err)
+			}
+		}
+		appendRecords(8000)
+		time.Sleep(recoveryDelay)
+		go appendRecords(1990)
+		synctest.Wait()
+		executionTime := time.Now().Add(5 * time.Second)
+		cluster.SetInterceptor(func(ctx context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+			isForkExecution := isCommand && address.Service == statemachine.ServiceCollections && address.Kind != deletelock.CommandLock
+			if isForkExecution && !clock.SleepFor(ctx, time.Until(executionTime)) {
+				return nil, errcode.Errorf(errcode.UnknownOutcome, "the data shard did not reply")
+			}
+			return execute()
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := f.ForkCollection(ctx, f.readTenant("acme"), DefaultDatabaseName, source.ID, "fork")
+		requireCode(t, err, errcode.UnknownOutcome)
+		description, err := f.data.DescribeCollection(t.Context(), source)
+		if requireCode(t, err, errcode.OK); description.HeadOffset != 8001 {
+			t.Fatalf("head_offset=%d after the fork's request, expected 8001", description.HeadOffset)
+		}
+		time.Sleep(5*time.Second + recoveryDelay)
+		if offsets := f.getHeadOffsets("acme"); !slices.Equal(offsets, []collection.Offset{9991, 9991}) {
+			t.Errorf("head_offsets=%v; if the fork has 8001, remove the known issue J28 from README.md", offsets)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package tenant
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -162,5 +163,32 @@ func TestForksOnSeveralNodesExceedTheQuotaByAtMostOneEach(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// One of five nodes gets exactly the forks that fit the quota, and each takes 500 ms. The expected result is that all are admitted.
+func TestKnownIssueSlowForksOnOneOfSeveralNodesAreRefusedBelowTheQuota(t *testing.T) {
+	const forkBytes, forkCount = 29, 34
+	for nodeCount, isRefusalExpected := range map[int]bool{1: false, 5: true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			client, tenant := f.startSlowClient(t, 50*time.Millisecond), newLimitedTenant(1)
+			var forks sync.WaitGroup
+			var refusedCount atomic.Int64
+			for range forkCount {
+				forks.Go(func() {
+					finish, err := client.AdmitFork(t.Context(), tenant, nodeCount, func() (int64, error) { return forkBytes, nil })
+					if err == nil {
+						time.Sleep(500 * time.Millisecond)
+						f.storedBytes.Add(forkBytes)
+						finish()
+					} else if errcode.GetCode(err) == errcode.Overloaded {
+						refusedCount.Add(1)
+					}
+				})
+			}
+			if forks.Wait(); (refusedCount.Load() > 0) != isRefusalExpected {
+				t.Errorf("node_count=%d: refused_count=%d; if it is 0, remove the known issue R9 from README.md", nodeCount, refusedCount.Load())
+			}
+		})
 	}
 }

@@ -1,6 +1,8 @@
 package tenantrestore
 
 import (
+	"bytes"
+	"context"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -13,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // startUnfinalizedCluster has a backup of the collections "finished" and "notes". Only the call of finalize is missing
@@ -95,4 +98,35 @@ func TestResumedRestoreTellsAFinalizationFromAnAcceptedLoss(t *testing.T) {
 			})
 		})
 	}
+}
+
+// previousReleaseLog stores progress without a history_id, as a run does against leaders of release 7af6b8b.
+type previousReleaseLog struct{ statemachine.Client }
+
+func (l previousReleaseLog) Propose(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	return l.Client.Propose(ctx, address, bytes.ReplaceAll(body, []byte(`"history_id"`), []byte(`"unknown_id"`)))
+}
+
+// The expected result is that the collection "finished" stays deleted.
+func TestKnownIssueRestoreFromBeforeTheUpgradeRecreatesADeletedCollection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, finalize := startUnfinalizedCluster(t)
+		backupContents, request := c.readTenant("acme"), Request{Selection: wholeTenant, TargetTenant: "target"}
+		log := &interceptedLog{Client: previousReleaseLog{c.backups.Log}, intercept: func(_ int64, propose func() ([]byte, error)) ([]byte, error) {
+			c.createClientCollection(request.TargetTenant)
+			return propose()
+		}}
+		_, err := c.runRestore(t.Context(), log, request)
+		requireError(t, err, `collection "notes" of database "main": a client has taken its name`)
+		finalize()
+		for _, name := range []string{"finished", "notes"} {
+			c.api.RequireSuccess(t, http.MethodDelete, "/tenants/target/databases/main/collections/"+name, nil, nil)
+		}
+		_, err = c.runRestore(t.Context(), nil, request)
+		requireNoError(t, err)
+		if _, exists := c.readTenant(request.TargetTenant)["main"]["finished"]; !exists {
+			t.Fatal(`the collection "finished" stays deleted; remove the known issue K42 from README.md`)
+		}
+		c.requireTenant(request.TargetTenant, backupContents)
+	})
 }
