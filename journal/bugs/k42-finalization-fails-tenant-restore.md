@@ -12,6 +12,13 @@ Progress with the zero key stays valid while that ID is the same. The ID also re
 **Tests.** `TestRestoreOfACollectionContinuesAcrossAFinalization` and two cases of `TestResumedRestoreTellsAFinalizationFromAnAcceptedLoss` fail without the comparison of the IDs.
 The finder's script passed 3 of 3 runs, for a collection and for a tenant.
 
-**Cost.** About 19 bytes per description. Progress that a leader of `7af6b8b` has described has no ID, so a restore that spans both the upgrade of that node and the finalization still starts again.
+**Cost.** About 19 bytes per description.
 
 **Rejected.** Accepting the zero key in every history would miss a loss that is accepted beside the finalization.
+
+## What remains
+
+Progress that a leader of `7af6b8b` has described has no ID. A restore that spans both the upgrade of that node and the finalization therefore starts again, and recreates a collection that a client has permanently deleted.
+The same tester showed that on real processes, and `TestKnownIssueRestoreFromBeforeTheUpgradeRecreatesADeletedCollection` does.
+
+Such progress names neither its cluster nor its history. Accepting it in history 0 was rejected by reading: a restored cluster also starts in history 0, and can have the progress without the records.

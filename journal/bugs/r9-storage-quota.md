@@ -24,3 +24,9 @@ That costs two reads of the catalog and two of the source's shard per fork. If 2
 With half of that budget it was 19. By reading, a node whose forks stall while the others fill the quota can exceed it by its share. An exact bound needs reservations in one shard.
 
 Tests: `gateway` `TestForksExceedTheStorageQuotaByAtMostOne` and `TestQuotasCoverConditionalWritesAndForks`.
+
+## What remains
+
+Slow forks through one of five nodes still get 429 below the quota. On a busy machine, 176 of 200 did, at 74% of the quota, where 33 fit and the rest should get 422.
+The node's share is a fifth of the unused quota, although the other nodes are idle, so its last forks run one at a time until the queue's 4 s end.
+A larger share would bring back the excess through several nodes. `TestKnownIssueSlowForksOnOneOfSeveralNodesAreRefusedBelowTheQuota` shows it, with one node as its control.
