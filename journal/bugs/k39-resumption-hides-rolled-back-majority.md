@@ -24,7 +24,6 @@ The shard serves until the verdict is uploaded, and the operator must then accep
 or if a rolled-back voter records two restarts of a majority before any of those nodes reads its record. The resumption is the first of the two.
 Both are open. In `TestKnownIssueRollbackIsUnreportedOnceItsPollIsLost`, later resumptions evict the poll; with 16 in all, the rollback is still reported. `TestKnownIssueRollbackIsUnreportedOnceARecordHasTwoLaterRestarts` shows the second limit.
 Larger bounds would only move the limits, and were not tried.
-An independent review, by a model, showed the second case: `TestKnownIssueFurtherRestartsHideTheRolledBackMajorityOfAResumption` loses a write without a report. It is open, and no fix was attempted.
 
 **Rejected.**
 

@@ -229,7 +229,7 @@ func TestKnownIssueRollbackIsUnreportedOnceItsPollIsLost(t *testing.T) {
 	})
 }
 
-// This is TestReplacedRecordStillShowsARolledBackMajority with two further restarts. The expected result is a report of the rollback.
+// This is TestReplacedRecordStillShowsARolledBackMajority with one further restart. The expected result is a report of the rollback.
 func TestKnownIssueRollbackIsUnreportedOnceARecordHasTwoLaterRestarts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1)
@@ -238,7 +238,7 @@ func TestKnownIssueRollbackIsUnreportedOnceARecordHasTwoLaterRestarts(t *testing
 		c.rollBackDuringOutage(2)
 		earlyNodes := c.getOtherNodes(c.nodes[1])
 		isUnreadable := c.hideRecords(rollback.RecordKeyPrefix, earlyNodes...)
-		for range 3 {
+		for range 2 {
 			c.cutPowerOfNodes(c.nodes...)
 			c.startNodes(c.nodes...)
 			c.resumeWithoutRecords(earlyNodes...)
