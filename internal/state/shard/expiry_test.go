@@ -97,6 +97,25 @@ func TestCheckedAppendFollowsTheExpiryOfAConcurrentWrite(t *testing.T) {
 // pacedConfig delays the last 1,990 records of a backlog by 3 s.
 var pacedConfig = Config{MaxBacklogRecords: 10_000, CompactionRate: 400}
 
+func TestReservedAppendPrecedesAPacedAppendWhoseRecordsHaveExpired(t *testing.T) {
+	runWithExpiryFixture(t, pacedConfig, func(f expiryFixture) {
+		f.appendRecords(f.reference, 8000)
+		var writes sync.WaitGroup
+		writes.Go(func() {
+			if err := f.appendExpiring(1990, 100*time.Millisecond); err != nil {
+				f.Error(err)
+			}
+		})
+		time.Sleep(2500 * time.Millisecond)
+		condition := shardproto.AppendCondition{Token: 1, ReadOffset: requireResult(f.client.ReserveAppend(f.Context(), f.reference, 1, 2*time.Second))}
+		options := shardclient.AppendOptions{Condition: &condition, IsChecked: true}
+		_, err := f.client.AppendWithOptions(f.Context(), f.reference, makeBatch(record.OperationUpdate, 1, 2), options)
+		writes.Wait()
+		f.expectCode(err, errcode.OK)
+		f.expectLastBatches("plain", "expiring", "expiry")
+	})
+}
+
 func TestAppendWaitsForAnAppendInFlightWhoseRecordsHaveExpired(t *testing.T) {
 	runWithExpiryFixture(t, pacedConfig, func(f expiryFixture) {
 		f.appendRecords(f.reference, 8000)

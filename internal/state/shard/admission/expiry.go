@@ -106,7 +106,10 @@ func (a *Admitter) checkExpiryLocked(
 	if current := a.reservations[c.ID]; condition != nil && current.token == condition.Token && command.Time < current.endTime {
 		startTime = min(startTime, current.startTime) // The holder's request began before its reservation.
 	}
-	nextExpiry := c.Stored.NextExpiry.SelectEarlier(writer.firstExpiry)
+	nextExpiry := c.Stored.NextExpiry
+	if condition == nil { // The appends in flight beside an exclusive one are paced, and are applied after it.
+		nextExpiry = nextExpiry.SelectEarlier(writer.firstExpiry)
+	}
 	if a.expiry.HasPassed(nextExpiry, startTime) || !a.expiry.IsClockVerified() && (nextExpiry != 0 || firstExpiry != 0) {
 		return a.waitForExpiry(c), nil
 	}
