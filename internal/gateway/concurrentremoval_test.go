@@ -45,9 +45,9 @@ func TestListingBesideADeletionOmitsNoDimension(t *testing.T) {
 		collectionsPath := owner.databasePath + "/collections"
 		id := s.requireResponse(owner.key, "POST", collectionsPath, `{"name":"deleted"}`, 200).getField(t, "id")
 		s.requireResponse(owner.key, "POST", collectionsPath+"/"+id+"/add", `{"ids":["a"],"embeddings":[[1]]}`, 201)
+		s.requireResponse(owner.key, "GET", collectionsPath+"?limit=1&offset=1", "", 200) // Only "deleted" needs a description.
 		s.runBeforeRead(shardproto.ReadDescriptions, 0, func() { s.sendText(owner.key, "DELETE", collectionsPath+"/deleted", "") })
-		// With the limit, only "deleted" needs a description.
-		if body := s.requireResponse(owner.key, "GET", collectionsPath+"?limit=1", "", 200, `"dimension":1`).body; strings.Contains(body, `"deleted"`) {
+		if body := s.requireResponse(owner.key, "GET", collectionsPath, "", 200, `"dimension":1`).body; strings.Contains(body, `"deleted"`) {
 			t.Errorf("body=%s, expected no deleted collection", body)
 		}
 	})
@@ -94,9 +94,9 @@ func replaceCollectionBeforeEachDescription(s *testServer, owner testTenant, isP
 func TestListingRepeatsAPageOnceBesideContinualDeletions(t *testing.T) {
 	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		owner := s.createTenant("acme")
+		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections", "", 200) // Only "replaced" needs a description.
 		replacementCount := replaceCollectionBeforeEachDescription(s, owner, false, false)
-		// With the offset, only "replaced" needs a description.
-		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections?offset=1", "", 200, `"replaced"`)
+		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections", "", 200, `"replaced"`)
 		if count := replacementCount.Load(); count != 2 {
 			t.Errorf("description_count=%d, expected 2", count)
 		}
@@ -113,11 +113,58 @@ func TestListingHasTheDimensionOfACollectionThatLivesWithinIt(t *testing.T) {
 	}
 }
 
+// listPageAfterDeletions lists with limit=1 and an empty cache of dimensions. The first collection is permanently deleted
+// before its description, and so is the second, which only the repeated page has.
+func listPageAfterDeletions(s *testServer, restartsShards bool, expectedDimension string) {
+	owner := s.createTenant("acme")
+	collectionsPath, names := owner.databasePath+"/collections", []string{"aaa", "aab"}
+	for _, name := range names {
+		id := s.requireResponse(owner.key, "POST", collectionsPath, `{"name":"`+name+`"}`, 200).getField(s.t, "id")
+		s.requireResponse(owner.key, "POST", collectionsPath+"/"+id+"/add", `{"ids":["a"],"embeddings":[[1]]}`, 201)
+	}
+	var deletionCount atomic.Int32
+	var isDeleting atomic.Bool
+	s.log.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+		isDescription := !isCommand && address == shardproto.GetAddress(address.Shard, shardproto.ReadDescriptions)
+		if isDescription && int(deletionCount.Load()) < len(names) && isDeleting.CompareAndSwap(false, true) {
+			defer isDeleting.Store(false)
+			s.deleteWithHeader(owner.key, collectionsPath+"/"+names[deletionCount.Add(1)-1], "true", 200)
+			if restartsShards {
+				s.log.Restart()
+			}
+		}
+		return execute()
+	})
+	s.requireResponse(owner.key, "GET", collectionsPath+"?limit=1", "", 200, `"aab"`, `"dimension":`+expectedDimension)
+}
+
+func TestLimitedListingHasTheDimensionOfACollectionThatEntersItsRepeatedPage(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) { listPageAfterDeletions(s, false, "1") })
+}
+
+// The expected dimension is 1.
+func TestKnownIssueLimitedListingOmitsADimensionThatARestartHasDiscarded(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) { listPageAfterDeletions(s, true, "null") })
+}
+
 // The expected dimension is 1.
 func TestKnownIssueListingOmitsADimensionThatARestartHasDiscarded(t *testing.T) {
 	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
 		owner := s.createTenant("acme")
+		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections", "", 200)
 		replaceCollectionBeforeEachDescription(s, owner, true, true)
-		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections?offset=1", "", 200, `"dimension":null`)
+		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections", "", 200, `"dimension":null`)
+	})
+}
+
+func TestListingWithCachedDimensionsReadsNoDataShard(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		owner := s.createTenant("acme")
+		collectionsPath := owner.databasePath + "/collections"
+		s.requireResponse(owner.key, "GET", collectionsPath, "", 200, `"dimension":1`)
+		s.runBeforeRead(shardproto.ReadDescriptions, 0, func() {
+			t.Error("the listing sent ReadDescriptions, so it would hold its memory during an outage of the data shard")
+		})
+		s.requireResponse(owner.key, "GET", collectionsPath, "", 200, `"dimension":1`)
 	})
 }

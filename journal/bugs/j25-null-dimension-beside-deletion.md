@@ -22,3 +22,9 @@ That covers the response of a fork as well. `TestListingHasTheDimensionOfACollec
 Storing the dimension in the catalog was rejected, because each first write would need a catalog commit. Omitting the collection would return a set of names that never existed.
 
 **What remains.** The dimension is still null if that second deletion is permanent, and before the description the shard forgets it: by 1,024 further deletions, a move of the slot, or a new leader that has loaded a later checkpoint (`TestKnownIssueListingOmitsADimensionThatARestartHasDiscarded`). A leader of `7af6b8b` returns none.
+
+## A page with a limit or an offset
+
+An independent test of tenants, by a model, found that the collection need not be new: deletions move existing ones into the repeated page. At `7af6b8b`, 6 of 1,080 listings with `limit=10` had a null dimension beside 16 deleting clients.
+The fix above covers it, also with an empty cache of dimensions (`TestLimitedListingHasTheDimensionOfACollectionThatEntersItsRepeatedPage`).
+The same cases remain if the query node has not cached the dimension (`TestKnownIssueLimitedListingOmitsADimensionThatARestartHasDiscarded`).

@@ -16,23 +16,24 @@ From `StateValidation`, a shard that has no slot left drops its counts, also bef
 
 **Cost.** One more read of a data shard if a catalog's leader runs `7af6b8b`, or if two creations race.
 
+**Remaining.** Until a catalog's leader has learned of the history, a lookup can still use the cache. `accept-loss` tells every node that answers before it returns.
+`TestKnownIssueDimensionIsStaleUntilTheCatalogLearnsOfALoss` shows that. A fix would make every data shard wait for all catalogs, or let each catalog vouch for its history only under a lease from the object store. Both trade availability for a field that no write relies on, and neither was tried.
+
 **Slots that returned.** A shard that was emptied and got some of its slots back, all within the lost period, still counted its earlier records twice. The target of a move that passes counts now stores that move's sequence.
 Before it starts a history, the source learns of it, and drops its counts if it has not decided that move. `TestLostMoveCountsRecordsOnceIfSlotsHaveReturnedToItsSource` counted 6 records for 3 without that.
 
-## The cache is removed
+## Removing the cache failed
 
-**Symptom.** Until a catalog's leader had learned of the history, a lookup still used the cache. A rollback that starts no history would leave it stale for good.
+`a36082ba` made each lookup and listing ask the data shards, which alone know whether the first write still exists. That ended the stale dimension, and raised the p99 of `get_or_create` from 3.9-5.8 ms to 9.7-12.2 ms in three alternating runs.
+An independent test of tenants, by a model, then found two regressions. They need only plain use or an ordinary fault, so the commit was reverted.
 
-**Fix.** Each lookup and listing asks the data shards, which alone know whether the first write still exists. `TestDimensionIsCurrentBeforeTheCatalogLearnsOfALoss` got the lost dimension with the cache.
+- **Null dimensions.** 16 clients deleted collections in name order while others listed `?limit=10`. In 404 of 417 listings, an old collection had a null dimension. The cache had hidden [that case of J25](j25-null-dimension-beside-deletion.md#a-page-with-a-limit-or-an-offset).
+- **Other tenants' writes failed.** One of two cells was paused, and 2,400 clients kept listing. Each listing held 768 KiB of request memory while it waited 10 s for a data shard, and then got 503.
+  Another tenant's upserts of 2 MB into the running cell waited for up to 9.8 s instead of 0.1 s, and one per run got 429. `TestListingWithCachedDimensionsReadsNoDataShard` fails without the cache.
 
-**Cost.** A lookup is two linearizable reads again, for which [an earlier measurement](../decisions/catalog.md#the-second-read-of-a-lookup) has 35,000 to 58,300 lookups per second instead of 58,300 to 91,500.
-So is the lookup in each write to a collection with a TTL. A lookup or listing waits for a data shard without a leader, as it did only for an empty or uncached collection. Each query node saves 8 MiB.
+**Rejected, by reading.** A query node could bypass its cache after it has seen a new history. But a node that only serves cached lookups contacts no data shard, so it would see none.
 
-Three alternating runs of `logvec bench agents --scale 0.0005 --small-only --rate 0.01 --duration 12s --warmup 3s --servers 3 --route`, on three cores of a busy machine, had no wrong answer. Each had about 90 lookups:
+## E23: listings still wait for uncached dimensions
 
-| | `get_or_create` p50, ms | p99, ms | Cores of the servers |
-|---|---|---|---|
-| With the cache | 1.1; 0.9; 1.0 | 4.1; 3.9; 5.8 | 0.67; 0.54; 0.60 |
-| Without | 1.3; 1.1; 1.2 | 9.9; 12.2; 9.7 | 0.61; 0.54; 0.68 |
-
-**Rejected, by reading.** Data shards that wait for all catalogs before a history, and a lease on the history from the object store. Both add a mechanism, and miss a rollback without a history.
+The cache has no entry for an empty collection, or for one that the query node has not described yet. A listing of those holds its 768 KiB during the outage of a data shard, by reading also at `7af6b8b`.
+`TestKnownIssueListingsThatWaitForADataShardKeepTheMemoryOfAFullPage` shows the reservation. A fix could reduce it to the size of the page that arrived. That was not tried, because the effect on the memory of large responses is unmeasured.

@@ -63,8 +63,6 @@ caches it instead. `get_or_create` of 5,000 existing collections, alternating:
 | Two reads | 35,000; 54,700; 58,300 | 113; 111; 131 µs | 57; 56; 62 µs |
 | Cached dimension | 74,700; 58,300; 91,500 | 78; 96; 94 µs | 29; 39; 36 µs |
 
-A rollback can undo the first write, so [the cache was later removed](../bugs/k21-dimension-and-usage-after-accepted-loss.md#the-cache-is-removed).
-
 ## Tenants and keys
 
 A cache with an expiry per key would fail when the system shard has no leader, and would let unknown keys each cost a

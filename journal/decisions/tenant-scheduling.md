@@ -143,4 +143,3 @@ authentication and accounting. It runs on its connection's goroutine from the fi
 
 `get_or_create` is one read of the tenant's catalog, which a [routed](../../docs/operations/routing.md) request finds on its own machine. It reads the data shard
 only if the node has not cached the collection's dimension. That cache grew from 131,072 to 1,048,576 slots, so that it outlasts the pause between bursts.
-It was [later removed](../bugs/k21-dimension-and-usage-after-accepted-loss.md#the-cache-is-removed).

@@ -23,13 +23,15 @@ type Client struct {
 	deferred deferredIntents
 	versions statemachine.VersionCache
 	firstIDs firstIDCache
-	// largeRequests is nil in a client that only executes intents.
+	// These are nil in a client that only executes intents.
+	dimensions    *dimensionCache
 	largeRequests *overload.LimiterSet
 }
 
 // NewClient returns a Client. It has no goroutine.
 func NewClient(log statemachine.Client) *Client {
 	client := newIntentClient(log)
+	client.dimensions = &dimensionCache{}
 	client.SetScheduler(overload.NewScheduler(overload.Config{}, nil))
 	return client
 }
@@ -218,22 +220,28 @@ func (c *Client) completeCollections(ctx context.Context, arguments *request, re
 }
 
 // describeCollections sets the dimensions of result.Collections, and returns those that their data shards lack.
-// It caches no dimension, because only the data shard knows whether a rollback has undone the first write.
 func (c *Client) describeCollections(ctx context.Context, arguments *request, result *reply) (missing []collection.ID, err error) {
-	if len(result.Collections) == 0 {
-		return nil, nil
-	}
-	references := make([]collection.Reference, len(result.Collections))
+	var uncached []*Collection
+	var references []collection.Reference
 	for index := range result.Collections {
-		references[index] = collection.Reference{Tenant: arguments.Tenant, Database: arguments.Database, ID: result.Collections[index].ID}
+		listed := &result.Collections[index]
+		if listed.Dimension = c.dimensions.getDimension(listed.ID, result.History); listed.Dimension == 0 {
+			uncached = append(uncached, listed)
+			references = append(references, collection.Reference{Tenant: arguments.Tenant, Database: arguments.Database, ID: listed.ID})
+		}
+	}
+	if len(uncached) == 0 {
+		return nil, nil
 	}
 	descriptions, err := c.data.DescribeCollections(ctx, references)
 	if err != nil {
 		return nil, err
 	}
 	for index, description := range descriptions {
-		described := &result.Collections[index]
+		described := uncached[index]
 		described.Dimension = max(description.Dimension, description.LastDimension)
+		// LastDimension is not cached, because a cached dimension implies that the data shard has the collection.
+		c.dimensions.storeDimension(described.ID, result.History, description.Dimension)
 		if !description.Exists {
 			missing = append(missing, described.ID)
 		}

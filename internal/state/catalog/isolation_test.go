@@ -10,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -107,6 +108,39 @@ func TestListingsThatWaitForAFailedShardReserveBoundedMemory(t *testing.T) {
 		const maxReservedBytes = (maxLargeReadCount + 1) * replyCopyCount * listingPageBytes
 		if reservedBytes := scheduler.GetReservedBytes(); reservedBytes > maxReservedBytes {
 			t.Errorf("reserved_bytes=%d, expected at most %d", reservedBytes, maxReservedBytes)
+		}
+	})
+}
+
+// This shows the known issue E23. The expected result is the bound of TestListingsThatWaitForAFailedShardReserveBoundedMemory.
+func TestKnownIssueListingsThatWaitForADataShardKeepTheMemoryOfAFullPage(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.createCollection(defaultTenant, "empty", errcode.OK)
+		time.Sleep(3 * resumeInterval)
+		scheduler := overload.NewScheduler(overload.Config{}, nil)
+		f.SetScheduler(scheduler)
+		f.cluster.SetInterceptor(func(ctx context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+			if isCommand || address != shardproto.GetAddress(address.Shard, shardproto.ReadDescriptions) {
+				return execute()
+			}
+			clock.SleepFor(ctx, statemachine.RequestTimeout)
+			return nil, errcode.Errorf(errcode.Unavailable, "shard=%d has no leader", address.Shard)
+		})
+		var listings sync.WaitGroup
+		defer listings.Wait()
+		const listingCount = 10 * maxLargeReadCount
+		for range listingCount {
+			admitted, err := scheduler.AdmitRequest(t.Context(), defaultTenant.Name)
+			requireCode(t, err, errcode.OK)
+			admitted.Context = t.Context()
+			listings.Go(func() {
+				defer admitted.Close()
+				_, _ = f.ListCollections(admitted, defaultTenant, DefaultDatabaseName, 0, -1)
+			})
+			time.Sleep(time.Millisecond)
+		}
+		if reservedBytes := scheduler.GetReservedBytes(); reservedBytes < listingCount*replyCopyCount*listingPageBytes {
+			t.Errorf("reserved_bytes=%d is below a full page per listing; remove the known issue E23 from README.md", reservedBytes)
 		}
 	})
 }
