@@ -33,3 +33,10 @@ On three servers, 900,000 lines with repeated and expiring IDs were imported at 
 
 **Open.** After another client's write, only a lookup can tell whether an ID exists (`TestKnownIssueImportBesideAnotherWriterReadsSegments`). A commit also looks its IDs up if an expiry follows its token.
 Below `StateValidation`, an expiry still counts as a write.
+
+## Expiries during every attempt
+
+An independent test of writes, by a model, imported repeated IDs whose records expired one after another, with paced commits and a reader. An expiry conflicted with each of the six attempts, and the import stopped with "another client has written".
+
+A write with a repeated ID, or a delete, now repeats until `--retry-timeout` while `write_count` equals the import's own count, and its error then names expiries and flushes. `TestExpiriesDuringManyCommitsAreNoConcurrentWrite` fails without that.
+The script passed 5 of 5 runs, at `--compaction-rate` 500 to 2,000. The cost is that the import's other requests wait during each attempt.

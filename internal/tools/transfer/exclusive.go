@@ -11,16 +11,22 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/retry"
 )
 
 var errConcurrentWrite = errors.New("another client has written to the collection since the import began (or, before the finalization of " +
 	"an upgrade, a record has expired), and this request could undo that; " +
 	"stop any such client and import into a new collection, or set --merge to overwrite its records")
+
+var errRepeatedConflict = errors.New("a record of the request expired, or a flush invalidated its read token, before each commit; " +
+	"--merge writes without that condition")
 
 // ExclusiveWriter is the Destination for a collection without earlier records. It replaces only records that it has written
 // itself, and returns errConcurrentWrite if it cannot show that.
@@ -151,12 +157,35 @@ func (w *ExclusiveWriter) sendWrite(ctx context.Context, route string, body []by
 	if isInsertion && (isRejectedAdd || errors.Is(err, errConcurrentWrite)) {
 		err = w.insertIfAbsent(ctx, route, body, len(ids))
 	}
+	if !isInsertion && errors.Is(err, errConcurrentWrite) {
+		err = w.retryConflictingCommit(ctx, route, body, len(ids))
+	}
 	// A cluster whose version is below version.ConditionalWrites cannot check the condition.
 	if hasStatus(err, http.StatusNotImplemented) {
 		w.lacksConditions.Store(true)
 		return w.Client.sendWrite(ctx, route, body)
 	}
 	return err
+}
+
+// retryConflictingCommit repeats a write that insertIfAbsent cannot apply, until RetryTimeout. It returns errConcurrentWrite only
+// once the write count has differed, because expiries of the write's IDs can conflict with any number of attempts.
+func (w *ExclusiveWriter) retryConflictingCommit(ctx context.Context, route string, body []byte, idCount int) error {
+	deadline := time.Now().Add(w.RetryTimeout)
+	for attemptIndex := 0; ; attemptIndex++ {
+		if err := w.commitExclusively(ctx, route, body, idCount); !errors.Is(err, errConcurrentWrite) || w.hasOtherWriter.Load() {
+			return err
+		} else if time.Now().After(deadline) {
+			return fmt.Errorf("still failing after --retry-timeout=%s: %w", w.RetryTimeout, errRepeatedConflict)
+		}
+		delay := retry.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}.GetDelay(attemptIndex)
+		if w.ReportRetry != nil {
+			w.ReportRetry(errRepeatedConflict, delay)
+		}
+		if !clock.SleepFor(ctx, delay) {
+			return context.Cause(ctx)
+		}
+	}
 }
 
 func (w *ExclusiveWriter) commitConcurrently(ctx context.Context, route string, body []byte, idCount int) error {
