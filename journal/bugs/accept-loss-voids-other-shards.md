@@ -27,10 +27,9 @@ A history object grows by 9 bytes per omitted shard, log node and history.
 
 **Cause.** Only a shard with a point got `RecordIDs`, so the receipts of a shard that was created during an outage of the store became void. So did all receipts with the ID of a record that the command could not read.
 
-**Fix.** The history object has one more point, with the `RecordIDs` of all shards without their own. The ID 0 stands for an unreadable record, and keeps every receipt of an omitted shard valid.
+**Fix.** The history object has one more point, with the `RecordIDs` of all shards without their own. The ID 0 stood for an unreadable record, until [K45](k45-unreadable-record-voids-omitted-shard.md) made that an error.
 `--offline` still voids all receipts.
 
-**Tests.** `TestHistoriesKeepTheReceiptsOfAShardWithoutARecord` and `TestHistoryKeepsTheReceiptsOfAnUnreadableRecordForOmittedShards` fail without the fix. Neither case ran on real processes.
+**Tests.** `TestHistoriesKeepTheReceiptsOfAShardWithoutARecord` fails without the fix. It did not run on real processes.
 
-**Cost.** After a command that could not read a record, a receipt of an earlier accepted loss can stop an omitted shard, until the operator repeats the command.
-If no readable record has a `SyncedEntry`, the command cannot tell the cluster version, and acts as in K38.
+If no record has a `SyncedEntry`, the command cannot tell the cluster version, and acts as in K38.

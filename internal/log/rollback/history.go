@@ -16,23 +16,20 @@ import (
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
-const (
-	// unrecordedShards is the key in a history object for all shards without a point. It has only Point.RecordIDs.
-	unrecordedShards statemachine.ShardID = math.MaxUint32
-	// anyRecordID among Point.RecordIDs stands for a record that StartHistory could not read.
-	anyRecordID = 0
-)
+// unrecordedShards is the key in a history object for all shards without a point. It has only Point.RecordIDs.
+const unrecordedShards statemachine.ShardID = math.MaxUint32
 
 // AcceptAllLosses selects every shard for StartHistory.
 func AcceptAllLosses(statemachine.ShardID) bool { return true }
 
 // StartHistory voids all commit records, and returns the number of the new history. Its object keeps the recorded points
 // and the receipts of the shards that isLossAccepted does not select, so a loss in one of those is still detected.
+// That needs every record, so an unreadable one is an error unless all losses are accepted.
 // Of two concurrent calls, one fails.
 func StartHistory(
 	ctx context.Context, store objectstore.Store, logger *slog.Logger, isLossAccepted func(statemachine.ShardID) bool,
 ) (statemachine.HistoryNumber, error) {
-	listing, err := readListing(ctx, store, logger)
+	listing, err := readListing(ctx, store, logger, !isLossAccepted(unrecordedShards))
 	if err != nil {
 		return 0, err
 	}
@@ -80,17 +77,21 @@ func ReadHistorySalt(ctx context.Context, store objectstore.Store, history state
 
 // ReadPoints returns the latest recorded point of each shard, and the current history.
 func ReadPoints(ctx context.Context, store objectstore.Store, logger *slog.Logger) (Points, statemachine.HistoryNumber, error) {
-	listing, err := readListing(ctx, store, logger)
+	listing, err := readListing(ctx, store, logger, false)
 	if err != nil {
 		return nil, 0, err
 	}
 	return listing.mergeRecords(), listing.History, nil
 }
 
-func readListing(ctx context.Context, store objectstore.Store, logger *slog.Logger) (*Listing, error) {
+func readListing(ctx context.Context, store objectstore.Store, logger *slog.Logger, needsEveryRecord bool) (*Listing, error) {
 	listing, err := recordReader{store: store, logger: logger}.readRecords(ctx, func(*Listing) {})
 	if listing == nil {
 		return nil, fmt.Errorf("list the commit records: %w", err)
+	}
+	if err != nil && needsEveryRecord {
+		return nil, fmt.Errorf("no loss was accepted, because an unreadable commit record may show the loss of another shard; "+
+			"repeat the command, or accept the losses of all shards with --offline: %w", err)
 	}
 	if err != nil {
 		// One object that is permanently unreadable must not prevent the recovery.
@@ -134,9 +135,7 @@ func (l *Listing) collectSyncedEntries(shard statemachine.ShardID) map[string]ra
 func (l *Listing) collectRecordIDs(shard statemachine.ShardID) []uint64 {
 	recordIDs := slices.Clone(l.getHistoryPoints().getRecordIDs(shard))
 	for _, record := range l.Records {
-		if record.IsUnread {
-			recordIDs = append(recordIDs, anyRecordID)
-		} else if record.id != 0 {
+		if record.id != 0 {
 			recordIDs = append(recordIDs, record.id)
 		}
 	}
@@ -154,6 +153,5 @@ func (p Points) getRecordIDs(shard statemachine.ShardID) []uint64 {
 
 // keepsReceipt reports whether a history object keeps the receipts of shard with recordID valid.
 func (p Points) keepsReceipt(shard statemachine.ShardID, recordID uint64) bool {
-	recordIDs := p.getRecordIDs(shard)
-	return slices.Contains(recordIDs, recordID) || slices.Contains(recordIDs, anyRecordID)
+	return slices.Contains(p.getRecordIDs(shard), recordID)
 }

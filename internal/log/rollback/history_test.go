@@ -52,7 +52,7 @@ func TestHistoryKeepsEvidenceByNodeOnlyFromStateValidation(t *testing.T) {
 		entry: {Entry: entry, SyncedEntry: entry, SyncedEntries: map[string]raftgroup.Position{"log": entry}, RecordIDs: []uint64{7}},
 	} {
 		store := startHistoryForShard1(t, Point{Entry: entry, SyncedEntry: syncedEntry})
-		listing, err := readListing(t.Context(), store, slog.New(slog.DiscardHandler))
+		listing, err := readListing(t.Context(), store, slog.New(slog.DiscardHandler), true)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -122,7 +122,7 @@ func TestHistoriesKeepTheReceiptsOfAShardWithoutARecord(t *testing.T) {
 	}
 }
 
-func TestHistoryKeepsTheReceiptsOfAnUnreadableRecordForOmittedShards(t *testing.T) {
+func TestHistoryWithOmittedShardsNeedsEveryRecord(t *testing.T) {
 	store, point := objectstore.NewMemory(), Point{Entry: makePosition(2, 9), SyncedEntry: makePosition(2, 9)}
 	unreadableKey := generateRecordKey("other", 0)
 	err := errors.Join(
@@ -131,17 +131,46 @@ func TestHistoryKeepsTheReceiptsOfAnUnreadableRecordForOmittedShards(t *testing.
 	if err != nil {
 		t.Fatal(err)
 	}
+	readErr := errors.New("commit record is unreadable")
+	store.SetInterceptor(func(_ context.Context, _ objectstore.Method, key string, execute func() error) error {
+		if key == unreadableKey && readErr != nil {
+			return readErr
+		}
+		return execute()
+	})
+	logger, acceptsShard1 := slog.New(slog.DiscardHandler), func(shard statemachine.ShardID) bool { return shard == 1 }
+	if _, err := StartHistory(t.Context(), store, logger, acceptsShard1); !errors.Is(err, readErr) {
+		t.Fatalf("error=%v, expected %v", err, readErr)
+	}
+	readErr = nil
+	if history, err := StartHistory(t.Context(), store, logger, acceptsShard1); history != 1 || err != nil {
+		t.Fatalf("history=%d error=%v, expected history 1", history, err)
+	}
+	listing, err := readListing(t.Context(), store, logger, true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if entry := listing.getHistoryPoints()[2].SyncedEntries["other"]; entry != point.SyncedEntry {
+		t.Errorf("synced_entry=%+v, expected %+v", entry, point.SyncedEntry)
+	}
+	if shards, expected := listShardsWithValidReceipts(t, store, 1, 8), []statemachine.ShardID{2, 3}; !slices.Equal(shards, expected) {
+		t.Errorf("shards=%v have valid receipts, expected %v", shards, expected)
+	}
+}
+
+func TestAcceptanceOfAllLossesIgnoresAnUnreadableRecord(t *testing.T) {
+	store, unreadableKey := objectstore.NewMemory(), generateRecordKey("log", 0)
+	if err := store.PutObject(t.Context(), unreadableKey, encodeRecord(7, Points{})); err != nil {
+		t.Fatal(err)
+	}
 	store.SetInterceptor(func(_ context.Context, _ objectstore.Method, key string, execute func() error) error {
 		if key == unreadableKey {
 			return errors.New("commit record is unreadable")
 		}
 		return execute()
 	})
-	if _, err := StartHistory(t.Context(), store, slog.New(slog.DiscardHandler), func(shard statemachine.ShardID) bool { return shard == 1 }); err != nil {
-		t.Fatal(err)
-	}
-	if shards, expected := listShardsWithValidReceipts(t, store, 1, 8), []statemachine.ShardID{2, 3}; !slices.Equal(shards, expected) {
-		t.Errorf("shards=%v have valid receipts, expected %v", shards, expected)
+	if history, err := StartHistory(t.Context(), store, slog.New(slog.DiscardHandler), AcceptAllLosses); history != 1 || err != nil {
+		t.Errorf("history=%d error=%v, expected history 1", history, err)
 	}
 }
 
