@@ -21,8 +21,11 @@ type rollbackGuard struct {
 	// ctx ends with the session, or when a later history replaces the guard.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// The loopLock guards detector.
+	// The loopLock guards the fields below.
 	detector rollback.Detector
+	// forwardedRestarts is nil unless runForwarding runs, which ends at forwardingDeadline.
+	forwardedRestarts  uncheckedRestarts
+	forwardingDeadline time.Time
 }
 
 // setHistory replaces the session's guard. recordID is that of the node's record in history, or 0.

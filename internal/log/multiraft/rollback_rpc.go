@@ -29,17 +29,7 @@ const historySeparator = " history="
 // state references the objects that any shard has replaced since. It starts a task that calls the seeds and all known
 // nodes on temporary connections, for at most discoveryInterval. The caller holds the loopLock.
 func (s *session) startRollbackNotices(ctx context.Context) (sent chan struct{}) {
-	h, addresses := s.host, slices.Clone(s.config.Seeds)
-	for _, p := range s.transport.peers {
-		addresses = append(addresses, p.Address)
-	}
-	h.desiredMutex.Lock()
-	for _, nodes := range h.desiredNodes {
-		for _, node := range nodes {
-			addresses = append(addresses, node.Address)
-		}
-	}
-	h.desiredMutex.Unlock()
+	h, addresses := s.host, s.listKnownAddresses()
 	sent, notice := make(chan struct{}), []byte(h.config.Node.Name)
 	if history := s.guard.Load().history; history > 0 {
 		notice = fmt.Append(notice, historySeparator, history)
@@ -52,6 +42,22 @@ func (s *session) startRollbackNotices(ctx context.Context) (sent chan struct{})
 		return nil
 	})
 	return sent
+}
+
+// listKnownAddresses returns the seeds and all known nodes, with duplicates. The caller holds the loopLock.
+func (s *session) listKnownAddresses() []string {
+	h, addresses := s.host, slices.Clone(s.config.Seeds)
+	for _, p := range s.transport.peers {
+		addresses = append(addresses, p.Address)
+	}
+	h.desiredMutex.Lock()
+	for _, nodes := range h.desiredNodes {
+		for _, node := range nodes {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	h.desiredMutex.Unlock()
+	return addresses
 }
 
 func (s *session) handleRollbackNotice(notice []byte) ([]byte, error) {

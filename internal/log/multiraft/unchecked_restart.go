@@ -29,6 +29,7 @@ func (r *Replica) keepUncheckedRestart(round *restart.Round) {
 // checkUncheckedRestarts follows each listing. The caller holds the loopLock.
 func (g *rollbackGuard) checkUncheckedRestarts() {
 	s := g.session
+	g.scheduleForwarding(s.poller.uncheckedRestarts)
 	for group, restarts := range s.poller.uncheckedRestarts {
 		var kept []rollback.UncheckedRestart
 		for _, unchecked := range restarts {

@@ -33,6 +33,21 @@ type PolledLog struct {
 	RecordLimit raftgroup.Position
 }
 
+// SelectPossiblyLostEntries returns the results of FindLostEntry among recorded, and the first entry that no polled log reaches.
+// If the restart has skipped any later entry, it has skipped that one too.
+func (u UncheckedRestart) SelectPossiblyLostEntries(recorded RecordedEntries) (entries RecordedEntries) {
+	var lastPolled raftgroup.Position
+	for _, log := range u.Logs {
+		lastPolled = raftgroup.SelectLaterPosition(lastPolled, log.LastEntry)
+	}
+	for _, entry := range slices.SortedFunc(slices.Values(recorded), raftgroup.Position.CompareTo) {
+		if entry.Index == EndOfTermIndex || entry.CompareTo(lastPolled) > 0 && entries.GetLast().CompareTo(lastPolled) <= 0 {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
 // IsMajorityRolledBack reports whether a majority of the voters in round lack the Point.SyncedEntry of their own
 // records. That majority may have acknowledged later entries, which no other log and no record has.
 // With NeedsEveryVoter, the records cover all of those. A voter without its replica counts, but a majority of such
