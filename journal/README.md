@@ -53,6 +53,8 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K20: `verify --backup` passed backups that could not be restored](bugs/k20-verify-omits-steps-of-the-restore.md)
 - Bug: [`accept-loss` voided the evidence of the shards that it omitted](bugs/accept-loss-voids-other-shards.md)
 - Bug: [K39: a resumption hid a rolled-back majority](bugs/k39-resumption-hides-rolled-back-majority.md)
+- Bug: [K45: `accept-loss` voided a commit record that it could not read](bugs/k45-unreadable-record-voids-omitted-shard.md)
+- Bug: [K46: replica moves after a resumption hid a rolled-back majority](bugs/k46-moves-hide-rolled-back-majority.md)
 - Bug: [K23: `accept-loss` omitted the cells without a seed](bugs/k23-accept-loss-omits-cells.md)
 - Bug: [K24: a backup beside a swap restored a state that never existed](bugs/k24-backup-beside-swap.md)
 - Bug: [K33: backups failed beside sustained writes](bugs/k33-backups-fail-beside-writes.md)
