@@ -5,9 +5,13 @@ package tenant
 //
 // A deletion lists the tenant's lineage, and an undelete removes that entry. The upload of an undelete also lists the new
 // incarnation. So a list with both entries has a deletion that follows the undelete, whatever the versions and clocks say.
+//
+// A lineage below MinRandomIncarnation is a version, which a rollback can issue again, also for the same name. So its
+// deletion applies only with a listed proof, which combines the lineage with a random value that identifies the tenant.
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -18,6 +22,42 @@ func getDeletionID(lineageID uint64) subjectID { return subjectID(^lineageID) }
 // listDeletionIDs includes the incarnation, which commandRecycleLostTenant makes the start of a lineage.
 func (t *Tenant) listDeletionIDs() []subjectID {
 	return []subjectID{getDeletionID(t.getLineageID()), getDeletionID(t.Incarnation)}
+}
+
+// listProofIDs has one ID for each key of owner, and one for all states that follow the same finalization.
+func (m *machine) listProofIDs(owner *Tenant) (ids []subjectID) {
+	if owner.getLineageID() >= MinRandomIncarnation {
+		return nil
+	}
+	deletionID := getDeletionID(owner.getLineageID())
+	if m.revocations.FinalizationID != 0 {
+		ids = append(ids, deletionID^subjectID(m.revocations.FinalizationID))
+	}
+	for index := range owner.Keys {
+		ids = append(ids, deletionID^owner.Keys[index].getSubjectID())
+	}
+	return ids
+}
+
+// omitUnprovenDeletions returns a list's statuses without the deletions that may be those of another history's tenants.
+func (m *machine) omitUnprovenDeletions(statuses accessStatuses) accessStatuses {
+	owners, remaining := m.live.Values(), maps.Clone(statuses)
+	for _, recycled := range m.bin {
+		if recycled.Successor != nil {
+			owners = append(owners, recycled.Successor)
+		}
+	}
+	isDeleted := func(id subjectID) bool { return statuses[id] == statusDeleted }
+	for _, owner := range owners {
+		if lineageID := owner.getLineageID(); lineageID < MinRandomIncarnation && !slices.ContainsFunc(m.listProofIDs(owner), isDeleted) {
+			for _, id := range []subjectID{subjectID(lineageID), getDeletionID(lineageID)} {
+				if isDeleted(id) {
+					delete(remaining, id)
+				}
+			}
+		}
+	}
+	return remaining
 }
 
 // hasDeletion is false for a list that lacks the undelete of current, such as that of a rolled-back bucket.

@@ -203,3 +203,98 @@ func TestRecycledTenantDoesNotListItsEarlierSuspensionAgain(t *testing.T) {
 		requireAuthentication(t, f.local, secret, errcode.OK)
 	})
 }
+
+// restartUnfinalized starts disks from before the finalization without a list, as release 7af6b8b does.
+func (f *listFixture) restartUnfinalized(disks []statemachinetest.Disk) {
+	f.stopCluster()
+	time.Sleep(time.Second)
+	f.cluster = statemachinetest.NewClusterAfterLoss(disks, 0, NewService(DataOperations{}, time.Hour))
+	f.local = NewClient(Config{Client: f.cluster})
+}
+
+// finalizeUpgrade returns the disks of a state that has applied the list.
+func (f *listFixture) finalizeUpgrade() []statemachinetest.Disk {
+	requireCode(f.t, statemachine.RaiseVersion(f.t.Context(), f.cluster, statemachine.SystemShard, version.StateValidation), errcode.OK)
+	f.restartMajority(f.cluster.CopyDisks())
+	time.Sleep(time.Minute)
+	return f.cluster.CopyDisks()
+}
+
+func TestListedDeletionMatchesNoReissuedIncarnation(t *testing.T) {
+	for _, order := range []string{"before_finalization", "after_finalization", "after_undelete"} {
+		t.Run("deletion="+order, func(t *testing.T) {
+			runWithList(t, version.Base, func(t *testing.T, f *listFixture) {
+				owner := &Tenant{Name: "acme"}
+				requireCode(t, f.local.CreateTenant(t.Context(), "other"), errcode.OK)
+				emptyDisks := f.cluster.CopyDisks()
+				f.createTenantWithKey(t, owner.Name, false)
+				incarnation, firstDisks := f.readCheckedTenant(owner.Name).Incarnation, f.finalizeUpgrade()
+				if order == "before_finalization" {
+					requireCode(t, f.local.DeleteTenant(t.Context(), owner, lockNothing), errcode.OK)
+				}
+
+				f.restartUnfinalized(emptyDisks)
+				_, secret := f.createTenantWithKey(t, owner.Name, false)
+				if reissued := f.readCheckedTenant(owner.Name).Incarnation; reissued != incarnation {
+					t.Fatalf("incarnation=%d, expected the reissued %d", reissued, incarnation)
+				}
+				if f.finalizeUpgrade(); order == "after_undelete" {
+					f.recycleAndUndelete(owner.Name)
+				}
+				if secondDisks := f.cluster.CopyDisks(); order != "before_finalization" {
+					f.restartMajority(firstDisks)
+					requireCode(t, f.local.DeleteTenant(t.Context(), owner, lockNothing), errcode.OK)
+					f.restartMajority(secondDisks)
+				}
+				f.requireLiveness(owner.Name, true)
+				requireAuthentication(t, f.local, secret, errcode.OK)
+
+				f.restartMajority(firstDisks)
+				f.requireLiveness(owner.Name, false)
+			})
+		})
+	}
+}
+
+func TestDeletionOfAnUnfinalizedIncarnationSurvivesARollback(t *testing.T) {
+	runWithList(t, version.Base, func(t *testing.T, f *listFixture) {
+		f.createTenantWithKey(t, "keyed", false)
+		for _, name := range []string{"keyless", "undeleted"} {
+			requireCode(t, f.local.CreateTenant(t.Context(), name), errcode.OK)
+		}
+		unfinalizedDisks, finalizedDisks := f.cluster.CopyDisks(), f.finalizeUpgrade()
+		f.recycleAndUndelete("undeleted")
+		undeletedDisks, names := f.cluster.CopyDisks(), []string{"keyed", "keyless", "undeleted"}
+		for _, name := range names {
+			requireCode(t, f.local.DeleteTenant(t.Context(), &Tenant{Name: name}, lockNothing), errcode.OK)
+		}
+		for _, disks := range [][]statemachinetest.Disk{finalizedDisks, undeletedDisks} {
+			f.restartMajority(disks)
+			for _, name := range names {
+				f.requireLiveness(name, false)
+			}
+		}
+		f.restartUnfinalized(unfinalizedDisks)
+		f.finalizeUpgrade()
+		f.requireLiveness("keyed", false)
+	})
+}
+
+// This asserts the known issue K45. Nothing distinguishes these tenants from those of another history.
+// The expected results are is_live=false for "deleted", and errcode.OK for the key of "reissued".
+func TestKnownIssueListCannotIdentifyATenantOfAnUnfinalizedCopy(t *testing.T) {
+	runWithList(t, version.Base, func(t *testing.T, f *listFixture) {
+		ctx := t.Context()
+		requireCode(t, f.local.CreateTenant(ctx, "deleted"), errcode.OK)
+		disks := f.cluster.CopyDisks()
+		requireCode(t, f.local.CreateTenant(ctx, "suspended"), errcode.OK)
+		f.finalizeUpgrade()
+		requireCode(t, f.local.DeleteTenant(ctx, &Tenant{Name: "deleted"}, lockNothing), errcode.OK)
+		requireCode(t, f.local.SetSuspended(ctx, &Tenant{Name: "suspended"}, true), errcode.OK)
+		f.restartUnfinalized(disks)
+		_, secret := f.createTenantWithKey(t, "reissued", false)
+		f.finalizeUpgrade()
+		f.requireLiveness("deleted", true)
+		requireAuthentication(t, f.local, secret, errcode.PermissionDenied)
+	})
+}

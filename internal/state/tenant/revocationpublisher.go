@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/google/uuid"
 	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/platform/clock"
@@ -148,7 +149,7 @@ func (p *revocationPublisher) synchronizeList(ctx context.Context, client statem
 // machine's keys and tenants, because the list has every key that was ever revoked.
 func applyList(ctx context.Context, client statemachine.Client, list *RevocationList, work *revocationWork) error {
 	arguments := request{RestartTerm: work.RestartTerm, ListID: list.id, Statuses: accessStatuses{}, ListOrigin: list.origin}
-	arguments.DeletedAt = time.Now().Unix()
+	arguments.DeletedAt, arguments.Seed = time.Now().Unix(), uuid.New()
 	if list.id != work.ListID {
 		ids, err := readMessage[[]subjectID](ctx, client.ReadBulk, readSubjectIDs, request{})
 		if err != nil {

@@ -113,6 +113,9 @@ type revocationState struct {
 	UnreachableTerm *uint64 `cbor:"4,keyasint,omitempty"`
 	// LatestVersion is that of the last change that entered Pending.
 	LatestVersion uint64 `cbor:"5,keyasint,omitempty"`
+	// FinalizationID is random, and set with the first CheckedTerm. States that share it have the same tenant for each
+	// incarnation below MinRandomIncarnation.
+	FinalizationID uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 type pendingStatus struct {
@@ -247,7 +250,7 @@ func (m *machine) recordSuspension(current *Tenant) {
 // recordIncarnation ends the listed deletions of current and of its lineage.
 func (m *machine) recordIncarnation(current *Tenant) {
 	m.setPendingStatus(statusNotDeleted, subjectID(current.Incarnation))
-	m.setPendingStatus(statusEnabled, current.listDeletionIDs()...)
+	m.setPendingStatus(statusEnabled, append(current.listDeletionIDs(), m.listProofIDs(current)...)...)
 }
 
 func listRemovedKeys(previous, current *Tenant) (ids []subjectID) {
@@ -275,7 +278,7 @@ func (m *machine) recordAccessChange(previous, current *Tenant, clusterVersion v
 			m.publisher.requestPublication()
 		}
 	case current == nil:
-		m.setPendingStatus(statusDeleted, previous.listSubjectIDs(subjectID(previous.Incarnation))...)
+		m.setPendingStatus(statusDeleted, append(previous.listSubjectIDs(subjectID(previous.Incarnation)), m.listProofIDs(previous)...)...)
 	case current.Incarnation != previous.Incarnation:
 		m.recordIncarnation(previous)
 		m.recordSuspension(current)
@@ -302,8 +305,10 @@ func (m *machine) applyRevocations(arguments *request, command *statemachine.Com
 		return
 	}
 	if m.revocations.CheckedTerm == nil || arguments.ListID != m.revocations.ListID {
+		arguments.Statuses = m.omitUnprovenDeletions(arguments.Statuses)
 		m.applyStatuses(arguments, command)
 	}
+	m.revocations.FinalizationID = cmp.Or(m.revocations.FinalizationID, DeriveIncarnation(arguments.Seed))
 	if arguments.ListID == [16]byte{} {
 		// This creates the object, so that a restore can tell a lost list from an empty one.
 		defaultTenant, _ := m.live.Get(DefaultName)
@@ -404,7 +409,7 @@ func (m *machine) listAllTenants() []*Tenant {
 func (m *machine) listSubjectIDs() (ids []subjectID) {
 	for _, owner := range m.listAllTenants() {
 		ids = append(append(ids, subjectID(owner.Incarnation)), owner.listSubjectIDs(owner.getAccessID())...)
-		ids = append(append(ids, owner.listSuspensionIDs()...), owner.listDeletionIDs()...)
+		ids = append(ids, slices.Concat(owner.listSuspensionIDs(), owner.listDeletionIDs(), m.listProofIDs(owner))...)
 	}
 	return ids
 }
