@@ -127,10 +127,9 @@ func (d *draft) balanceCellLoads(receivers []*draftCell) {
 	receivers = slices.DeleteFunc(receivers, func(cell *draftCell) bool {
 		return slices.ContainsFunc(cell.nodes, func(node *draftNode) bool { return node.isCongested || node.IsSlow })
 	})
-	if len(receivers) == 0 {
+	if d.relieveSlowCell(receivers); len(receivers) == 0 {
 		return
 	}
-	d.relieveSlowCell(receivers)
 	slices.SortStableFunc(receivers, func(left, right *draftCell) int { return cmp.Compare(left.getUtilization(0), right.getUtilization(0)) })
 	minUtilization := receivers[0].getUtilization(0)
 	for _, source := range d.cells {

@@ -53,6 +53,20 @@ func TestShardsLeaveACellWithTwoSlowNodesForTheResidencePeriod(t *testing.T) {
 	}
 }
 
+func TestBriefDelayInTheOtherCellDoesNotRestartTheSlowMajorityPeriod(t *testing.T) {
+	var slowIndexes []int
+	c := newStallingCluster(t, 6, 3, &slowIndexes)
+	for range 4 {
+		slowIndexes = []int{0, 1}
+		c.runPlans(50 * time.Second)
+		slowIndexes = []int{0, 1, 3}
+		c.runPlans(3 * time.Second)
+	}
+	if c.replicaMoveCount == 0 {
+		t.Errorf("replica_move_count=0 after 212 s with a slow majority, expected moves")
+	}
+}
+
 func TestShardsStayWhileTwoCellsHaveSlowMajorities(t *testing.T) {
 	c := newStallingCluster(t, 9, 3, &[]int{0, 1, 3, 4})
 	if c.runPlans(2 * slowMajorityPeriod); c.replicaMoveCount > 0 || c.countShardsWithSlowMajority() != 60 {

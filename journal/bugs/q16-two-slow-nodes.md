@@ -27,3 +27,6 @@ A second run had six servers, and a build with periods of 10 and 20 s. The slow 
 
 Requests are slow for the first 2 minutes and during the moves, and the system shard stays in its cell. If the fault ends before the cell is empty, only a saturation or a change of the cells returns its shards.
 A change of the cells also returns shards to a cell that is still slow, where those that have just moved stay for up to 30 minutes.
+
+**A missed case,** found by an independent test of this fix, by a model. While no other cell could receive a shard, the plan dropped the start of the 2 minutes. So a stall of 3 s per minute in the only other cell prevented every move
+(`TestBriefDelayInTheOtherCellDoesNotRestartTheSlowMajorityPeriod`). The period still starts again if a stalled node is not marked as slow for a few seconds: the first moves came after 154 to 245 s.
