@@ -25,7 +25,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [J22: the listing of a large recycle bin showed no single state](bugs/j22-bin-listing-mixes-states.md)
 - Bug: [K8 and K9: a rollback revived revoked keys, and a restore dropped valid ones](bugs/k8-rollback-revives-revoked-keys.md)
 - Bug: [K44: the reconciliation aborted a waiting undelete](bugs/k44-reconciliation-aborts-waiting-undelete.md)
-- Bug: [K45: a listed deletion matched a reissued incarnation](bugs/k45-listed-deletion-matches-reissued-incarnation.md)
+- Bug: [K47: a listed deletion matched a reissued incarnation](bugs/k47-listed-deletion-matches-reissued-incarnation.md)
 - Bug: [J12: a paused query node accepted a revoked key](bugs/j12-paused-node-accepts-revoked-key.md)
 - Bug: [J13: a node whose clock was behind accepted an expired key](bugs/j13-slow-clock-accepts-expired-key.md)
 - Bug: [K10: a new tenant got a lost tenant's databases](bugs/k10-reissued-tenant-incarnations.md)

@@ -108,7 +108,7 @@ A deletion that is repeated from the list takes no locks, so a query node's cach
 
 - An undelete below `StateValidation` starts a new lineage, so only common keys link its incarnations. So does the undelete of a tenant whose earlier undelete the system shard has lost, which has no keys.
   That is the rest of K40: `TestKnownIssueSuspensionMissesAnIncarnationFromBeforeAnUnfinalizedUndelete`. No fix was attempted, because `Apply` cannot store that link below `StateValidation`.
-- Incarnations that a rollback issues again are [K45](k45-listed-deletion-matches-reissued-incarnation.md).
+- Incarnations that a rollback issues again are [K47](k47-listed-deletion-matches-reissued-incarnation.md).
 - Below `StateValidation`, only revoked and rotated keys are listed, from the replicas' memory, and each new leader revokes them again with the old command (`TestRevocationBeforeTheFinalizationIsRepeatedAfterARollback`).
   No request waits, so a key can work for a moment after a rollback, and one that was revoked in an outage of the store can return. A suspension is not listed, because a leader of `7af6b8b` would not remove it at the resumption.
 - K9 remains for a backup from before the finalization. Only `api-keys/valid` has the revocations that `7af6b8b` made.

@@ -280,7 +280,7 @@ func TestDeletionOfAnUnfinalizedIncarnationSurvivesARollback(t *testing.T) {
 	})
 }
 
-// This asserts the known issue K45. Nothing distinguishes these tenants from those of another history.
+// This asserts the known issue K47. Nothing distinguishes these tenants from those of another history.
 // The expected results are is_live=false for "deleted", and errcode.OK for the key of "reissued".
 func TestKnownIssueListCannotIdentifyATenantOfAnUnfinalizedCopy(t *testing.T) {
 	runWithList(t, version.Base, func(t *testing.T, f *listFixture) {

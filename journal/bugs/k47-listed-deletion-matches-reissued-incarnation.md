@@ -1,4 +1,4 @@
-# K45: a listed deletion matched another tenant with a reissued incarnation
+# K47: a listed deletion matched another tenant with a reissued incarnation
 
 **Found by** an independent test of tenants and rollbacks, by a model. No release has the list.
 
