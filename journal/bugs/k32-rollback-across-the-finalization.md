@@ -64,4 +64,5 @@ A read of the list that the end of a leadership had canceled also counted as an 
 
 - If the skip precedes the list, the resumption is still lost (`TestKnownIssueDowngradeAfterARollbackUndoesAResumption`). That needs `7af6b8b` as the first leader on those disks, or a failed first read of the list.
   The state then equals one in which the tenant was resumed and suspended again after the rollback, but for the number of changes.
-- A leader or a gateway of `7af6b8b` does not wait for the list. By reading, such a leader can also acknowledge a suspension in the second before its skip. If it then ends without the skip, a listed resumption ends that suspension.
+- A leader or a gateway of `7af6b8b` does not wait for the list. Such a leader can also acknowledge a suspension in the second before its skip. If it then ends without the skip, a listed resumption ends that suspension.
+  `TestKnownIssueListedResumptionEndsASuspensionThatPrecedesTheVersionSkip` shows it, with a service without the list as that leader.
