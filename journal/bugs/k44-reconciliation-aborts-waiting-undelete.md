@@ -14,4 +14,5 @@ Aborting only once per history would have left the undeletes that precede the fi
 
 **Cost.** Two more reads for each undelete, and after an accepted loss one more for each data shard. While the tenant's catalog is unavailable, an undelete gets 503 instead of continuing in the background.
 
-**Limit.** By reading, an undelete counts as running at the loss until the tenant's catalog has started the new history, so the reconciliation can abort it.
+**Limit.** An undelete counts as running at the loss until the leader of the tenant's catalog has learned of the new history, so the reconciliation can abort it and remove its keys.
+`TestKnownIssueUndeleteLosesItsKeysUntilTheCatalogLearnsOfALoss` shows it, by sending the undelete's check to a copy of that shard in the earlier history.
