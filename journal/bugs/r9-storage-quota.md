@@ -21,7 +21,7 @@ A fork now reserves the size of its source and a quarter more, and reads that si
 `TestForkBurstAtHalfOfTheQuotaIsAdmitted` was the expected failure, and `TestForksOnSeveralNodesExceedTheQuotaByAtMostOneEach` fails without the division. On five servers, three runs admitted 34 to 37 forks where 33 fit, instead of 85.
 
 That costs two reads of the catalog and two of the source's shard per fork. If 200 slow forks of 2.9% of the quota all go to one of five nodes, 28 are admitted instead of 33 before the rest get 429.
-With half of that budget it was 19. By reading, a node whose forks stall while the others fill the quota can exceed it by its share. An exact bound needs reservations in one shard.
+With half of that budget it was 19. A node whose forks stall while the others fill the quota can exceed it by its share: by 28% with two nodes in `TestKnownIssueStalledForksExceedTheQuotaByTheShareOfTheirNode`. An exact bound needs reservations in one shard.
 
 Tests: `gateway` `TestForksExceedTheStorageQuotaByAtMostOne` and `TestQuotasCoverConditionalWritesAndForks`.
 
