@@ -64,3 +64,4 @@ fail without the fix. `TestExtendedDelayEndsAtTheDeadline` covers the log node's
 **A regression,** found by an independent test of this fix, by a model. If a paced append's records expired during its delay, a reserved patch waited for it and its expiry, while it waited for the reservation. Two to eight patches per run got 429 or 503.
 An exclusive append now disregards the times of paced ones, which follow it (`TestReservedAppendPrecedesAPacedAppendWhoseRecordsHaveExpired`). Three runs then had about 2,000 patches each, and none failed. One `add` of the load got 429.
 The cycle remains, until the reservation ends, for a holder whose own batch has an expired record. Its sender normally replaces those.
+`TestKnownIssueReservedAppendWithAnExpiredRecordWaitsUntilItsReservationEnds` shows that wait, after which the append conflicts with the paced one.
