@@ -30,3 +30,14 @@ The large queries pay for [the wider margins](../bugs/j11-low-recall-of-single-t
 | Wrong answers in 785,000 audited keys | 0 | 0 |
 
 That shows no cost in plain use. Both became faster from run to run, so it shows no gain either. Each bug's entry has the cost of its own path.
+
+`4661b86b` and `690c5cb9` then ran it too. Between them are the fixes of B61, J26, J27, K8, K39 and about 20 others. The host withheld CPU time from the last two pairs.
+
+| | `4661b86b` | `690c5cb9` |
+|---|---|---|
+| CPU per step, ms | 1.23, 1.20, 1.56 | 1.20, 1.82, 1.61 |
+| Query p99, ms | 9.8, 4,293, 356 | 7.8, 10,027, 45 |
+| Wait of the virtual CPUs for the host, s | 0.4, 339, 622 | 0.4, 846, 526 |
+| Wrong answers in over 740,000 audited keys | 0 | 0 |
+
+In the second run of `690c5cb9`, the generator was full and dropped a sixth of the queries. Only the first pair is comparable, and it shows no cost. J27's wider margins apply above 512 dimensions, which this load does not have.
