@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -14,7 +15,9 @@ import (
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/state/reshard"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // unknownBootID stands for an earlier process, so that a founder creates its replica as unconfirmed.
@@ -68,6 +71,19 @@ func selectLostShards(points rollback.Points, addresses []string, disks []multir
 		}
 	}
 	return lostShards
+}
+
+// listUsedShards returns the system shard, and each shard that may ever have had a slot. Any other one has no client's
+// writes, and its receipts would stop a later shard with its ID.
+func listUsedShards(ctx context.Context, store objectstore.Store, foundingShardCount int) (shards []statemachine.ShardID, _ error) {
+	markedShard, err := reshard.ReadMarker(ctx, store)
+	if err != nil {
+		return nil, fmt.Errorf("list the markers of slot moves: %w", err)
+	}
+	for shard := range max(markedShard, statemachine.ShardID(foundingShardCount)) + 1 {
+		shards = append(shards, shard)
+	}
+	return shards, nil
 }
 
 // recreateShards retries until the system shard serves again.

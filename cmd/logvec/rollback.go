@@ -142,12 +142,12 @@ func (a lossAcceptance) printLine(format string, arguments ...any) {
 }
 
 func (a lossAcceptance) startHistory(
-	ctx context.Context, store objectstore.Store, isLossAccepted func(statemachine.ShardID) bool,
+	ctx context.Context, store objectstore.Store, isLossAccepted func(statemachine.ShardID) bool, usedShards ...statemachine.ShardID,
 ) (statemachine.HistoryNumber, error) {
 	if err := identity.FenceReleasesWithoutHistories(ctx, store); err != nil {
 		return 0, err
 	}
-	return rollback.StartHistory(ctx, store, a.logger, isLossAccepted)
+	return rollback.StartHistory(ctx, store, a.logger, isLossAccepted, usedShards...)
 }
 
 func (a lossAcceptance) acceptAllLosses(ctx context.Context, data dataFlags) (err error) {
@@ -205,7 +205,11 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 		}
 	}
 	isLossAccepted := func(shard statemachine.ShardID) bool { return losses[shard] != nil || lostShards[shard] != nil }
-	history, err := a.startHistory(ctx, cluster.Store, isLossAccepted)
+	usedShards, err := listUsedShards(ctx, cluster.Store, cluster.Log.GetShardCount())
+	if err != nil {
+		return err
+	}
+	history, err := a.startHistory(ctx, cluster.Store, isLossAccepted, usedShards...)
 	if err != nil {
 		return err
 	}

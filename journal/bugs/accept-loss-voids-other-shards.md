@@ -28,7 +28,7 @@ A history object grows by 9 bytes per omitted shard, log node and history.
 **Cause.** Only a shard with a point got `RecordIDs`, so the receipts of a shard that was created during an outage of the store became void. So did all receipts with the ID of a record that the command could not read.
 
 **Fix.** The history object has one more point, with the `RecordIDs` of all shards without their own. The ID 0 stood for an unreadable record, until [K45](k45-unreadable-record-voids-omitted-shard.md) made that an error.
-`--offline` still voids all receipts.
+[K48](k48-receipt-of-lost-shard-stops-successor.md) replaced that point with one for each shard that may have had a slot. `--offline` still voids all receipts.
 
 **Tests.** `TestHistoriesKeepTheReceiptsOfAShardWithoutARecord` fails without the fix. It did not run on real processes.
 

@@ -16,8 +16,8 @@ import (
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
-// unrecordedShards is the key in a history object for all shards without a point. It has only Point.RecordIDs.
-const unrecordedShards statemachine.ShardID = math.MaxUint32
+// nonexistentShard is selected only by AcceptAllLosses.
+const nonexistentShard statemachine.ShardID = math.MaxUint32
 
 // AcceptAllLosses selects every shard for StartHistory.
 func AcceptAllLosses(statemachine.ShardID) bool { return true }
@@ -25,11 +25,13 @@ func AcceptAllLosses(statemachine.ShardID) bool { return true }
 // StartHistory voids all commit records, and returns the number of the new history. Its object keeps the recorded points
 // and the receipts of the shards that isLossAccepted does not select, so a loss in one of those is still detected.
 // That needs every record, so an unreadable one is an error unless all losses are accepted.
+// A shard without a record keeps its receipts only if it is among usedShards, those that may ever have had a slot.
 // Of two concurrent calls, one fails.
 func StartHistory(
 	ctx context.Context, store objectstore.Store, logger *slog.Logger, isLossAccepted func(statemachine.ShardID) bool,
+	usedShards ...statemachine.ShardID,
 ) (statemachine.HistoryNumber, error) {
-	listing, err := readListing(ctx, store, logger, !isLossAccepted(unrecordedShards))
+	listing, err := readListing(ctx, store, logger, !isLossAccepted(nonexistentShard))
 	if err != nil {
 		return 0, err
 	}
@@ -40,10 +42,9 @@ func StartHistory(
 		hasStateValidation = hasStateValidation || point.SyncedEntry != raftgroup.Position{}
 	}
 	if hasStateValidation {
-		points[unrecordedShards] = Point{}
-		for shard := range listing.getHistoryPoints() {
+		for _, shard := range usedShards {
 			if _, exists := points[shard]; !exists {
-				points[shard] = Point{} // Its void receipts must stay void.
+				points[shard] = Point{}
 			}
 		}
 	}
@@ -133,7 +134,7 @@ func (l *Listing) collectSyncedEntries(shard statemachine.ShardID) map[string]ra
 
 // collectRecordIDs returns the Point.RecordIDs of shard for the next history. A receipt may have the ID of any node.
 func (l *Listing) collectRecordIDs(shard statemachine.ShardID) []uint64 {
-	recordIDs := slices.Clone(l.getHistoryPoints().getRecordIDs(shard))
+	recordIDs := slices.Clone(l.getHistoryPoints()[shard].RecordIDs)
 	for _, record := range l.Records {
 		if record.id != 0 {
 			recordIDs = append(recordIDs, record.id)
@@ -143,15 +144,7 @@ func (l *Listing) collectRecordIDs(shard statemachine.ShardID) []uint64 {
 	return slices.Compact(recordIDs)
 }
 
-// getRecordIDs returns the Point.RecordIDs of a history object for shard.
-func (p Points) getRecordIDs(shard statemachine.ShardID) []uint64 {
-	if point, exists := p[shard]; exists {
-		return point.RecordIDs
-	}
-	return p[unrecordedShards].RecordIDs
-}
-
 // keepsReceipt reports whether a history object keeps the receipts of shard with recordID valid.
 func (p Points) keepsReceipt(shard statemachine.ShardID, recordID uint64) bool {
-	return slices.Contains(p.getRecordIDs(shard), recordID)
+	return slices.Contains(p[shard].RecordIDs, recordID)
 }

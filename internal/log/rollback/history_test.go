@@ -32,6 +32,7 @@ func TestHistoriesKeepTheLastMembersOfAShardWithoutEvidence(t *testing.T) {
 }
 
 // startHistoryForShard1 stores one record with ID 7 and point for the shards 1 and 2, and accepts the loss of shard 1.
+// The shards 1 to 3 have had slots.
 func startHistoryForShard1(t *testing.T, point Point) objectstore.Store {
 	t.Helper()
 	store := objectstore.NewMemory()
@@ -39,7 +40,7 @@ func startHistoryForShard1(t *testing.T, point Point) objectstore.Store {
 		t.Fatal(err)
 	}
 	isLossAccepted := func(shard statemachine.ShardID) bool { return shard == 1 }
-	if _, err := StartHistory(t.Context(), store, slog.New(slog.DiscardHandler), isLossAccepted); err != nil {
+	if _, err := StartHistory(t.Context(), store, slog.New(slog.DiscardHandler), isLossAccepted, 1, 2, 3); err != nil {
 		t.Fatal(err)
 	}
 	return store
@@ -58,7 +59,7 @@ func TestHistoryKeepsEvidenceByNodeOnlyFromStateValidation(t *testing.T) {
 		}
 		expectedPoints := Points{1: {}, 2: expected}
 		if expected.RecordIDs != nil {
-			expectedPoints[unrecordedShards] = Point{RecordIDs: expected.RecordIDs}
+			expectedPoints[3] = Point{RecordIDs: expected.RecordIDs}
 		}
 		if points := listing.getHistoryPoints(); !reflect.DeepEqual(points, expectedPoints) {
 			t.Errorf("points=%+v, expected %+v", points, expectedPoints)
@@ -116,7 +117,7 @@ func TestHistoriesKeepTheReceiptsOfAShardWithoutARecord(t *testing.T) {
 		if err := store.PutObject(t.Context(), generateRecordKey("log", history), record); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := StartHistory(t.Context(), store, slog.New(slog.DiscardHandler), step.isLossAccepted); err != nil {
+		if _, err := StartHistory(t.Context(), store, slog.New(slog.DiscardHandler), step.isLossAccepted, 1, 2, 3, 4); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -59,7 +59,7 @@ type controller struct {
 	// repairedHistory is the last in which a survey of all shards has needed no repair.
 	repairedHistory       statemachine.HistoryNumber
 	reconciliationWarning rate.Sometimes
-	// markedShard is the result of readMarker, or 0 if that is unknown.
+	// markedShard is the result of ReadMarker, or 0 if that is unknown.
 	markedShard statemachine.ShardID
 	hotShard    hotShardTracker
 }
@@ -239,6 +239,6 @@ func (c *controller) finishSurvey(
 	// A lost shard must exist again, to answer PrepareHistory and to delete its blobs.
 	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
-	markedShard, _ := readMarker(ctx, c.Store) // The next survey repeats it.
+	markedShard, _ := ReadMarker(ctx, c.Store) // The next survey repeats it.
 	c.markedShard = max(c.markedShard, markedShard)
 }

@@ -23,8 +23,8 @@ func writeMarker(ctx context.Context, store objectstore.Store, lastShard statema
 	return store.PutObject(ctx, fmt.Sprintf("%s%04x", markerPrefix, lastShard), nil)
 }
 
-// readMarker returns the last shard that may ever have had a slot, or 0 if no slot has moved.
-func readMarker(ctx context.Context, store objectstore.Store) (lastShard statemachine.ShardID, _ error) {
+// ReadMarker returns the last shard that may ever have had a slot, or 0 if no slot has moved.
+func ReadMarker(ctx context.Context, store objectstore.Store) (lastShard statemachine.ShardID, _ error) {
 	objects, err := store.ListObjects(ctx, markerPrefix, "", int(statemachine.MaxShardID))
 	for _, object := range objects {
 		id, parseErr := strconv.ParseUint(strings.TrimPrefix(object.Key, markerPrefix), 16, 32)
@@ -54,7 +54,7 @@ func recoverMoves(
 ) error {
 	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
-	lastShard, err := readMarker(ctx, store)
+	lastShard, err := ReadMarker(ctx, store)
 	if err != nil || shardID > lastShard {
 		return err
 	}
