@@ -9,3 +9,9 @@
 **Test.** `TestShortLeadershipsDoNotPostponeSamples` fails without the fix.
 
 **Cost.** A change of the leader can cause one sample earlier than before.
+
+## What remains
+
+An independent test of the fix, by a model, restarted the preferred leader of shard 1 every 40 s, and saw no sample in 242 s. No process lives through its first minute.
+`TestKnownIssueRestartsOfTheLeaderStopSamples` shows it. No fix was tried. By reading, without that minute a sample can fall into the elections of an ordinary start,
+and its duration then delays the next one by up to an hour. The sampler would need the age of the last sample, and the ledger has only its day.

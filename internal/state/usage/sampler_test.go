@@ -29,3 +29,21 @@ func TestShortLeadershipsDoNotPostponeSamples(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownIssueRestartsOfTheLeaderStopSamples(t *testing.T) {
+	runLedgerTest(t, 1, func(t *testing.T, log *statemachinetest.Cluster, _ *Meter) {
+		hasAttempted := false
+		log.SetInterceptor(func(context.Context, statemachine.Address, bool, func() ([]byte, error)) ([]byte, error) {
+			hasAttempted = true
+			return nil, errcode.Errorf(errcode.Unavailable, "injected")
+		})
+		for endTime := time.Now().Add(2 * maxSampleInterval); time.Now().Before(endTime); {
+			ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+			NewService().RunLeader(ctx, samplerShard, log)
+			cancel()
+		}
+		if hasAttempted {
+			t.Error("a process has sampled within 40 s of its start; remove the known issue R13 from README.md")
+		}
+	})
+}
