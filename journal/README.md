@@ -56,6 +56,9 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K39: a resumption hid a rolled-back majority](bugs/k39-resumption-hides-rolled-back-majority.md)
 - Bug: [K45: `accept-loss` voided a commit record that it could not read](bugs/k45-unreadable-record-voids-omitted-shard.md)
 - Bug: [K48: the receipt of a shard whose creation was lost stopped its successor](bugs/k48-receipt-of-lost-shard-stops-successor.md)
+- Bug: [K49: a shard without a replica or a commit record blocks the recovery](bugs/k49-unrecorded-shard-blocks-recovery.md)
+- Bug: [K50: the marker keeps the receipts of a shard that never had a slot](bugs/k50-marker-keeps-receipt-of-unused-shard.md)
+- Bug: [K51: receipts are void until a history has a commit record](bugs/k51-receipts-void-until-first-record.md)
 - Bug: [K46: replica moves after a resumption hid a rolled-back majority](bugs/k46-moves-hide-rolled-back-majority.md)
 - Bug: [K23: `accept-loss` omitted the cells without a seed](bugs/k23-accept-loss-omits-cells.md)
 - Bug: [K24: a backup beside a swap restored a state that never existed](bugs/k24-backup-beside-swap.md)
