@@ -11,3 +11,5 @@ That ID is valid only for the omitted shards that have a point in the history ob
 
 **Tests.** `TestKnownIssueReceiptsAreVoidUntilAHistoryHasACommitRecord` and `TestKnownIssueReceiptsOfAnAddedShardAreVoidUntilAHistoryHasACommitRecord` show it.
 If the refusal begins after the first upload, the nodes report the rollback. If the store refused every upload, the shard did not serve, and acknowledged no write.
+
+**The fix of K48 stays.** Undoing it would bring back a stop of all log nodes, and the same trigger would still lose the writes of the accepted shard. No fix has been tried.
