@@ -63,6 +63,8 @@ const (
 	// StateValidation makes Apply validate the conditions that its commands depend on, and adds the fields that state them.
 	// docs/internals/formats.md lists them.
 	StateValidation
+	// RecoveryEvidence adds the fields and rules that docs/internals/formats.md lists for it.
+	RecoveryEvidence
 
 	endOfList
 )
