@@ -16,9 +16,17 @@ The finder's script passed 3 of 3 runs, for a collection and for a tenant.
 
 **Rejected.** Accepting the zero key in every history would miss a loss that is accepted beside the finalization.
 
-## What remains
+## A restore that began on `7af6b8b`
 
-Progress that a leader of `7af6b8b` has described has no ID. A restore that spans both the upgrade of that node and the finalization therefore starts again, and recreates a collection that a client has permanently deleted.
-The same tester showed that on real processes, and `TestKnownIssueRestoreFromBeforeTheUpgradeRecreatesADeletedCollection` does.
+**Symptom.** The same tester began a restore on log nodes of `7af6b8b`, and continued it after their upgrade and its finalization. It recreated a collection that a client had permanently deleted.
 
-Such progress names neither its cluster nor its history. Accepting it in history 0 was rejected by reading: a restored cluster also starts in history 0, and can have the progress without the records.
+**Cause.** Those leaders describe no `HistoryID`, so the progress had none.
+
+**Fix.** The command computes the missing ID itself, from the cluster ID in the bucket and the history number that `7af6b8b` reports with a shard's slots. So it also detects a loss that is accepted before the finalization.
+
+**Rejected, by reading.** Accepting progress without an ID in history 0. A restored cluster also starts in history 0, and can have the progress without the records.
+
+**Tests.** The cases `upgrade_and_finalization` and `upgrade_and_loss` of `TestResumedRestoreTellsAFinalizationFromAnAcceptedLoss` fail without the fix.
+On real processes, a restore of 200 collections was killed after 32, and repeated after the upgrade. It recreated the deleted collection before the fix, and in 0 of 3 runs after it.
+
+**Cost.** One GET per endpoint and run. On `7af6b8b`, each check of the progress takes a second read.

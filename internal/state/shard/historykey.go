@@ -3,8 +3,6 @@ package shard
 import (
 	"crypto/sha256"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -22,5 +20,5 @@ func (m *Machine) computeHistoryKey(query *statemachine.Query) (historyKey shard
 }
 
 func (m *Machine) computeHistoryID() uint64 {
-	return xxhash.Sum64String(m.config.ClusterID) + uint64(m.blobs.GetHistory())
+	return shardproto.ComputeHistoryID(m.config.ClusterID, m.blobs.GetHistory())
 }

@@ -15,7 +15,9 @@ import (
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
+	"github.com/nerola/logvec/internal/storage/identity"
 )
 
 // startUnfinalizedCluster has a backup of the collections "finished" and "notes". Only the call of finalize is missing
@@ -62,8 +64,9 @@ func TestRestoreOfACollectionContinuesAcrossAFinalization(t *testing.T) {
 
 // After an accepted loss, the absent collection may be a lost one.
 func TestResumedRestoreTellsAFinalizationFromAnAcceptedLoss(t *testing.T) {
-	for name, test := range map[string]struct{ isFinalized, isLossAccepted bool }{
-		"finalization": {true, false}, "loss": {false, true}, "both": {true, true},
+	for name, test := range map[string]struct{ isFinalized, isLossAccepted, startsOnPreviousRelease bool }{
+		"finalization": {true, false, false}, "loss": {false, true, false}, "both": {true, true, false},
+		"upgrade_and_finalization": {true, false, true}, "upgrade_and_loss": {false, true, true}, "upgrade_and_both": {true, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -73,7 +76,13 @@ func TestResumedRestoreTellsAFinalizationFromAnAcceptedLoss(t *testing.T) {
 					c.createClientCollection(request.TargetTenant)
 					return propose()
 				}}
-				_, err := c.runRestore(t.Context(), log, request)
+				if test.startsOnPreviousRelease {
+					log.Client = previousReleaseLog{log.Client}
+				}
+				clusterID, err := identity.ReadClusterID(t.Context(), c.Store)
+				requireNoError(t, err)
+				request.ClusterID = string(clusterID)
+				_, err = c.runRestore(t.Context(), log, request)
 				requireError(t, err, `collection "notes" of database "main": a client has taken its name`)
 				if test.isLossAccepted {
 					c.restartLogNodes(func() {
@@ -100,33 +109,13 @@ func TestResumedRestoreTellsAFinalizationFromAnAcceptedLoss(t *testing.T) {
 	}
 }
 
-// previousReleaseLog stores progress without a history_id, as a run does against leaders of release 7af6b8b.
+// previousReleaseLog omits Description.HistoryID, as leaders of release 7af6b8b do.
 type previousReleaseLog struct{ statemachine.Client }
 
-func (l previousReleaseLog) Propose(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
-	return l.Client.Propose(ctx, address, bytes.ReplaceAll(body, []byte(`"history_id"`), []byte(`"unknown_id"`)))
-}
-
-// The expected result is that the collection "finished" stays deleted.
-func TestKnownIssueRestoreFromBeforeTheUpgradeRecreatesADeletedCollection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, finalize := startUnfinalizedCluster(t)
-		backupContents, request := c.readTenant("acme"), Request{Selection: wholeTenant, TargetTenant: "target"}
-		log := &interceptedLog{Client: previousReleaseLog{c.backups.Log}, intercept: func(_ int64, propose func() ([]byte, error)) ([]byte, error) {
-			c.createClientCollection(request.TargetTenant)
-			return propose()
-		}}
-		_, err := c.runRestore(t.Context(), log, request)
-		requireError(t, err, `collection "notes" of database "main": a client has taken its name`)
-		finalize()
-		for _, name := range []string{"finished", "notes"} {
-			c.api.RequireSuccess(t, http.MethodDelete, "/tenants/target/databases/main/collections/"+name, nil, nil)
-		}
-		_, err = c.runRestore(t.Context(), nil, request)
-		requireNoError(t, err)
-		if _, exists := c.readTenant(request.TargetTenant)["main"]["finished"]; !exists {
-			t.Fatal(`the collection "finished" stays deleted; remove the known issue K42 from README.md`)
-		}
-		c.requireTenant(request.TargetTenant, backupContents)
-	})
+func (l previousReleaseLog) Read(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
+	reply, err := l.Client.Read(ctx, address, body)
+	if address == shardproto.GetAddress(address.Shard, shardproto.ReadDescriptions) {
+		reply = bytes.ReplaceAll(reply, []byte("HistoryID"), []byte("UnknownID"))
+	}
+	return reply, err
 }

@@ -54,9 +54,21 @@ func (m *stagingMetadata) recordAppend(offsets collection.OffsetRange) error {
 	return nil
 }
 
+// describeWithHistoryID computes the Description.HistoryID that a leader of release 7af6b8b omits. It reads the history
+// number last, so a loss that is accepted between its reads invalidates earlier progress.
+func (r *restorer) describeWithHistoryID(ctx context.Context, reference collection.Reference) (shardproto.Description, error) {
+	description, err := r.shards.DescribeCollection(ctx, reference)
+	if err != nil || description.HistoryID != 0 || r.ClusterID == "" {
+		return description, err
+	}
+	status, err := r.shards.ReadSlots(ctx, r.shards.SelectShard(reference.ID))
+	description.HistoryID = shardproto.ComputeHistoryID(r.ClusterID, status.History)
+	return description, err
+}
+
 // checkProgress returns errStagingRolledBack unless the staging collection's log has every acknowledged append.
 func (c *collectionCopy) checkProgress(ctx context.Context) error {
-	description, err := c.shards.DescribeCollection(ctx, c.staging)
+	description, err := c.describeWithHistoryID(ctx, c.staging)
 	if err != nil {
 		return err
 	}
@@ -82,7 +94,7 @@ func formatHistory(description *shardproto.Description) string {
 	return formatDigest(description.HistoryKey[:])
 }
 
-// formatHistoryID is empty if the leader's release has no Description.HistoryID.
+// formatHistoryID is empty without a Description.HistoryID.
 func formatHistoryID(description *shardproto.Description) string {
 	if description.HistoryID == 0 {
 		return ""

@@ -1,6 +1,10 @@
 package shardproto
 
-import "github.com/nerola/logvec/internal/statemachine"
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/nerola/logvec/internal/statemachine"
+)
 
 // CommandStartHistory takes a statemachine.HistoryNumber.
 const CommandStartHistory statemachine.Kind = 50
@@ -17,6 +21,11 @@ type SaltedHistory struct {
 // CommandFinishReconciliation takes a statemachine.HistoryNumber. It ends the delay of permanent deletions that follows
 // the start of that history.
 const CommandFinishReconciliation statemachine.Kind = 59
+
+// ComputeHistoryID returns Description.HistoryID.
+func ComputeHistoryID(clusterID string, history statemachine.HistoryNumber) uint64 {
+	return xxhash.Sum64String(clusterID) + uint64(history)
+}
 
 // HoldIDsPerHistory divides the IDs of holds, and so of backups, between the histories.
 const HoldIDsPerHistory = 1_000_000_000
