@@ -26,6 +26,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K8 and K9: a rollback revived revoked keys, and a restore dropped valid ones](bugs/k8-rollback-revives-revoked-keys.md)
 - Bug: [K44: the reconciliation aborted a waiting undelete](bugs/k44-reconciliation-aborts-waiting-undelete.md)
 - Bug: [K47: a listed deletion matched a reissued incarnation](bugs/k47-listed-deletion-matches-reissued-incarnation.md)
+- Bug: [K58: an earlier listed deletion removed an undeleted tenant's keys](bugs/k58-earlier-listed-deletion-removes-undeleted-keys.md)
 - Bug: [J12: a paused query node accepted a revoked key](bugs/j12-paused-node-accepts-revoked-key.md)
 - Bug: [J13: a node whose clock was behind accepted an expired key](bugs/j13-slow-clock-accepts-expired-key.md)
 - Bug: [K10: a new tenant got a lost tenant's databases](bugs/k10-reissued-tenant-incarnations.md)

@@ -25,10 +25,9 @@ func (l staleShardLog) Read(ctx context.Context, address statemachine.Address, b
 	return l.Client.Read(ctx, address, body)
 }
 
-// This asserts the known issue K44. The catalog's leader learns of the loss only after the undelete's check, so the
-// reconciliation aborts the undelete and removes its keys. The expected result is a valid key, as without the stale leader.
-func TestKnownIssueUndeleteLosesItsKeysUntilTheCatalogLearnsOfALoss(t *testing.T) {
-	for isCatalogStale, expectedCode := range map[bool]errcode.Code{false: errcode.OK, true: errcode.Unauthenticated} {
+// A stale catalog's leader learns of the loss only after the undelete's check, so the reconciliation aborts the undelete.
+func TestUndeleteKeepsItsKeysBeforeTheCatalogLearnsOfALoss(t *testing.T) {
+	for _, isCatalogStale := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, stale := t.Context(), startLifecycleCluster(t, nil)
 			defer stale.stopCluster()
@@ -58,7 +57,7 @@ func TestKnownIssueUndeleteLosesItsKeysUntilTheCatalogLearnsOfALoss(t *testing.T
 			}
 			c.requireNoError(err)
 			_, err = c.tenants.Authenticate(ctx, secret)
-			requireCode(t, err, expectedCode)
+			requireCode(t, err, errcode.OK)
 		})
 	}
 }

@@ -169,7 +169,11 @@ func (m *machine) abortRestores(clusterVersion version.Version) {
 	for _, running := range m.bin {
 		if running.Seed != [16]byte{} {
 			aborted, keyless := *running, *running.Tenant
-			aborted.Tenant, keyless.Keys = &keyless, nil
+			// Without the end of the restore, the entry equals that of a copy from before its start. The RevocationList has
+			// every later change of the keys if the restore has started from version.StateValidation on, and so has a LineageID.
+			if running.Successor == nil || running.Successor.LineageID == 0 || clusterVersion < version.RecoveryEvidence {
+				aborted.Tenant, keyless.Keys = &keyless, nil
+			}
 			if running.Successor == nil && clusterVersion >= version.StateValidation {
 				keyless.LineageID = DeriveIncarnation(uuid.NewSHA1(running.Seed, nil)) // The successor has the earlier one.
 			}

@@ -67,6 +67,26 @@ func (statuses accessStatuses) hasDeletion(current *Tenant) bool {
 		isListed && statuses[getDeletionID(current.getLineageID())] == statusDeleted
 }
 
+// omitUndoneKeyDeletions returns statuses without the deletions of the keys that a later undelete has restored. A deletion
+// that follows the undelete lists its incarnation. Only another history can delete the keys otherwise, while the list lacks the undelete.
+func (m *machine) omitUndoneKeyDeletions(statuses accessStatuses, origin *listOrigin) accessStatuses {
+	remaining := maps.Clone(statuses)
+	for _, live := range m.live.Values() {
+		_, isListed := statuses[subjectID(live.Incarnation)]
+		pending, isPending := m.revocations.Pending[subjectID(live.Incarnation)]
+		// A list has had an undelete that is not pending, so one without it is from a rolled-back bucket.
+		if live.LineageID == 0 || isListed || origin == nil || isPending && pending.UnreachableTerm <= origin.RestartTerm {
+			continue
+		}
+		for index := range live.Keys {
+			if id := live.Keys[index].getSubjectID(); statuses[id] == statusDeleted {
+				delete(remaining, id)
+			}
+		}
+	}
+	return remaining
+}
+
 // repeatDeletion is commandStartDeletion without locks. A write that precedes step 2 reaches the recycle bin.
 func (m *machine) repeatDeletion(deleted *Tenant, deletedAt int64, command *statemachine.Command) {
 	m.commitDeletion(deleted, &request{DeletedAt: deletedAt}, command)

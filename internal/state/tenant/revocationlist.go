@@ -105,7 +105,7 @@ func (i *Image) ApplyRevocations(list *RevocationList) (keyCount int) {
 	if list.id == m.revocations.ListID {
 		return 0
 	}
-	statuses := m.omitSupersededStatuses(m.omitUnprovenDeletions(list.statuses), list.origin)
+	statuses := m.omitSupersededStatuses(m.omitUndoneKeyDeletions(m.omitUnprovenDeletions(list.statuses), list.origin), list.origin)
 	for _, previous := range m.live.Values() {
 		if current := statuses.restrictTenant(previous, false); current != previous {
 			keyCount += len(previous.Keys) - len(current.Keys)

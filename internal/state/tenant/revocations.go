@@ -306,6 +306,9 @@ func (m *machine) applyRevocations(arguments *request, command *statemachine.Com
 	}
 	if m.revocations.CheckedTerm == nil || arguments.ListID != m.revocations.ListID {
 		arguments.Statuses = m.omitUnprovenDeletions(arguments.Statuses)
+		if command.Version >= version.RecoveryEvidence {
+			arguments.Statuses = m.omitUndoneKeyDeletions(arguments.Statuses, arguments.ListOrigin)
+		}
 		m.applyStatuses(arguments, command)
 	}
 	m.revocations.FinalizationID = cmp.Or(m.revocations.FinalizationID, DeriveIncarnation(arguments.Seed))
