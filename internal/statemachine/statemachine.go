@@ -210,7 +210,7 @@ type Admission struct {
 	// the host returns errcode.Overloaded.
 	Retry bool
 	// ExtendDelay, if not nil, is called after Delay, and again after each delay that it returns. The host proposes the
-	// command once it returns 0. It does not run concurrently with Release, or after it.
+	// command once it returns 0. It may read the machine like Admit. It does not run concurrently with Release, or after it.
 	ExtendDelay func(now Time) time.Duration
 	// Tenant is charged for the memory of a delayed command.
 	Tenant string

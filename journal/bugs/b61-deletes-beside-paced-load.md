@@ -63,5 +63,28 @@ fail without the fix. `TestExtendedDelayEndsAtTheDeadline` covers the log node's
 
 **A regression,** found by an independent test of this fix, by a model. If a paced append's records expired during its delay, a reserved patch waited for it and its expiry, while it waited for the reservation. Two to eight patches per run got 429 or 503.
 An exclusive append now disregards the times of paced ones, which follow it (`TestReservedAppendPrecedesAPacedAppendWhoseRecordsHaveExpired`). Three runs then had about 2,000 patches each, and none failed. One `add` of the load got 429.
-The cycle remains, until the reservation ends, for a holder whose own batch has an expired record. Its sender normally replaces those.
-`TestKnownIssueReservedAppendWithAnExpiredRecordWaitsUntilItsReservationEnds` shows that wait, after which the append conflicts with the paced one.
+The cycle remained for a holder whose own batch had an expired record: it waited until its reservation ended, and then conflicted.
+
+## Expiry ignores paced appends
+
+**Cause** of that cycle, and one of slow adds. For expiry, an append counted as in flight during its pacing delay. With a TTL shorter than that delay, each append waited for the delays of the earlier ones, and those added up.
+
+**Fix.** An append counts only from the end of its delay, where it repeats the checks of expiry like a new one. That also removed the special case for exclusive appends. `Apply` is unchanged.
+
+**Result.** With 16 loaders and a TTL of 1 s, the slowest `add` of one run fell from 9.6 to 6.1 s.
+
+**Tests.** `TestReservedAppendWithAnExpiredRecordPrecedesAPacedAppend`, `TestPacedAppendFollowsTheExpiryOfAnAppendThatOvertookIt` and `TestPacedAppendsWithAShortLifetimeDoNotWaitForEachOther` fail without the fix.
+Four earlier tests used pacing to keep an append in flight. They now spend the same delay after the last check (`MovePacingAfterProposal`), with the same assertions.
+
+**Cost.** A paced append can wait for one expiry after its delay.
+
+## Room goes to the earliest waiter
+
+**Wrong guess.** The fix above was meant to end the refused `add` too. But large batches still got 429, and as often with a TTL of an hour.
+
+**Cause.** Appends at the backlog limit poll for room, and whichever polled first took it. So one could lose to later ones until its deadline.
+
+**Fix.** An append leaves the room for the earlier waiters that fit now. It does not wait for one that is still too large, so small writes are not delayed.
+
+**Test.** `TestRoomAtTheBacklogLimitGoesToTheEarliestWaiterThatFits` fails without the fix. `add_of_paced_load_gets_429.py` shows it on real processes.
+Eight loaders of 5,000 records still get 429 at 5,000 records/s: their queue takes 8 s, which exceeds the documented wait for room.

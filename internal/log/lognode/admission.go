@@ -160,6 +160,8 @@ func (l *leadership) resumeProposal(pending *proposal, needsAdmission bool, exte
 		}
 		return
 	}
+	l.replica.stateMutex.RLock()
+	defer l.replica.stateMutex.RUnlock()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if pending.isFinished {

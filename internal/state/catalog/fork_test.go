@@ -16,6 +16,8 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/shard"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
+	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
@@ -195,9 +197,20 @@ func TestForksAreChargedForTheBatchesOfTheirTails(t *testing.T) {
 	})
 }
 
-// The write is admitted before the fork's lock, and the data shard gets the fork after the pacing delay. The expected
-// result is that the fork lacks the write, because a read after the end of the fork's request lacks it.
-func TestKnownIssueInterruptedForkCopiesAPacedWrite(t *testing.T) {
+func TestInterruptedForkOmitsAPacedWrite(t *testing.T) {
+	for _, isExclusive := range []bool{false, true} {
+		interruptForkBesideWrite(t, isExclusive, false, errcode.UnknownOutcome, []collection.Offset{8001, 9991})
+	}
+}
+
+// The request ends while the write is being committed, so the fork must not exist.
+func TestForkIsNotCommittedBeforeAProposedWrite(t *testing.T) {
+	interruptForkBesideWrite(t, false, true, errcode.Unavailable, []collection.Offset{9991})
+}
+
+// interruptForkBesideWrite admits a write before the fork's lock, and gives the data shard the fork after the write's
+// delay. A read after the end of the fork's request lacks the write, so a fork must lack it too.
+func interruptForkBesideWrite(t *testing.T, isExclusive, isProposed bool, expectedCode errcode.Code, expectedOffsets []collection.Offset) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := statemachinetest.NewCluster(3, shard.NewService(shard.Config{MaxBacklogRecords: 10_000, CompactionRate: 400}),
 			NewService(recycleAge), NewTenantService(recycleAge))
@@ -205,22 +218,34 @@ func TestKnownIssueInterruptedForkCopiesAPacedWrite(t *testing.T) {
 		f := &fixture{Client: NewClient(cluster), t: t, cluster: cluster, tenants: tenant.NewClient(tenant.Config{Client: cluster})}
 		defer f.tenants.Close()
 		_, source := f.fillTenant(1)
-		appendRecords := func(recordCount int) {
+		appendRecords := func(recordCount int, options shardclient.AppendOptions) {
 			builder := record.StartBatch(nil, record.OperationUpsert, nil)
 			for index := range recordCount {
 				builder.AddRecord(&record.Record{ID: fmt.Append(nil, index), Vector: []float32{1}})
 			}
-			if _, err := f.data.Append(t.Context(), source, builder.FinishBatch()); err != nil {
+			if _, err := f.data.AppendWithOptions(t.Context(), source, builder.FinishBatch(), options); err != nil {
 				t.Error(err)
 			}
 		}
-		appendRecords(8000)
+		appendRecords(8000, shardclient.AppendOptions{})
 		time.Sleep(recoveryDelay)
-		go appendRecords(1990)
+		var options shardclient.AppendOptions
+		if isExclusive {
+			headOffset, err := f.data.ReserveAppend(t.Context(), source, 1, time.Second)
+			requireCode(t, err, errcode.OK)
+			options.Condition = &shardproto.AppendCondition{Token: 1, ReadOffset: headOffset}
+		}
+		if isProposed {
+			cluster.MovePacingAfterProposal()
+		}
+		go appendRecords(1990, options)
 		synctest.Wait()
 		executionTime := time.Now().Add(5 * time.Second)
 		cluster.SetInterceptor(func(ctx context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
 			isForkExecution := isCommand && address.Service == statemachine.ServiceCollections && address.Kind != deletelock.CommandLock
+			if isCommand && ctx.Err() != nil {
+				return nil, errcode.Errorf(errcode.Unavailable, "the command was not sent before its deadline")
+			}
 			if isForkExecution && !clock.SleepFor(ctx, time.Until(executionTime)) {
 				return nil, errcode.Errorf(errcode.UnknownOutcome, "the data shard did not reply")
 			}
@@ -229,14 +254,14 @@ func TestKnownIssueInterruptedForkCopiesAPacedWrite(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, err := f.ForkCollection(ctx, f.readTenant("acme"), DefaultDatabaseName, source.ID, "fork")
-		requireCode(t, err, errcode.UnknownOutcome)
+		requireCode(t, err, expectedCode)
 		description, err := f.data.DescribeCollection(t.Context(), source)
 		if requireCode(t, err, errcode.OK); description.HeadOffset != 8001 {
 			t.Fatalf("head_offset=%d after the fork's request, expected 8001", description.HeadOffset)
 		}
 		time.Sleep(5*time.Second + recoveryDelay)
-		if offsets := f.getHeadOffsets("acme"); !slices.Equal(offsets, []collection.Offset{9991, 9991}) {
-			t.Errorf("head_offsets=%v; if the fork has 8001, remove the known issue J28 from README.md", offsets)
+		if offsets := f.getHeadOffsets("acme"); !slices.Equal(offsets, expectedOffsets) {
+			t.Errorf("is_exclusive=%t: head_offsets=%v, expected %v", isExclusive, offsets, expectedOffsets)
 		}
 	})
 }

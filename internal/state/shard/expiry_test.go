@@ -118,6 +118,7 @@ func TestReservedAppendPrecedesAPacedAppendWhoseRecordsHaveExpired(t *testing.T)
 
 func TestAppendWaitsForAnAppendInFlightWhoseRecordsHaveExpired(t *testing.T) {
 	runWithExpiryFixture(t, pacedConfig, func(f expiryFixture) {
+		f.cluster.MovePacingAfterProposal()
 		f.appendRecords(f.reference, 8000)
 		var writes sync.WaitGroup
 		defer writes.Wait()
@@ -137,6 +138,7 @@ func TestAppendWaitsForAnAppendInFlightWhoseRecordsHaveExpired(t *testing.T) {
 // Deletes never wait for an expiry, so a collection may always have other appends in flight.
 func TestAppendDoesNotWaitForAppendsInFlightWithoutExpiry(t *testing.T) {
 	runWithExpiryFixture(t, pacedConfig, func(f expiryFixture) {
+		f.cluster.MovePacingAfterProposal()
 		f.appendRecords(f.reference, 8000)
 		var writes sync.WaitGroup
 		defer writes.Wait()
@@ -162,6 +164,7 @@ func TestAppendDoesNotWaitForAppendsInFlightWithoutExpiry(t *testing.T) {
 
 func TestExpiredRecordDoesNotOvertakeAnAppendInFlight(t *testing.T) {
 	runWithExpiryFixture(t, pacedConfig, func(f expiryFixture) {
+		f.cluster.MovePacingAfterProposal()
 		f.appendRecords(f.reference, 8000)
 		var writes sync.WaitGroup
 		defer writes.Wait()
@@ -175,6 +178,7 @@ func TestExpiredRecordDoesNotOvertakeAnAppendInFlight(t *testing.T) {
 // A query node of release 7af6b8b does not replace expired records.
 func TestExpiredRecordIsAdmittedBesideContinuousAppends(t *testing.T) {
 	runWithExpiryFixture(t, pacedConfig, func(f expiryFixture) {
+		f.cluster.MovePacingAfterProposal()
 		f.appendRecords(f.reference, 9000) // Each later append is in flight for its pacing delay.
 		var writes sync.WaitGroup
 		defer writes.Wait()

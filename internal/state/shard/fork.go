@@ -2,10 +2,12 @@ package shard
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -73,13 +75,37 @@ func (m *Machine) forkCollection(spec *shardproto.ForkSpec, now statemachine.Tim
 // memory per batch, whatever its size, so the default allows 50 MiB.
 const logBytesPerBatch, minBatchLimit = 2 << 10, 1024
 
+// readForkAdmission is admitFork. If the source is locked, its reply also waits for the appends that passed their check of
+// the locks earlier. They could otherwise enter the fork after the end of its request.
+func (m *Machine) readForkAdmission(query *statemachine.Query) (statemachine.Reply, error) {
+	var sourceID collection.ID
+	err := shardproto.DecodeRequest(query.Body, &sourceID)
+	if err == nil {
+		err = m.admitFork(sourceID, query)
+	}
+	reply := statemachine.Reply{Body: wire.Marshal(shardproto.Empty{})}
+	if err != nil || !m.registry.Locks.IsForkSource(sourceID) {
+		return reply, err
+	}
+	if drained := m.admitter.WatchProposedAppends(sourceID); drained != nil {
+		reply.Await = func(ctx context.Context) []byte {
+			select {
+			case <-drained:
+			case <-ctx.Done():
+			}
+			return wire.Marshal(shardproto.Empty{})
+		}
+	}
+	return reply, nil
+}
+
 // admitFork applies the limits of a tenant's tails, because each fork has and flushes its own copy. A fork that the catalog has
 // accepted cannot be refused, so this read precedes it. It counts the tails of the forks that have locked their sources.
 // The copies retain the WAL until the last one is flushed, so together they may not exceed its budget either.
-func (m *Machine) admitFork(sourceID collection.ID, query *statemachine.Query) (shardproto.Empty, error) {
+func (m *Machine) admitFork(sourceID collection.ID, query *statemachine.Query) error {
 	source := m.registry.FindVisible(sourceID)
 	if source == nil || source.Stored.HeadOffset == source.Stored.CompactedOffset {
-		return shardproto.Empty{}, m.slots.CheckOwned(sourceID)
+		return m.slots.CheckOwned(sourceID)
 	}
 	tenant := source.GetDatabase().Tenant
 	logBytes, batchCount := tenant.LogBytes, tenant.LogBatchCount
@@ -94,12 +120,12 @@ func (m *Machine) admitFork(sourceID collection.ID, query *statemachine.Query) (
 	}
 	maxLogBytes := min(m.config.MaxTenantLogBytes, cmp.Or(query.Log.BudgetBytes, m.config.MaxTenantLogBytes))
 	if logBytes >= uint64(maxLogBytes) {
-		return shardproto.Empty{}, errcode.Errorf(errcode.Overloaded,
+		return errcode.Errorf(errcode.Overloaded,
 			"tenant [%s] has unflushed_bytes=%d in shard=%d, counting each fork's copy, and its limit is %d", tenant.Name, logBytes, m.shardID, maxLogBytes)
 	}
 	if maxBatchCount := max(minBatchLimit, int(m.config.MaxTenantLogBytes/logBytesPerBatch)); batchCount > maxBatchCount {
-		return shardproto.Empty{}, errcode.Errorf(errcode.Overloaded,
+		return errcode.Errorf(errcode.Overloaded,
 			"tenant [%s] has unflushed_writes=%d in shard=%d, counting each fork's copy, above the limit of %d", tenant.Name, batchCount, m.shardID, maxBatchCount)
 	}
-	return shardproto.Empty{}, nil
+	return nil
 }

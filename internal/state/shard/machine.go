@@ -236,7 +236,7 @@ func (m *Machine) registerHandlers(table *dispatch.Table) {
 	dispatch.AddCommand(table, shardproto.CommandMaintain, version.Base, m.applyMaintenance)
 	table.AddCommand(shardproto.CommandForkCollections, version.RecycleBin, statemachine.HandleControl(m.applyForks))
 	dispatch.AddCommand(table, shardproto.CommandHideCollection, version.RecycleBin, m.hideCollection)
-	dispatch.AddRead(table, shardproto.ReadForkAdmission, m.admitFork)
+	table.AddRawRead(shardproto.ReadForkAdmission, m.readForkAdmission)
 	table.AddCommand(shardproto.CommandWithSlots, version.SlotMoves, m.applyWrappedCommand)
 	table.AddRawRead(shardproto.ReadWithSlots, m.readWrapped)
 	table.AddRawRead(shardproto.ReadTail, m.readTail)

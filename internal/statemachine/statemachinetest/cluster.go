@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -18,6 +19,8 @@ import (
 
 // Cluster is a statemachine.Client whose shards are in this process.
 type Cluster struct {
+	isPacingAfterProposal atomic.Bool
+
 	services   []statemachine.Service
 	shards     []*shardState
 	startTime  time.Time
@@ -212,6 +215,10 @@ func (c *Cluster) GetEntryCount() int {
 	return entryCount
 }
 
+// MovePacingAfterProposal makes each paced command spend its delay after its last Admission.ExtendDelay, like a command
+// whose commit is slow.
+func (c *Cluster) MovePacingAfterProposal() { c.isPacingAfterProposal.Store(true) }
+
 // SetInterceptor installs interceptor, or removes it if nil.
 func (c *Cluster) SetInterceptor(interceptor Interceptor) {
 	c.mutex.Lock()
@@ -279,12 +286,21 @@ func (c *Cluster) admitCommand(ctx context.Context, address statemachine.Address
 			admission, err = admitter.Admit(command, shard.log)
 		}
 		shard.mutex.RUnlock()
+		extendDelay := func() time.Duration {
+			if admission.ExtendDelay == nil {
+				return 0
+			}
+			shard.mutex.RLock()
+			defer shard.mutex.RUnlock()
+			return admission.ExtendDelay(c.getTime())
+		}
+		if admission.ExtendDelay != nil && c.isPacingAfterProposal.Load() && extendDelay() == 0 {
+			admission.ExtendDelay = nil
+		}
 		for delay := admission.Delay; err == nil && delay > 0; {
 			select {
 			case <-time.After(delay):
-				if delay = 0; admission.ExtendDelay != nil {
-					delay = admission.ExtendDelay(c.getTime())
-				}
+				delay = extendDelay()
 			case <-ctx.Done():
 				err = &errcode.Error{Code: errcode.Overloaded, Message: "command was not admitted before its deadline", RetryAfter: time.Second}
 			}

@@ -50,12 +50,14 @@ type writerState struct {
 	pacedBytes uint64
 	// hasExclusiveAppend means that later and paced appends wait for one in flight.
 	hasExclusiveAppend bool
-	// firstExpiry is at most that of any append in flight, and lastStartTime at least its arrival time.
+	// The next five fields cover only the proposed appends, which are those in flight whose delay has ended.
+	// firstExpiry is at most that of any of them, and lastStartTime at least its arrival time.
 	firstExpiry   collection.ExpirySecond
 	lastStartTime statemachine.Time
-	// expiringCount counts the appends in flight that have a first expiry. The others may never drain.
+	proposedCount int
+	// expiringCount counts those that have a first expiry. The others may never drain.
 	expiringCount int
-	// nonDeleteCount counts the appends in flight whose effect can depend on an expiry.
+	// nonDeleteCount counts those whose effect can depend on an expiry.
 	nonDeleteCount int
 
 	isBlocked bool
@@ -70,6 +72,7 @@ type writerState struct {
 	intervalStart statemachine.Time
 	waiterCount   int
 	waitingBytes  uint64
+	roomWaiters   []roomWaiter
 }
 
 // Admitter implements statemachine.Admitter. It only reads replicated state, and its own is not replicated.
@@ -91,6 +94,9 @@ type Admitter struct {
 	expiredAppends map[collection.ID]expiredAppend
 	// writeTurnEndTimes is keyed by the source of a fork.
 	writeTurnEndTimes map[collection.ID]statemachine.Time
+	// proposalSequence is that of the latest proposed append. drainWaiters is keyed by the source of a fork.
+	proposalSequence uint64
+	drainWaiters     map[collection.ID][]*drainWaiter
 }
 
 // New returns an admitter for the members of collections.
@@ -101,7 +107,7 @@ func New(
 	return &Admitter{
 		registry: collections, writeKeys: keys, writes: writes, expiry: expiries, config: config, metrics: metrics,
 		writers: map[collection.ID]writerState{}, reservations: reservationTable{}, expiredAppends: map[collection.ID]expiredAppend{},
-		writeTurnEndTimes: map[collection.ID]statemachine.Time{},
+		writeTurnEndTimes: map[collection.ID]statemachine.Time{}, drainWaiters: map[collection.ID][]*drainWaiter{},
 	}
 }
 
@@ -265,9 +271,10 @@ func (a *Admitter) admitAppend(
 	if admission.Retry || err != nil {
 		return admission, err
 	}
-	limit := a.findTightestLimit(decoded.Target, writer.inFlight.AddSize(size), size.Bytes, isDelete, log.DiskUsage)
+	precedingSize := a.sumPrecedingSize(decoded.Target, &writer, command, log.DiskUsage)
+	limit := a.findTightestLimit(decoded.Target, precedingSize.AddSize(size), size.Bytes, isDelete, log.DiskUsage)
 	if limit.getShare() > 1 {
-		return a.blockAppendLocked(id, limit, size.Bytes, isDelete, command.Time)
+		return a.blockAppendLocked(id, limit, size, isDelete, command)
 	}
 	maxDiskUsage := statemachine.MaxWriteDiskUsage
 	if isDelete {
@@ -277,9 +284,9 @@ func (a *Admitter) admitAppend(
 		return a.blockAppendLocked(
 			id,
 			limitUsage{"tenant_wal_bytes", float64(usedBytes), float64(limitBytes)},
-			size.Bytes,
+			size,
 			isDelete,
-			command.Time,
+			command,
 		)
 	}
 	if size.Bytes >= writer.blockedDeleteBytes {
@@ -289,6 +296,7 @@ func (a *Admitter) admitAppend(
 		writer.isBlocked = false
 		a.blockedCount--
 	}
+	writer.removeRoomWaiter(command)
 	writer.inFlight = writer.inFlight.AddSize(size)
 	tenant.InFlightBytes.Add(int64(size.Bytes))
 	var delay time.Duration
@@ -304,20 +312,14 @@ func (a *Admitter) admitAppend(
 		a.metrics.pacingSeconds.Add(delay.Seconds())
 	}
 	admitted := admittedAppend{
-		admitter: a, id: id, tenant: tenant, size: size, isExpiring: decoded.Batch.FirstExpiry != 0, isDelete: isDelete,
-		isExclusive: condition != nil, isPaced: condition == nil && delay > 0,
+		admitter: a, id: id, tenant: tenant, size: size, firstExpiry: decoded.Batch.FirstExpiry, arrivalTime: command.ArrivalTime,
+		isDelete: isDelete, isExclusive: condition != nil,
 	}
-	if writer.hasExclusiveAppend = admitted.isExclusive; admitted.isPaced {
+	if writer.hasExclusiveAppend = admitted.isExclusive; delay == 0 {
+		admitted.recordProposalLocked(&writer)
+	} else if admitted.isPaced() {
 		writer.pacedBytes += size.Bytes
 	}
-	if admitted.isExpiring {
-		writer.firstExpiry = writer.firstExpiry.SelectEarlier(decoded.Batch.FirstExpiry)
-		writer.expiringCount++
-	}
-	if !isDelete {
-		writer.nonDeleteCount++
-	}
-	writer.lastStartTime = max(writer.lastStartTime, command.ArrivalTime)
 	if condition != nil {
 		a.reservations.recordAdmission(&decoded, condition, command.Time)
 	}
@@ -342,10 +344,11 @@ func (a *Admitter) getPacingDelay(recordCount uint64, share float64) time.Durati
 func (a *Admitter) blockAppendLocked(
 	id collection.ID,
 	limit limitUsage,
-	byteCount uint64,
+	size collection.LogSize,
 	isDelete bool,
-	now statemachine.Time,
+	command *statemachine.Command,
 ) (statemachine.Admission, error) {
+	byteCount, now := size.Bytes, command.Time
 	if a.blockedCount >= maxBlockedWriters {
 		a.forgetBlockedWritersLocked()
 	}
@@ -368,8 +371,11 @@ func (a *Admitter) blockAppendLocked(
 	}
 	hasRoom := writer.waiterCount < maxWaiters && writer.waitingBytes < maxWaitingBytes
 	writer.waiterCount, writer.waitingBytes = writer.waiterCount+1, writer.waitingBytes+byteCount
-	a.writers[id] = writer
-	if hasRoom && now < *waitEndTime {
+	isWaiting := hasRoom && now < *waitEndTime
+	if isWaiting && !isDelete && writer.exceedsBacklog {
+		writer.renewRoomWaiter(command, size)
+	}
+	if a.writers[id] = writer; isWaiting {
 		return statemachine.Admission{Delay: WaitPollInterval, Retry: true}, nil
 	}
 	a.metrics.refusedAppends.WithLabelValues(limit.name).Inc()
@@ -427,6 +433,7 @@ func (a *Admitter) ResetLeaderTimes() {
 		a.storeWriterLocked(id, writerState{
 			inFlight: writer.inFlight, pacedBytes: writer.pacedBytes, hasExclusiveAppend: writer.hasExclusiveAppend,
 			firstExpiry: writer.firstExpiry, expiringCount: writer.expiringCount, nonDeleteCount: writer.nonDeleteCount,
+			proposedCount: writer.proposedCount,
 		})
 	}
 	a.blockedCount = 0

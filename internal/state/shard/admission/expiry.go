@@ -20,7 +20,7 @@ const (
 	maxExpiryDelay = 500 * time.Millisecond
 )
 
-// expiredAppend is a checked append with an expired record that waits for the appends in flight. Those that arrived after
+// expiredAppend is a checked append with an expired record that waits for the proposed appends. Those that arrived after
 // startTime wait for it, until endTime. Each of its polls renews that.
 type expiredAppend struct{ startTime, endTime statemachine.Time }
 
@@ -93,9 +93,7 @@ func requireChecks(decoded *registry.Append) error {
 	return nil
 }
 
-// checkExpiryLocked admits an append only if it cannot find a record whose expiry was due at its arrival, and if no
-// append in flight can find such a record of its own. Appends in flight are applied in any order. The arrival time stays
-// fixed while the append waits, so one expiry suffices however long the commit takes. condition may be nil.
+// checkExpiryLocked is orderByExpiryLocked for an append that is being admitted. condition may be nil.
 func (a *Admitter) checkExpiryLocked(
 	decoded *registry.Append, writer *writerState, condition *shardproto.AppendCondition, command *statemachine.Command,
 ) (statemachine.Admission, error) {
@@ -106,32 +104,38 @@ func (a *Admitter) checkExpiryLocked(
 	if current := a.reservations[c.ID]; condition != nil && current.token == condition.Token && command.Time < current.endTime {
 		startTime = min(startTime, current.startTime) // The holder's request began before its reservation.
 	}
-	nextExpiry := c.Stored.NextExpiry
-	if condition == nil { // The appends in flight beside an exclusive one are paced, and are applied after it.
-		nextExpiry = nextExpiry.SelectEarlier(writer.firstExpiry)
-	}
-	if a.expiry.HasPassed(nextExpiry, startTime) || !a.expiry.IsClockVerified() && (nextExpiry != 0 || firstExpiry != 0) {
-		return a.waitForExpiry(c), nil
-	}
 	// The sender replaces expired records by their effect. Later times can pass during its checks, which it need not repeat.
-	if !decoded.IsChecked && a.expiry.HasPassed(firstExpiry, command.Time) {
+	if !decoded.IsChecked && a.expiry.IsClockVerified() && a.expiry.HasPassed(firstExpiry, command.Time) {
 		return statemachine.Admission{}, errcode.Errorf(errcode.CheckRequired,
 			"the batch for collection_id=%s has a record that expired at first_expiry=%d", c.ID, firstExpiry)
 	}
+	return a.orderByExpiryLocked(c, writer, firstExpiry, startTime, command.Time), nil
+}
+
+// orderByExpiryLocked lets an append proceed only if it cannot find a record whose expiry was due at its startTime, and
+// if no proposed append can find such a record of its own. Proposed appends are applied in any order, and paced ones
+// call this again. startTime stays fixed while the append waits, so one expiry suffices however long the commit takes.
+func (a *Admitter) orderByExpiryLocked(
+	c *registry.Collection, writer *writerState, firstExpiry collection.ExpirySecond, startTime, now statemachine.Time,
+) statemachine.Admission {
+	nextExpiry := c.Stored.NextExpiry.SelectEarlier(writer.firstExpiry)
+	if a.expiry.HasPassed(nextExpiry, startTime) || !a.expiry.IsClockVerified() && (nextExpiry != 0 || firstExpiry != 0) {
+		return a.waitForExpiry(c)
+	}
 	retry := statemachine.Admission{Retry: true, Delay: expiryPollInterval}
 	waiter, hasWaiter := a.expiredAppends[c.ID]
-	if hasWaiter && command.Time < waiter.endTime && startTime > waiter.startTime {
-		return retry, nil
+	if hasWaiter && now < waiter.endTime && startTime > waiter.startTime {
+		return retry
 	}
 	if writer.nonDeleteCount > 0 && a.expiry.HasPassed(firstExpiry, writer.lastStartTime-statemachine.Time(maxExpiryDelay)) {
 		if !hasWaiter {
-			maps.DeleteFunc(a.expiredAppends, func(_ collection.ID, other expiredAppend) bool { return other.endTime <= command.Time })
+			maps.DeleteFunc(a.expiredAppends, func(_ collection.ID, other expiredAppend) bool { return other.endTime <= now })
 		}
-		a.expiredAppends[c.ID] = expiredAppend{startTime, command.Time + statemachine.Time(WaitPollInterval)}
-		return retry, nil
+		a.expiredAppends[c.ID] = expiredAppend{startTime, now + statemachine.Time(WaitPollInterval)}
+		return retry
 	}
 	if hasWaiter && startTime >= waiter.startTime {
 		delete(a.expiredAppends, c.ID)
 	}
-	return statemachine.Admission{}, nil
+	return statemachine.Admission{}
 }
