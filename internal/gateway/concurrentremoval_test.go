@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -115,7 +116,7 @@ func TestListingHasTheDimensionOfACollectionThatLivesWithinIt(t *testing.T) {
 
 // listPageAfterDeletions lists with limit=1 and an empty cache of dimensions. The first collection is permanently deleted
 // before its description, and so is the second, which only the repeated page has.
-func listPageAfterDeletions(s *testServer, restartsShards bool, expectedDimension string) {
+func listPageAfterDeletions(s *testServer, restartsShards bool, expectedName string) {
 	owner := s.createTenant("acme")
 	collectionsPath, names := owner.databasePath+"/collections", []string{"aaa", "aab"}
 	for _, name := range names {
@@ -135,25 +136,104 @@ func listPageAfterDeletions(s *testServer, restartsShards bool, expectedDimensio
 		}
 		return execute()
 	})
-	s.requireResponse(owner.key, "GET", collectionsPath+"?limit=1", "", 200, `"aab"`, `"dimension":`+expectedDimension)
+	s.requireResponse(owner.key, "GET", collectionsPath+"?limit=1", "", 200, `"name":"`+expectedName+`"`, `"dimension":1`)
 }
 
 func TestLimitedListingHasTheDimensionOfACollectionThatEntersItsRepeatedPage(t *testing.T) {
-	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) { listPageAfterDeletions(s, false, "1") })
+	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) { listPageAfterDeletions(s, false, "aab") })
 }
 
-// The expected dimension is 1.
-func TestKnownIssueLimitedListingOmitsADimensionThatARestartHasDiscarded(t *testing.T) {
-	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) { listPageAfterDeletions(s, true, "null") })
+func TestLimitedListingOmitsACollectionWhoseDimensionARestartHasDiscarded(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) { listPageAfterDeletions(s, true, "notes") })
 }
 
-// The expected dimension is 1.
-func TestKnownIssueListingOmitsADimensionThatARestartHasDiscarded(t *testing.T) {
-	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
+func TestListingOmitsACollectionWhoseDimensionARestartHasDiscarded(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		owner := s.createTenant("acme")
 		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections", "", 200)
 		replaceCollectionBeforeEachDescription(s, owner, true, true)
-		s.requireResponse(owner.key, "GET", owner.databasePath+"/collections", "", 200, `"dimension":null`)
+		if body := s.requireResponse(owner.key, "GET", owner.databasePath+"/collections", "", 200, `"replaced"`).body; strings.Contains(body, `"dimension":null`) {
+			t.Errorf("body=%s, expected a dimension for each collection", body)
+		}
+	})
+}
+
+// Each page has a new collection without a dimension: one that is deleted before its description, or an unfinished creation.
+func TestListingRepeatsAPageOnceBesideCollectionsWithoutADimension(t *testing.T) {
+	for _, isCreationFailing := range []bool{false, true} {
+		runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			owner := s.createTenant("acme")
+			collectionsPath := owner.databasePath + "/collections"
+			var descriptionCount atomic.Int32
+			var isChanging atomic.Bool
+			createCollection := func() {
+				s.sendText(owner.key, "POST", collectionsPath, `{"name":"empty`+strconv.Itoa(int(descriptionCount.Load()))+`"}`)
+			}
+			s.log.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+				if isCommand && isCreationFailing && address.Service == statemachine.ServiceCollections {
+					return nil, errcode.Errorf(errcode.Unavailable, "the disk is full")
+				}
+				isDescription := !isCommand && address == shardproto.GetAddress(address.Shard, shardproto.ReadDescriptions)
+				if isDescription && descriptionCount.Load() < 100 && isChanging.CompareAndSwap(false, true) {
+					defer isChanging.Store(false)
+					if index := int(descriptionCount.Add(1)) - 1; !isCreationFailing {
+						s.deleteWithHeader(owner.key, collectionsPath+"/empty"+strconv.Itoa(index), "true", 200)
+					}
+					createCollection()
+				}
+				return execute()
+			})
+			isChanging.Store(true)
+			s.requireResponse(owner.key, "GET", collectionsPath, "", 200) // Only the new collections need a description.
+			createCollection()
+			isChanging.Store(false)
+			s.requireResponse(owner.key, "GET", collectionsPath, "", 200, `"empty1"`)
+			if count := descriptionCount.Load(); count != 2 {
+				t.Errorf("is_creation_failing=%t: description_count=%d, expected 2", isCreationFailing, count)
+			}
+		})
+	}
+}
+
+func TestForkHasADimensionThatItsSourceGetsBeforeTheLock(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
+		owner := s.createTenant("acme")
+		path := s.createEmptyCollection(owner)
+		var hasRecord, isDeleted atomic.Bool
+		s.log.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+			if !isCommand && address == shardproto.GetAddress(address.Shard, shardproto.ReadForkAdmission) && !hasRecord.Swap(true) {
+				s.requireResponse(owner.key, "POST", path+"/add", `{"ids":["a"],"embeddings":[[1]]}`, 201)
+			}
+			if !isCommand && address == shardproto.GetAddress(address.Shard, shardproto.ReadDescriptions) && !isDeleted.Swap(true) {
+				s.deleteWithHeader(owner.key, owner.databasePath+"/collections/forked", "true", 200)
+				s.log.Restart()
+			}
+			return execute()
+		})
+		s.requireResponse(owner.key, "POST", path+"/fork", `{"new_name":"forked"}`, 200, `"dimension":1`)
+	})
+}
+
+func TestGetOrCreateDoesNotReturnACollectionWhoseDimensionARestartHasDiscarded(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		owner := s.createTenant("acme")
+		collectionsPath := owner.databasePath + "/collections"
+		var deletedID string
+		var isCreated, isDeleted atomic.Bool
+		s.log.SetInterceptor(func(_ context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+			if isCommand && address.Service == statemachine.ServiceCatalog && address.OrderKey != 0 && !isCreated.Swap(true) {
+				deletedID = s.requireResponse(owner.key, "POST", collectionsPath, `{"name":"shared"}`, 200).getField(t, "id")
+				s.requireResponse(owner.key, "POST", collectionsPath+"/"+deletedID+"/add", `{"ids":["a"],"embeddings":[[1]]}`, 201)
+			}
+			if !isCommand && address == shardproto.GetAddress(address.Shard, shardproto.ReadDescriptions) && !isDeleted.Swap(true) {
+				s.deleteWithHeader(owner.key, collectionsPath+"/shared", "true", 200)
+				s.log.Restart()
+			}
+			return execute()
+		})
+		if id := s.requireResponse(owner.key, "POST", collectionsPath, `{"name":"shared","get_or_create":true}`, 200).getField(t, "id"); id == deletedID || !isDeleted.Load() {
+			t.Errorf("id=%s is_deleted=%t, expected a new collection after the deletion", id, isDeleted.Load())
+		}
 	})
 }
 

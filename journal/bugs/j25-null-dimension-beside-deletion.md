@@ -21,10 +21,21 @@ That covers the response of a fork as well. `TestListingHasTheDimensionOfACollec
 
 Storing the dimension in the catalog was rejected, because each first write would need a catalog commit. Omitting the collection would return a set of names that never existed.
 
-**What remains.** The dimension is still null if that second deletion is permanent, and before the description the shard forgets it: by 1,024 further deletions, a move of the slot, or a new leader that has loaded a later checkpoint (`TestKnownIssueListingOmitsADimensionThatARestartHasDiscarded`). A leader of `7af6b8b` returns none.
+The dimension was still null if that second deletion was permanent, and before the description the shard forgot it: by 1,024 further deletions, a move of the slot, or a new leader that has loaded a later checkpoint. A leader of `7af6b8b` returns none.
 
 ## A page with a limit or an offset
 
 An independent test of tenants, by a model, found that the collection need not be new: deletions move existing ones into the repeated page. At `7af6b8b`, 6 of 1,080 listings with `limit=10` had a null dimension beside 16 deleting clients.
 The fix above covers it, also with an empty cache of dimensions (`TestLimitedListingHasTheDimensionOfACollectionThatEntersItsRepeatedPage`).
-The same cases remain if the query node has not cached the dimension (`TestKnownIssueLimitedListingOmitsADimensionThatARestartHasDiscarded`).
+
+## A dimension that the shard has forgotten
+
+**Cause.** A description without a dimension meant an empty collection, an unfinished creation, or a forgotten deletion.
+
+**Fix.** The shard also remembers deleted empty collections, and says whether it knows the ID. If it does not, the listing asks the catalog: a collection that is still there had no dimension.
+Only otherwise is the page read again, as often as necessary. `get_or_create` repeats its lookup in the same case, and a fork of an empty source reads the dimension again under its lock.
+
+**Tests.** `TestListingOmitsACollectionWhoseDimensionARestartHasDiscarded`, its variant with a limit, `TestGetOrCreateDoesNotReturnACollectionWhoseDimensionARestartHasDiscarded` and
+`TestForkHasADimensionThatItsSourceGetsBeforeTheLock` fail without the fix. `TestListingRepeatsAPageOnceBesideCollectionsWithoutADimension` guards against the earlier starvation.
+
+**Cost.** One small catalog read per unfinished creation in a repeated page. While a leader runs `7af6b8b`, a listing beside continual deletions can repeat pages until its deadline, and get 503.

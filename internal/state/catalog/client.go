@@ -97,8 +97,12 @@ func (c *Client) createCollection(
 	}
 	if len(result.Collections) > 0 {
 		// A concurrent request created the collection first.
-		_, err := c.completeCollections(ctx, arguments, &result)
-		return result.Collections[0], err
+		isMissing, err := c.completeCollections(ctx, arguments, &result)
+		if err != nil || !isMissing || result.Collections[0].Dimension != 0 {
+			return result.Collections[0], err
+		}
+		create.SkipsLookup = false // A deletion may have removed the dimension.
+		return c.createCollection(ctx, owner, database, create, isQuotaCached)
 	}
 	// If the collection is already deleted, this creation still succeeded: it precedes that deletion.
 	recorded := &intent{
@@ -212,7 +216,7 @@ func (c *Client) Reset(ctx context.Context, tenants *tenant.Client) error {
 
 // completeCollections is describeCollections and then finishCreations.
 func (c *Client) completeCollections(ctx context.Context, arguments *request, result *reply) (isAnyMissing bool, err error) {
-	missing, err := c.describeCollections(ctx, arguments, result)
+	missing, _, err := c.describeCollections(ctx, arguments, result)
 	if err != nil || len(missing) == 0 {
 		return false, err
 	}
@@ -220,7 +224,8 @@ func (c *Client) completeCollections(ctx context.Context, arguments *request, re
 }
 
 // describeCollections sets the dimensions of result.Collections, and returns those that their data shards lack.
-func (c *Client) describeCollections(ctx context.Context, arguments *request, result *reply) (missing []collection.ID, err error) {
+// unknown is the part of missing whose dimension is 0 only because the shard has no trace of the collection.
+func (c *Client) describeCollections(ctx context.Context, arguments *request, result *reply) (missing, unknown []collection.ID, err error) {
 	var uncached []*Collection
 	var references []collection.Reference
 	for index := range result.Collections {
@@ -231,11 +236,11 @@ func (c *Client) describeCollections(ctx context.Context, arguments *request, re
 		}
 	}
 	if len(uncached) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	descriptions, err := c.data.DescribeCollections(ctx, references)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for index, description := range descriptions {
 		described := uncached[index]
@@ -244,9 +249,12 @@ func (c *Client) describeCollections(ctx context.Context, arguments *request, re
 		c.dimensions.storeDimension(described.ID, result.History, description.Dimension)
 		if !description.Exists {
 			missing = append(missing, described.ID)
+			if !description.HasLastDimension {
+				unknown = append(unknown, described.ID)
+			}
 		}
 	}
-	return missing, nil
+	return missing, unknown, nil
 }
 
 func newRequest(owner *tenant.Tenant, database string) *request {

@@ -231,17 +231,18 @@ func (c *Client) attemptFork(
 	if err := c.data.AcquireLock(ctx, source, lock); err != nil {
 		return Collection{}, err
 	}
-	// Concurrent forks all pass the first check, which only spares the source a lock. This one sees their locks.
-	if err := c.data.AdmitFork(ctx, source); err != nil {
+	// Concurrent forks all pass the first check, which only spares the source a lock. This one sees their locks,
+	// and waits for the writes that the lock came too late to stop.
+	if err = c.data.AdmitFork(ctx, source); err == nil && sourceDimension == 0 {
+		sourceDimension, err = c.requireSource(ctx, readCollection, &selector, source) // A first record may have preceded the lock.
+	}
+	if err == nil && c.requireVersion(ctx, c.selectShard(arguments.Tenant), version.StateValidation) != nil {
+		// Apply may keep the command's attributes, so they must be from a time at which the records are locked.
+		found, err = c.lookUpCollection(ctx, readCollection, selector)
+	}
+	if err != nil {
 		_ = c.data.ReleaseLock(ctx, source, lock) // Otherwise the lock expires.
 		return Collection{}, err
-	}
-	if c.requireVersion(ctx, c.selectShard(arguments.Tenant), version.StateValidation) != nil {
-		// Apply may keep the command's attributes, so they must be from a time at which the records are locked.
-		if found, err = c.lookUpCollection(ctx, readCollection, selector); err != nil {
-			_ = c.data.ReleaseLock(ctx, source, lock) // Otherwise the lock expires.
-			return Collection{}, err
-		}
 	}
 	options.copyAttributes(&arguments.Collection, &found.Collections[0])
 	fork, err := c.proposeFork(ctx, commandForkCollection, arguments, sourceDimension)
@@ -269,7 +270,7 @@ func (c *Client) proposeFork(ctx context.Context, kind statemachine.Kind, argume
 	}
 	result.Collections = []Collection{arguments.Collection}
 	result.ChangedAttributes.applyChanges(&result.Collections[0])
-	missing, err := c.describeCollections(ctx, arguments, &result)
+	missing, _, err := c.describeCollections(ctx, arguments, &result)
 	if len(missing) > 0 {
 		// The fork was deleted since, or a loss has removed its source after requireSource.
 		result.Collections[0].Dimension = max(result.Collections[0].Dimension, sourceDimension)

@@ -4,7 +4,10 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -79,9 +82,8 @@ func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, data
 			continue
 		}
 		if err == nil {
-			var hasMissing bool
-			if hasMissing, err = c.describePage(ctx, &pages, &result); hasMissing && err == nil && !isRepeated {
-				// The next read omits a collection that was deleted before its description. Further ones might never end.
+			var needsRepetition bool
+			if needsRepetition, err = c.describePage(ctx, &pages, &result, isRepeated); needsRepetition && err == nil {
 				isRepeated = true
 				continue
 			}
@@ -108,13 +110,19 @@ func (c *Client) ListCollections(ctx context.Context, owner *tenant.Tenant, data
 // describePage is completeCollections, except that a collection stays in the page if its creation cannot be finished now.
 // The catalog has committed it, so it is counted and its name is in use. See ConfirmAbsence. It describes each collection once,
 // so that only a new one can be missing from a repeated page.
-func (c *Client) describePage(ctx context.Context, pages *listing, page *reply) (hasMissing bool, _ error) {
+//
+// A repetition omits the collections that were deleted before their descriptions. Beside continual deletions that might
+// never end, so a repeated page needs another one only if the dimension of such a collection is unknown.
+func (c *Client) describePage(ctx context.Context, pages *listing, page *reply, isRepeated bool) (needsRepetition bool, _ error) {
 	undescribed := *page
 	undescribed.Collections = slices.DeleteFunc(slices.Clone(page.Collections), func(listed Collection) bool {
 		_, isDescribed := pages.dimensions[listed.ID]
 		return isDescribed
 	})
-	missing, err := c.describeCollections(ctx, &pages.next, &undescribed)
+	missing, unknown, err := c.describeCollections(ctx, &pages.next, &undescribed)
+	if needsRepetition = len(missing) > 0; needsRepetition && isRepeated {
+		needsRepetition, err = c.isAnyDeleted(ctx, &pages.next, unknown)
+	}
 	if pages.dimensions == nil {
 		pages.dimensions = make(map[collection.ID]int, len(page.Collections))
 	}
@@ -129,7 +137,24 @@ func (c *Client) describePage(ctx context.Context, pages *listing, page *reply) 
 		defer cancel()
 		pages.hasCreationFailed = c.finishCreations(ctx, pages.next.Tenant, missing) != nil
 	}
-	return len(missing) > 0, err
+	return needsRepetition, err
+}
+
+// isAnyDeleted reports whether the database of selector lacks one of ids. A collection that it still has was missing
+// from its data shard before its creation or after a loss, and so had no dimension.
+func (c *Client) isAnyDeleted(ctx context.Context, selector *request, ids []collection.ID) (bool, error) {
+	var isDeleted atomic.Bool
+	var reads errgroup.Group
+	reads.SetLimit(intentConcurrency)
+	for _, id := range ids {
+		reads.Go(func() error {
+			exists, err := c.isInCatalog(ctx, selector, id)
+			isDeleted.CompareAndSwap(false, !exists)
+			return err
+		})
+	}
+	err := reads.Wait()
+	return isDeleted.Load(), err
 }
 
 // listing is the cursor of a series of pages.

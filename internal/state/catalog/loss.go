@@ -44,13 +44,8 @@ func (c *Client) finishCreations(ctx context.Context, tenantName string, ids []c
 // ConfirmAbsence returns nil if the catalog lacks a collection that its data shard has not found. Otherwise it returns
 // errcode.Unavailable: the collection is lost, or a listing has revealed the ID of its unfinished creation.
 func (c *Client) ConfirmAbsence(ctx context.Context, owner *tenant.Tenant, database string, id collection.ID) error {
-	arguments := newRequest(owner, database)
-	arguments.Collection.ID, arguments.MaxReplyBytes = id, 1 // The reply needs no attributes.
-	isInCatalog := func() (bool, error) {
-		result, err := sendRequest(ctx, c.log.Read, c.selectShard(owner.Name), readCollection, arguments)
-		return err == nil && result.ErrorCode != errcode.NotFound, err
-	}
-	if exists, err := isInCatalog(); !exists {
+	selector := newRequest(owner, database)
+	if exists, err := c.isInCatalog(ctx, selector, id); !exists {
 		return err
 	}
 	creationContext, cancel := context.WithTimeout(ctx, listedCreationTimeout)
@@ -61,10 +56,18 @@ func (c *Client) ConfirmAbsence(ctx context.Context, owner *tenant.Tenant, datab
 			"the creation of collection [%s] has not reached shard=%d yet, or its reconciliation after a loss is unfinished; retry the request",
 			id, c.data.SelectShard(id))
 	}
-	if exists, err := isInCatalog(); !exists {
+	if exists, err := c.isInCatalog(ctx, selector, id); !exists {
 		return err
 	}
 	return newLostError(id)
+}
+
+// isInCatalog looks for id in the database of selector, and executes no intent.
+func (c *Client) isInCatalog(ctx context.Context, selector *request, id collection.ID) (bool, error) {
+	arguments := &request{Tenant: selector.Tenant, Incarnation: selector.Incarnation, Database: selector.Database}
+	arguments.Collection.ID, arguments.MaxReplyBytes = id, 1 // The reply needs no attributes.
+	result, err := sendRequest(ctx, c.log.Read, c.selectShard(selector.Tenant), readCollection, arguments)
+	return err == nil && result.ErrorCode != errcode.NotFound, err
 }
 
 func newLostError(id collection.ID) error {

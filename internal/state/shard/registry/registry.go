@@ -171,7 +171,9 @@ func (r *Registry) RemoveCollection(c *Collection) {
 	r.setOrigin(c.ID, shardproto.Origin{})
 	r.countBatches(c, -1, c.GetTail())
 	database.isDeleted = database.isDeleted || c.hasOwnDatabase()
-	r.removedDimensions.addCollection(c)
+	if r.slots.CheckWritable(c.ID) == nil { // A collection that moves to another shard can get its dimension there.
+		r.removedDimensions.addCollection(c)
+	}
 	r.collections.removeCollection(c)
 	r.releaseDatabase(database)
 }
@@ -295,7 +297,7 @@ func (r *Registry) describeCollections(
 				ExpiryCount:        c.Stored.ExpiryCount,
 			}
 		} else {
-			descriptions[index].LastDimension = r.findLastDimension(reference.ID)
+			descriptions[index].LastDimension, descriptions[index].HasLastDimension = r.findLastDimension(reference.ID)
 		}
 	}
 	return descriptions, nil

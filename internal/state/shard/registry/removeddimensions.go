@@ -9,19 +9,19 @@ const minRemovedDimensionCount = 1024
 type removedDimensions struct{ current, previous map[collection.ID]int }
 
 func (d *removedDimensions) addCollection(c *Collection) {
-	if c.Stored.Dimension == 0 {
-		return
-	}
 	if d.current == nil || len(d.current) == minRemovedDimensionCount {
 		d.current, d.previous = map[collection.ID]int{}, d.current
 	}
 	d.current[c.ID] = int(c.Stored.Dimension)
 }
 
-// findLastDimension returns the dimension of a hidden or recently deleted collection, or 0.
-func (r *Registry) findLastDimension(id collection.ID) int {
+// findLastDimension returns the dimension of a hidden or recently deleted collection, which may be 0.
+func (r *Registry) findLastDimension(id collection.ID) (dimension int, isKnown bool) {
 	if c := r.collections.findCollection(id); c != nil {
-		return int(c.Stored.Dimension)
+		return int(c.Stored.Dimension), true
 	}
-	return max(r.removedDimensions.current[id], r.removedDimensions.previous[id])
+	if dimension, isKnown = r.removedDimensions.current[id]; !isKnown {
+		dimension, isKnown = r.removedDimensions.previous[id]
+	}
+	return dimension, isKnown
 }

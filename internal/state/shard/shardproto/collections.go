@@ -32,7 +32,9 @@ type Description struct {
 	// StoredBytes is the size of the tail and the segments.
 	StoredBytes uint64
 	// LastDimension is set only without Exists, for a hidden or recently deleted collection of any tenant with that ID.
-	LastDimension int `cbor:",omitempty"`
+	// HasLastDimension distinguishes such a collection without a dimension from an unknown one.
+	LastDimension    int  `cbor:",omitempty"`
+	HasLastDimension bool `cbor:",omitempty"`
 	// CanRequestIndexing is true if RequestIndexing would have an effect.
 	CanRequestIndexing bool `cbor:",omitempty"`
 	// HistoryKey is zero below version.StateValidation.
