@@ -277,7 +277,8 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K43: a late upload removed the keys of an undeleted tenant](bugs/k43-late-upload-removes-undeleted-keys.md)
 - Bug: [Q24: one full disk of three failed writes for 0.3 s](bugs/q24-full-disk-fails-writes.md)
 - Bug: [Q25: a commit without IDs listed the whole collection](bugs/q25-empty-commit-lists-collection.md)
-- Bug: [J28: an interrupted fork can copy a paced write](bugs/j28-fork-copies-paced-write.md)
+- Bug: [J28: an interrupted fork could copy a paced write](bugs/j28-fork-copies-paced-write.md)
+- Bug: [A stalled first fork blocked the other forks of its tenant](bugs/first-fork-blocks-fork-queue.md)
 - Bug: [K4: two nodes discarded their latest disks after one start without them](bugs/k4-latest-disks-discarded.md)
 - Bug: [K5: a flipped bit in Pebble's MANIFEST discarded an intact WAL](bugs/k5-damaged-manifest.md)
 - Bug: [K6: another shard's snapshot deleted the last copies in the quarantine](bugs/k6-last-copy-in-quarantine.md)

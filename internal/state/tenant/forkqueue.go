@@ -15,10 +15,10 @@ const forkQueueTimeout = 4 * time.Second
 
 // forkQueue bounds the bytes that the running forks of one tenant on one node may add.
 type forkQueue struct {
-	// turn orders the waiting forks. Only its holder receives from released.
+	// turn orders the waiting forks. Only its holder receives from changed.
 	turn          *semaphore.Weighted
 	reservedBytes atomic.Int64
-	released      chan struct{}
+	changed       chan struct{}
 }
 
 // reserveBytes waits until forkBytes fit getMaxBytes, or no other fork runs. It returns the reservations of the others.
@@ -35,7 +35,7 @@ func (q *forkQueue) reserveBytes(ctx context.Context, forkBytes int64, getMaxByt
 			return otherBytes, nil
 		}
 		select {
-		case <-q.released:
+		case <-q.changed:
 		case <-ctx.Done():
 			return 0, ctx.Err()
 		}
@@ -44,8 +44,13 @@ func (q *forkQueue) reserveBytes(ctx context.Context, forkBytes int64, getMaxByt
 
 func (q *forkQueue) releaseBytes(forkBytes int64) {
 	q.reservedBytes.Add(-forkBytes)
+	q.wakeWaiter()
+}
+
+// wakeWaiter follows each change of the reservations or of the budget that may let the first waiting fork fit.
+func (q *forkQueue) wakeWaiter() {
 	select {
-	case q.released <- struct{}{}:
+	case q.changed <- struct{}{}:
 	default:
 	}
 }
@@ -65,7 +70,7 @@ func (c *Client) AdmitFork(ctx context.Context, tenant *Tenant, nodeCount int, r
 	if tenant.Quota.MaxStoredBytes == 0 || c.config.GetStoredBytes == nil {
 		return func() {}, nil
 	}
-	tenant.usage.forks.CompareAndSwap(nil, &forkQueue{turn: semaphore.NewWeighted(1), released: make(chan struct{}, 1)})
+	tenant.usage.forks.CompareAndSwap(nil, &forkQueue{turn: semaphore.NewWeighted(1), changed: make(chan struct{}, 1)})
 	queue := tenant.usage.forks.Load()
 	// The rest of the budget covers its decrease until the new measurement.
 	getMaxBytes := func() int64 { return tenant.usage.storage.Load().getForkBudget(tenant.Quota, nodeCount) / 4 * 3 }

@@ -137,6 +137,9 @@ func (c *Client) startMeasurement(tenant *Tenant) <-chan singleflight.Result {
 		}
 		storage.storedBytes = parts.SumKnownBytes()
 		tenant.usage.storage.Store(storage)
+		if queue := tenant.usage.forks.Load(); queue != nil {
+			queue.wakeWaiter()
+		}
 		c.repeatMeasurementAtQuota(tenant)
 		return storage, nil
 	})

@@ -37,3 +37,23 @@ func TestKnownIssueStalledForksExceedTheQuotaByTheShareOfTheirNode(t *testing.T)
 		})
 	}
 }
+
+// Until the tenant's first measurement, the budget of its forks is 0.
+func TestStalledFirstForkDoesNotBlockForksThatFitItsMeasurement(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		client, tenant := f.startSlowClient(t, 50*time.Millisecond), newLimitedTenant(1)
+		var forks sync.WaitGroup
+		defer forks.Wait()
+		for index := range 10 {
+			forks.Go(func() {
+				finish, err := client.AdmitFork(t.Context(), tenant, 1, func() (int64, error) { return 20, nil })
+				if err != nil {
+					t.Errorf("fork=%d: error=%v, expected its admission", index, err)
+					return
+				}
+				time.Sleep(2 * forkQueueTimeout)
+				finish()
+			})
+		}
+	})
+}
