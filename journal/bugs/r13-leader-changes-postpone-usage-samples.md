@@ -10,8 +10,13 @@
 
 **Cost.** A change of the leader can cause one sample earlier than before.
 
-## What remains
+## Restarts of the leader
 
-An independent test of the fix, by a model, restarted the preferred leader of shard 1 every 40 s, and saw no sample in 242 s. No process lives through its first minute.
-`TestKnownIssueRestartsOfTheLeaderStopSamples` shows it. No fix was tried. By reading, without that minute a sample can fall into the elections of an ordinary start,
-and its duration then delays the next one by up to an hour. The sampler would need the age of the last sample, and the ledger has only its day.
+An independent test of the fix, by a model, restarted the preferred leader of shard 1 every 40 s, and saw no sample in 242 s. No process lived through its first minute.
+
+**Fix.** A process samples in its first minute too, but that sample does not lengthen the pause, because it may wait for the elections of a start.
+A new leader's first sample is at a multiple of 59 s in Unix time. With whole minutes, a restart by cron would interrupt every one.
+
+**Tests.** `TestRestartsOfTheLeaderDoNotStopSamples` and `TestSlowSampleAfterAStartDoesNotLengthenThePause` fail without the fix.
+
+**Cost.** One or two more samples after a start of that node.

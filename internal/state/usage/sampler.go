@@ -19,17 +19,20 @@ const (
 	// The sampler pauses for pauseFactor times the duration of its last measurement, within these bounds.
 	pauseFactor                          = 200
 	MinSampleInterval, maxSampleInterval = time.Minute, time.Hour
+	// A new leader first samples at a multiple of firstSamplePeriod in Unix time. The period is a prime number of seconds,
+	// so that restarts on a schedule cannot interrupt every such sample.
+	firstSamplePeriod = 59 * time.Second
 )
 
 // NewService returns the service of the ledger.
 func NewService() statemachine.Service {
-	minSampleTime := time.Now().Add(MinSampleInterval)
+	warmupEndTime := time.Now().Add(MinSampleInterval)
 	return statemachine.Service{
 		ID:         statemachine.ServiceUsage,
 		NewMachine: func(statemachine.ShardID) statemachine.Machine { return NewLedger() },
 		RunLeader: func(ctx context.Context, shardID statemachine.ShardID, log statemachine.Client) {
 			if shardID == samplerShard {
-				(&sampler{log: log, shards: shardclient.NewClient(log)}).runSamples(ctx, minSampleTime)
+				(&sampler{log: log, shards: shardclient.NewClient(log)}).runSamples(ctx, warmupEndTime)
 			}
 		},
 	}
@@ -45,14 +48,14 @@ type sampler struct {
 	storedSamples  map[uint64]Storage
 }
 
-// runSamples starts at the next whole minute, so that changes of the leader do not postpone the sample. A process that
-// has just started waits until minSampleTime.
-func (s *sampler) runSamples(ctx context.Context, minSampleTime time.Time) {
-	firstDelay := max(time.Until(minSampleTime), time.Until(time.Now().Truncate(MinSampleInterval).Add(MinSampleInterval)))
+// runSamples starts at a time that depends on neither the leadership nor the process, so that their changes do not
+// postpone the sample. One before warmupEndTime may wait for the elections of a start, so it does not lengthen the pause.
+func (s *sampler) runSamples(ctx context.Context, warmupEndTime time.Time) {
+	firstDelay := firstSamplePeriod - time.Duration(time.Now().UnixNano())%firstSamplePeriod
 	for interval := firstDelay; clock.SleepFor(ctx, interval); {
 		startTime := time.Now()
 		interval = MinSampleInterval
-		if s.takeSample(ctx) == nil {
+		if s.takeSample(ctx) == nil && !startTime.Before(warmupEndTime) {
 			interval = min(max(interval, pauseFactor*time.Since(startTime)), maxSampleInterval)
 		}
 	}
