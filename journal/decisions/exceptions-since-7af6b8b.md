@@ -15,7 +15,7 @@ Otherwise the promise stays, and the README has a row with a test. Labels such a
 | A lost pool server refuses large queries for 35 s | Guarantees | Q15 |
 | Deleted data outlasts `--purge-age` after an accepted loss | Guarantees | R11 |
 | A rollback can undo a tenant's deletion, suspension or resumption | Tenants | K8, K32, K40 |
-| After `--without-records`, rolled-back nodes do not always exit when the store returns (RBK-6) | Rollback | K39 |
+| After `--without-records`, rolled-back nodes do not always exit when the store returns (RBK-6) | Rollback | K39, since fixed |
 | A read-only key's text search builds an index (KEY-5). The quota need not count that index | Tenants | R11 |
 | An import stops after an expiry, and needs a collection that fits the caches | Import and export | M28, M27 |
 

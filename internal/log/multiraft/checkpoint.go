@@ -94,13 +94,15 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 		})
 	}
 	mayRecordSyncedEntry := s.mayRecordSyncedEntry()
+	var capturedRestarts uncheckedRestarts
 	s.runLocked(func() {
-		isChanged = c.captureUncheckedRestarts(mayRecordSyncedEntry) || isChanged
+		var hasNewRestarts bool
+		capturedRestarts, hasNewRestarts = c.captureUncheckedRestarts(mayRecordSyncedEntry)
 		peers := map[string]peerRecord{}
 		for name, p := range s.transport.peers {
 			peers[name] = p.peerRecord
 		}
-		isChanged = isChanged || len(c.obsoleteInstances) > 0 || !maps.Equal(peers, c.state.Peers)
+		isChanged = isChanged || hasNewRestarts || len(c.obsoleteInstances) > 0 || !maps.Equal(peers, c.state.Peers)
 		for _, instance := range c.obsoleteInstances {
 			batch.DeleteInstance(instance)
 		}
@@ -136,6 +138,7 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 			}
 		}
 		s.retention.replayFile, s.poller.storedSkipRecords = replayFile, c.state.SkipRecords
+		s.poller.capturedRestarts = capturedRestarts
 	})
 	return context.Cause(s.ctx)
 }

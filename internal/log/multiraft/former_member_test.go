@@ -62,7 +62,7 @@ func TestFormerMembersReportTheRollbackOfAMovedGroup(t *testing.T) {
 	}
 }
 
-// The new members upload their records first, so the former members forward an entry that the group has.
+// The new members upload their records first, so the nodes find a recorded entry after the restart that the group has.
 func TestFormerMembersStopNoMovedGroupWithAnIntactMajority(t *testing.T) {
 	for rolledBackCount := range 2 {
 		runCluster(t, 6, 3, 1, func(t *testing.T, c *testCluster) {
@@ -80,16 +80,46 @@ func TestFormerMembersStopNoMovedGroupWithAnIntactMajority(t *testing.T) {
 	}
 }
 
-// This asserts the known issue K46. The new members have read the records before the lost write, and do not read them again.
-func TestKnownIssueRollbackOfAMovedGroupIsUnreportedWithoutItsFormerMembers(t *testing.T) {
-	runCluster(t, 6, 3, 1, func(t *testing.T, c *testCluster) {
-		formerNodes, newNodes := c.moveAfterResumption(2, true)
-		c.cutPowerOfNodes(formerNodes...)
-		c.isStoreDown.Store(false)
-		time.Sleep(time.Minute)
-		if slices.ContainsFunc(newNodes, hasFatalError) {
-			t.Fatal("a new member has failed; if it reports the rollback, remove K46 from README.md")
+// The new members have read the records before the lost write.
+func TestRollbackOfAMovedGroupIsReportedWithoutItsFormerMembers(t *testing.T) {
+	for _, isRecorded := range []bool{false, true} {
+		for _, restartsNewNodes := range []bool{false, true} {
+			t.Run(fmt.Sprint("is_recorded=", isRecorded, ",restarts_new_nodes=", restartsNewNodes), func(t *testing.T) {
+				runCluster(t, 6, 3, 1, func(_ *testing.T, c *testCluster) {
+					formerNodes, newNodes := c.moveAfterResumption(2, isRecorded)
+					c.cutPowerOfNodes(formerNodes...)
+					if restartsNewNodes {
+						c.cutPowerOfNodes(newNodes...)
+						c.startNodesWithoutRecords(newNodes...)
+						c.writeToAllGroups(1, 64)
+					}
+					c.isStoreDown.Store(false)
+					time.Sleep(10 * time.Second)
+					c.checkRollbackFailure(newNodes...)
+					c.writeToAllGroups(1, 64)
+					time.Sleep(10 * time.Second)
+				})
+			})
 		}
+	}
+}
+
+func TestRollbackOfAMovedOnlyReplicaIsReported(t *testing.T) {
+	runCluster(t, 2, 1, 1, func(_ *testing.T, c *testCluster) {
+		time.Sleep(3 * rollback.UploadInterval)
+		restoreEarlierDisk := copyDisks(c.nodes[0])
 		c.writeToAllGroups(1, 64)
+		time.Sleep(3 * rollback.UploadInterval)
+		c.isStoreDown.Store(true)
+		c.cutPowerOfNodes(c.nodes[0])
+		restoreEarlierDisk()
+		delete(c.acknowledgedIDs, 0)
+		c.startNodesWithoutRecords(c.nodes[0])
+		c.moveGroup(1)
+		c.cutPowerOfNodes(c.nodes[0])
+		c.isStoreDown.Store(false)
+		c.checkRollbackFailure(c.nodes[1])
+		c.writeToAllGroups(1, 64)
+		time.Sleep(10 * time.Second)
 	})
 }

@@ -26,6 +26,8 @@ type pollRequest struct {
 	LastEntries map[statemachine.ShardID]logPosition `cbor:",omitempty"`
 	// SkipRecords holds the own records of those replicas.
 	SkipRecords map[statemachine.ShardID]rollback.SkipRecords `cbor:",omitempty"`
+	// UncheckedRestarts holds those of the same groups.
+	UncheckedRestarts uncheckedRestarts `cbor:",omitempty"`
 	// History is the sender's, as in pollReply. The node with the earlier one adopts the other.
 	History statemachine.HistoryNumber `cbor:",omitempty"`
 }
@@ -41,6 +43,8 @@ type pollReply struct {
 	History     statemachine.HistoryNumber `cbor:",omitempty"`
 	// IsDiscarding is set while methodRepairIntent fails. Releases up to 7af6b8b omit it.
 	IsDiscarding bool `cbor:",omitempty"`
+	// UncheckedRestarts holds those of the groups in pollRequest.LastEntries, whose disks may have lost them.
+	UncheckedRestarts uncheckedRestarts `cbor:",omitempty"`
 }
 
 type replicaSummary = restart.Answer
@@ -55,6 +59,8 @@ type poller struct {
 	// storedSkipRecords is the immutable copy in the checkpoint.
 	storedSkipRecords map[statemachine.ShardID]rollback.SkipRecords
 	uncheckedRestarts uncheckedRestarts
+	// capturedRestarts is the immutable copy of the last checkpoint, which stores it if the cluster version allows that.
+	capturedRestarts uncheckedRestarts
 	// These are redundancy.missingVoters of the last check of a superseded disk, and of the quarantine.
 	supersededGroups, quarantinedGroups map[statemachine.ShardID][]Node
 }
@@ -79,14 +85,22 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 	if err := wire.Unmarshal(body, &request); err != nil {
 		return nil, err
 	}
-	reply := pollReply{Name: s.config.Node.Name, Replicas: map[statemachine.ShardID]replicaSummary{}}
-	areSkipRecordsStored := true
+	reply := pollReply{Name: s.config.Node.Name, Replicas: map[statemachine.ShardID]replicaSummary{}, UncheckedRestarts: uncheckedRestarts{}}
+	isEvidenceStored := true
 	s.runLocked(func() {
 		for group, records := range request.SkipRecords {
 			poller.addSkipRecords(group, records)
-			areSkipRecordsStored = areSkipRecordsStored && poller.hasStoredSkipRecords(group, records)
+			isEvidenceStored = isEvidenceStored && poller.hasStoredSkipRecords(group, records)
 		}
 		s.adoptHistory(request.History)
+		for group, restarts := range request.UncheckedRestarts {
+			isEvidenceStored = poller.addUncheckedRestarts(group, restarts...) && isEvidenceStored
+		}
+		for group, restarts := range poller.uncheckedRestarts {
+			if _, isUnconfirmed := request.LastEntries[group]; isUnconfirmed {
+				reply.UncheckedRestarts[group] = restarts
+			}
+		}
 		reply.History = s.guard.Load().history
 		if request.History < reply.History {
 			request.Configs = nil // They may come from void commit records.
@@ -128,8 +142,8 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 			}
 		}
 	})
-	if !areSkipRecordsStored { // An answer would let the sender discard its log.
-		return nil, errcode.Errorf(errcode.Unavailable, "node=%s has not stored the skip records of the poll yet", reply.Name)
+	if !isEvidenceStored { // An answer would let the sender discard its log, or catch up.
+		return nil, errcode.Errorf(errcode.Unavailable, "node=%s has not stored the skip records or unchecked restarts of the poll yet", reply.Name)
 	}
 	return wire.Marshal(reply), context.Cause(s.ctx)
 }
@@ -182,6 +196,7 @@ func (poller *poller) sendPolls() {
 					return // A node that knows no histories would reuse the keys of the earlier one.
 				}
 				for group, round := range rounds {
+					poller.addUncheckedRestarts(group, reply.UncheckedRestarts[group]...)
 					if r := s.replicas[group]; r != nil && r.restart.GetRound() == round {
 						r.recordAnswer(p.name, reply.Replicas[group])
 					}
@@ -197,7 +212,7 @@ func (poller *poller) sendPolls() {
 func (poller *poller) buildRequest(rounds map[statemachine.ShardID]*restart.Round) pollRequest {
 	request := pollRequest{
 		Configs: map[statemachine.ShardID]groupConfig{}, Receipts: map[statemachine.ShardID][]rollback.Receipt{}, LastEntries: map[statemachine.ShardID]logPosition{},
-		SkipRecords: map[statemachine.ShardID]rollback.SkipRecords{}, History: poller.session.guard.Load().history,
+		SkipRecords: map[statemachine.ShardID]rollback.SkipRecords{}, UncheckedRestarts: uncheckedRestarts{}, History: poller.session.guard.Load().history,
 	}
 	for group, round := range rounds {
 		request.Configs[group] = round.Config
@@ -212,6 +227,9 @@ func (poller *poller) buildRequest(rounds map[statemachine.ShardID]*restart.Roun
 			request.LastEntries[group] = r.getLastEntry()
 			if skips := r.restart.checker.GetOwnSkips(); len(skips) > 0 {
 				request.SkipRecords[group] = skips
+			}
+			if restarts := poller.uncheckedRestarts[group]; len(restarts) > 0 {
+				request.UncheckedRestarts[group] = restarts
 			}
 		}
 	}

@@ -66,6 +66,7 @@ func (s *session) recoverState() (err error) {
 	maps.Copy(s.poller.skipRecords, s.checkpointer.state.SkipRecords)
 	s.poller.storedSkipRecords = s.checkpointer.state.SkipRecords
 	maps.Copy(s.poller.uncheckedRestarts, s.checkpointer.state.UncheckedRestarts)
+	s.poller.capturedRestarts = s.checkpointer.state.UncheckedRestarts
 	// Release 49a45f1 wrote these files.
 	for _, name := range []string{"witness", "unchecked-start"} {
 		if err := s.config.FS.RemoveAll(s.host.getPath(stateDirectoryName, name)); err != nil {

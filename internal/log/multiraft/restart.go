@@ -19,6 +19,9 @@ type restartState struct {
 	checker rollback.Checker
 	// lacksKeys marks a replica that waits for a snapshot (checkpoint_fetch.go). hasFetchFailed lets a leader replace it.
 	lacksKeys, hasFetchFailed bool
+	// uncheckedRestart is the last one that this replica's poll has described. needsNewRound is set until a round carries it.
+	uncheckedRestart rollback.UncheckedRestart
+	needsNewRound    bool
 }
 
 func (r *restartState) isExcludedFromRaft() bool {
@@ -61,7 +64,10 @@ func (r *Replica) recordAnswer(name string, answer replicaSummary) {
 	r.executeRestartActions(actions)
 	if actions.ConfirmationTerm != 0 {
 		r.checkCommittedHistory(round.Answers)
-		r.keepUncheckedRestart(round)
+	}
+	if r.restart.needsNewRound {
+		r.restart.needsNewRound = false
+		r.executeRestartActions(r.restart.StartFirstRound(r.observeRestart()))
 	}
 }
 

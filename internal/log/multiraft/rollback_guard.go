@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/rollback"
@@ -21,17 +22,18 @@ type rollbackGuard struct {
 	// ctx ends with the session, or when a later history replaces the guard.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// restartSignal wakes runRestartChecks.
+	restartSignal signal
 	// The loopLock guards the fields below.
 	detector rollback.Detector
-	// forwardedRestarts is nil unless runForwarding runs, which ends at forwardingDeadline.
-	forwardedRestarts  uncheckedRestarts
-	forwardingDeadline time.Time
+	// checkedRestarts have their verdict in history, so the node does not take them again from a peer that has none.
+	checkedRestarts uncheckedRestarts
 }
 
 // setHistory replaces the session's guard. recordID is that of the node's record in history, or 0.
 func (s *session) setHistory(history statemachine.HistoryNumber, recordID uint64) {
 	name := s.config.Node.Name
-	g := &rollbackGuard{session: s, history: history}
+	g := &rollbackGuard{session: s, history: history, restartSignal: make(signal, 1), checkedRestarts: uncheckedRestarts{}}
 	g.detector = rollback.Detector{
 		NodeName: name, ExpectsOwnRecord: recordID != 0, NeedsEveryVoter: s.config.SyncsCommitRecords,
 	}
@@ -47,7 +49,10 @@ func (s *session) setHistory(history statemachine.HistoryNumber, recordID uint64
 }
 
 func (g *rollbackGuard) runRecorder() error {
+	var tasks sync.WaitGroup
+	tasks.Go(g.runRestartChecks)
 	g.recorder.Run(g.ctx)
+	tasks.Wait()
 	return nil
 }
 
@@ -94,7 +99,7 @@ func (g *rollbackGuard) CapturePoints() rollback.Points {
 		for group, r := range g.session.replicas {
 			if entry := r.captureSyncedEntry(); entry.Term != 0 {
 				point := rollback.Point{Entry: entry, Config: r.config}
-				if hasSyncedEntry {
+				if hasSyncedEntry && !g.isOwnRecordEvidence(group) {
 					point.SyncedEntry = entry
 				}
 				points[group] = point
@@ -112,7 +117,7 @@ func (g *rollbackGuard) ObserveListing(listing *rollback.Listing) {
 				r.applyRecordedEntries()
 			}
 		}
-		g.checkUncheckedRestarts()
+		g.reportStoredRollbacks()
 	})
 }
 
@@ -123,12 +128,15 @@ func (g *rollbackGuard) ObserveHistory(history statemachine.HistoryNumber) {
 }
 
 func (g *rollbackGuard) ObserveVerifiedEntry(group statemachine.ShardID, entry logPosition) {
-	g.runLocked(func() {
-		g.detector.ObserveCommittedEntry(group, entry)
-		if r := g.session.replicas[group]; r != nil {
-			r.applyRecordedEntries()
-		}
-	})
+	g.runLocked(func() { g.observeCommittedEntry(group, entry) })
+}
+
+// observeCommittedEntry must follow the first listing. The caller holds the loopLock.
+func (g *rollbackGuard) observeCommittedEntry(group statemachine.ShardID, entry logPosition) {
+	g.detector.ObserveCommittedEntry(group, entry)
+	if r := g.session.replicas[group]; r != nil {
+		r.applyRecordedEntries()
+	}
 }
 
 func (g *rollbackGuard) ObserveRecordID() { g.session.checkpointer.wakeSignal.send() }

@@ -92,7 +92,7 @@ func (r *Replica) checkStartGate(config groupConfig, answers map[string]replicaS
 	}
 	return r.session.getDetector().CheckRestart(rollback.Restart{
 		Config: config, IsMajority: restart.IsMajorityRecovering(config, answers),
-		HasEmptyVoter: slices.ContainsFunc(config.Members, isEmptyVoter),
+		HasEmptyVoter: slices.ContainsFunc(config.Members, isEmptyVoter), UncheckedRestartCount: len(r.session.poller.uncheckedRestarts[r.group]),
 	})
 }
 
@@ -100,7 +100,8 @@ func (r *Replica) checkStartGate(config groupConfig, answers map[string]replicaS
 type rollbackGate struct{ replica *Replica }
 
 func (g rollbackGate) BlocksConfirmation(isMajorityRecovering bool) bool {
-	return g.replica.session.isBlockedByRollback(isMajorityRecovering)
+	r := g.replica
+	return r.session.isBlockedByRollback(isMajorityRecovering) || isMajorityRecovering && !r.storeUncheckedRestart()
 }
 
 func (g rollbackGate) CheckRound(config groupConfig, answers map[string]replicaSummary) bool {
@@ -207,7 +208,8 @@ func (r *Replica) applyRecordedEntries() {
 // recordTermChange precedes the application of the first entry of nextTerm.
 func (r *Replica) recordTermChange(nextTerm uint64) {
 	change := rollback.TermChange{LastEntry: logPosition{Term: r.appliedTerm, Index: r.appliedIndex}, NextTerm: nextTerm}
-	r.termChanges.Store(new(r.termChanges.Load().AppendChange(change)))
+	keepsRestarts := len(r.session.poller.uncheckedRestarts[r.group]) > 0
+	r.termChanges.Store(new(r.termChanges.Load().AppendChange(change, keepsRestarts)))
 	r.stopIfRecordedEntryIsLost()
 	r.checkPolledReceipts()
 }

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"reflect"
@@ -287,6 +288,16 @@ func (receiver *snapshotReceiver) installSnapshot(next *Replica, header *snapsho
 		}
 		s.host.metrics.snapshotsInstalled.Inc()
 		s.logger.Info("installed snapshot", "group", header.Group, "replica_id", next.id, "index", header.State.AppliedIndex)
+	}
+	if len(header.UncheckedRestarts) > 0 {
+		// This follows the installation, because a node without replicas does not know the cluster version.
+		s.runLocked(func() {
+			s.poller.addUncheckedRestarts(header.Group, header.UncheckedRestarts...)
+			s.replicas[header.Group].stopIfRecordedEntryIsLost() // The node may have checked them already.
+		})
+		if err := s.checkpointer.writeCheckpoint(); err != nil && !errors.Is(err, raftstore.ErrValueUnreadable) {
+			return err
+		}
 	}
 	if header.IsRequested {
 		return nil

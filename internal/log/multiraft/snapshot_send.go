@@ -45,6 +45,8 @@ type snapshotHeader struct {
 	IsRequested bool `cbor:",omitempty"`
 	// SkipRecords lets the records outlast the members that have received them in a poll.
 	SkipRecords rollback.SkipRecords `cbor:",omitempty"`
+	// UncheckedRestarts does the same for those of the sender.
+	UncheckedRestarts []rollback.UncheckedRestart `cbor:",omitempty"`
 }
 
 // snapshotSender streams one snapshot.
@@ -59,7 +61,7 @@ type snapshotSender struct {
 func (r *Replica) newSnapshotSender(remote *remoteReplica) *snapshotSender {
 	return &snapshotSender{replica: r, remote: remote, target: remote.peer.getTarget(), header: snapshotHeader{
 		Sender: r.session.config.Node, Identity: r.session.getIdentity(), Group: r.group, LeaderID: r.id,
-		SkipRecords: r.session.poller.skipRecords[r.group].SelectRestarts(),
+		SkipRecords: r.session.poller.skipRecords[r.group].SelectRestarts(), UncheckedRestarts: r.session.poller.uncheckedRestarts[r.group],
 	}}
 }
 

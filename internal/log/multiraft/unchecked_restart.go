@@ -5,70 +5,186 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/restart"
 	"github.com/nerola/logvec/internal/log/rollback"
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/statemachine"
 )
+
+// A rollback.UncheckedRestart belongs to its group, as skip records do. Every member stores it before the polling replica
+// is confirmed, and snapshots and poll replies pass it on. Each node keeps it until it has compared it with commit records
+// that it read after the restart.
 
 // uncheckedRestarts has each group's restarts of a majority that still await commit records, or that those have shown
 // to be rollbacks. It outlasts a replica and a history. Its slices are immutable.
 type uncheckedRestarts map[statemachine.ShardID][]rollback.UncheckedRestart
 
-// keepUncheckedRestart takes the round that has confirmed the replica.
-func (r *Replica) keepUncheckedRestart(round *restart.Round) {
-	s := r.session
-	if !restart.IsMajorityRecovering(round.Config, round.Answers) || s.getDetector().HasReadRecords(round.Config) {
-		return
-	}
-	kept := s.poller.uncheckedRestarts[r.group]
-	kept = slices.Clip(kept[max(0, len(kept)+1-rollback.MaxUncheckedRestartCount):])
-	s.poller.uncheckedRestarts[r.group] = append(kept, round.DescribeRestart(r.getLastEntry()))
-	s.checkpointer.wakeSignal.send()
+func (u uncheckedRestarts) hasRestart(group statemachine.ShardID, unchecked rollback.UncheckedRestart) bool {
+	return slices.ContainsFunc(u[group], unchecked.IsEqual)
 }
 
-// checkUncheckedRestarts follows each listing. The caller holds the loopLock.
-func (g *rollbackGuard) checkUncheckedRestarts() {
-	s := g.session
-	g.scheduleForwarding(s.poller.uncheckedRestarts)
-	for group, restarts := range s.poller.uncheckedRestarts {
-		var kept []rollback.UncheckedRestart
-		for _, unchecked := range restarts {
-			lostEntry, isLost := g.detector.FindLostEntry(group, unchecked)
-			if isLost {
-				g.reportRolledBackMajority(group, lostEntry)
-			}
-			if isLost || !g.detector.HasReadRecords(unchecked.Config) {
-				kept = append(kept, unchecked)
+// addRestart ignores a duplicate.
+func (u uncheckedRestarts) addRestart(group statemachine.ShardID, unchecked rollback.UncheckedRestart) (isNew bool) {
+	if isNew = !u.hasRestart(group, unchecked); isNew {
+		u[group] = append(slices.Clip(u[group]), unchecked)
+	}
+	return isNew
+}
+
+func (u uncheckedRestarts) removeRestart(group statemachine.ShardID, unchecked rollback.UncheckedRestart) {
+	if u[group] = slices.DeleteFunc(slices.Clone(u[group]), unchecked.IsEqual); len(u[group]) == 0 {
+		delete(u, group)
+	}
+}
+
+// addUncheckedRestarts keeps those of restarts that the node has not checked, and reports whether a checkpoint has captured them.
+func (poller *poller) addUncheckedRestarts(group statemachine.ShardID, restarts ...rollback.UncheckedRestart) (areStored bool) {
+	s := poller.session
+	guard, areStored := s.guard.Load(), true
+	for _, unchecked := range restarts {
+		if guard.checkedRestarts.hasRestart(group, unchecked) {
+			continue
+		}
+		if poller.uncheckedRestarts.addRestart(group, unchecked) {
+			s.checkpointer.wakeSignal.send()
+			guard.restartSignal.send()
+		}
+		areStored = areStored && poller.capturedRestarts.hasRestart(group, unchecked)
+	}
+	return areStored
+}
+
+// storeUncheckedRestart takes the restart of a majority whose current round would confirm the replica. It returns true if the
+// node has read the commit records, or once all members have stored that restart.
+func (r *Replica) storeUncheckedRestart() (isStored bool) {
+	s, state, config, lastEntry := r.session, &r.restart, r.getNewestConfig(), r.getLastEntry()
+	if s.getDetector().HasReadRecords(config) {
+		return true
+	}
+	current := rollback.UncheckedRestart{Config: config, Logs: map[string]rollback.PolledLog{
+		s.config.Node.Name: {ReplicaID: r.id, LastEntry: lastEntry, RecordLimit: lastEntry},
+	}}
+	if !config.IsOnlyMember(r.id) {
+		current = state.GetRound().DescribeRestart(lastEntry)
+	}
+	if !state.uncheckedRestart.IsContinuedBy(current) {
+		state.uncheckedRestart, state.needsNewRound = current, !config.IsOnlyMember(r.id)
+	}
+	return s.poller.addUncheckedRestarts(r.group, state.uncheckedRestart) && !state.needsNewRound
+}
+
+// runRestartChecks reads the commit records again for each new restart, because the node's first listing may precede that.
+func (g *rollbackGuard) runRestartChecks() {
+	for {
+		pending := uncheckedRestarts{}
+		g.runLocked(func() { pending = g.selectPendingRestarts() })
+		if len(pending) == 0 {
+			select {
+			case <-g.restartSignal:
+				continue
+			case <-g.ctx.Done():
+				return
 			}
 		}
-		s.poller.uncheckedRestarts[group] = kept
+		if listing := g.recorder.ReadListing(g.ctx); listing != nil {
+			g.runLocked(func() { g.checkRestarts(pending, listing) })
+		}
+		if !clock.SleepFor(g.ctx, rollback.UploadInterval) {
+			return
+		}
 	}
-	maps.DeleteFunc(s.poller.uncheckedRestarts, func(_ statemachine.ShardID, kept []rollback.UncheckedRestart) bool { return kept == nil })
 }
 
-// reportRolledBackMajority stops the node only after its record has lostEntry, as a refused receipt does.
-func (g *rollbackGuard) reportRolledBackMajority(group statemachine.ShardID, lostEntry logPosition) {
-	if !g.recorder.ReportLostEntry(group, lostEntry) {
+// selectPendingRestarts returns nothing before the first listing. The caller holds the loopLock.
+func (g *rollbackGuard) selectPendingRestarts() uncheckedRestarts {
+	pending := uncheckedRestarts{}
+	for group, restarts := range g.session.poller.uncheckedRestarts {
+		for _, unchecked := range restarts {
+			if g.detector.HasListing() && !g.checkedRestarts.hasRestart(group, unchecked) {
+				pending.addRestart(group, unchecked)
+			}
+		}
+	}
+	return pending
+}
+
+// checkRestarts takes a listing that was requested after the node had pending. It uses a separate Detector, because
+// the answers of the current rounds may be older than these records. The caller holds the loopLock.
+func (g *rollbackGuard) checkRestarts(pending uncheckedRestarts, listing *rollback.Listing) {
+	s := g.session
+	if listing.History > g.history {
+		s.adoptHistory(listing.History)
 		return
+	}
+	detector := rollback.Detector{NeedsEveryVoter: g.detector.NeedsEveryVoter}
+	detector.ObserveListing(listing)
+	for group, restarts := range pending {
+		for _, unchecked := range restarts {
+			entries := detector.GetRecordedEntries(group)
+			switch {
+			case g.reportRolledBackMajority(&detector, group, unchecked):
+				g.checkedRestarts.addRestart(group, unchecked)
+			case detector.HasReadRecords(unchecked.Config):
+				g.checkedRestarts.addRestart(group, unchecked)
+				s.poller.uncheckedRestarts.removeRestart(group, unchecked)
+			default: // The read repeats, and must not add the latest entries each time.
+				entries = unchecked.SelectPossiblyLostEntries(slices.Concat(entries, g.detector.GetRecordedEntries(group)))
+			}
+			for _, entry := range entries {
+				if !slices.Contains(g.detector.GetRecordedEntries(group), entry) {
+					g.observeCommittedEntry(group, entry)
+				}
+			}
+		}
+	}
+}
+
+// reportStoredRollbacks follows each listing of the Recorder, so that a stored restart stops its replica before the
+// confirmation. The caller holds the loopLock.
+func (g *rollbackGuard) reportStoredRollbacks() {
+	for group, restarts := range g.session.poller.uncheckedRestarts {
+		for _, unchecked := range restarts {
+			g.reportRolledBackMajority(&g.detector, group, unchecked)
+		}
+		g.restartSignal.send()
+	}
+}
+
+// reportRolledBackMajority does nothing unless the records in detector show that unchecked was the rollback of a majority.
+// It stops the node only after its record has the lost entry, as a refused receipt does.
+func (g *rollbackGuard) reportRolledBackMajority(
+	detector *rollback.Detector, group statemachine.ShardID, unchecked rollback.UncheckedRestart,
+) (isLost bool) {
+	lostEntry, isLost := detector.FindLostEntry(group, unchecked)
+	if !isLost || !g.recorder.ReportLostEntry(group, lostEntry) {
+		return isLost
 	}
 	g.session.logger.Error("the commit records show that the group has resumed on a majority of rolled-back disks",
 		"group", group, "lost_term", lostEntry.Term, "remedy", rollbackRemedy)
 	g.detector.ObserveNotice(time.Now()) // No deletion may precede the upload.
 	if r := g.session.replicas[group]; r != nil && r.restart.isExcludedFromRaft() {
-		g.detector.ObserveCommittedEntry(group, lostEntry)
-		r.applyRecordedEntries()
+		g.observeCommittedEntry(group, lostEntry)
 	}
+	return true
 }
 
-// captureUncheckedRestarts reports whether it has changed c.state. The caller holds the loopLock.
-func (c *checkpointer) captureUncheckedRestarts(mayAdd bool) (isChanged bool) {
-	current := c.session.poller.uncheckedRestarts
+// isOwnRecordEvidence reports whether the node's recorded SyncedEntry shows the rollback of its disk at an unchecked
+// restart of group. That entry must stay in the record for the other nodes. The caller holds the loopLock.
+func (g *rollbackGuard) isOwnRecordEvidence(group statemachine.ShardID) bool {
+	return slices.ContainsFunc(g.session.poller.uncheckedRestarts[group], func(unchecked rollback.UncheckedRestart) bool {
+		return g.detector.IsOwnDiskRolledBack(group, unchecked)
+	})
+}
+
+// captureUncheckedRestarts reports whether it has changed c.state. captured is an immutable copy of the current restarts,
+// also without mayAdd. The caller holds the loopLock.
+func (c *checkpointer) captureUncheckedRestarts(mayAdd bool) (captured uncheckedRestarts, isChanged bool) {
+	captured = maps.Clone(c.session.poller.uncheckedRestarts)
 	isSame := func(a, b []rollback.UncheckedRestart) bool {
-		return slices.EqualFunc(a, b, func(a, b rollback.UncheckedRestart) bool { return maps.Equal(a.Logs, b.Logs) })
+		return slices.EqualFunc(a, b, rollback.UncheckedRestart.IsEqual)
 	}
-	if !mayAdd && len(c.state.UncheckedRestarts) == 0 || maps.EqualFunc(current, c.state.UncheckedRestarts, isSame) {
-		return false
+	if !mayAdd && len(c.state.UncheckedRestarts) == 0 || maps.EqualFunc(captured, c.state.UncheckedRestarts, isSame) {
+		return captured, false
 	}
-	c.state.UncheckedRestarts = maps.Clone(current)
-	return true
+	c.state.UncheckedRestarts = captured
+	return captured, true
 }

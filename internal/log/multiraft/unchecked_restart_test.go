@@ -180,7 +180,7 @@ func (n *testNode) countStoredUncheckedRestarts() int {
 }
 
 func TestNodeStoresAnUncheckedRestartOnlyFromStateValidation(t *testing.T) {
-	for isActive, expectedCount := range map[bool]int{false: 0, true: 1} {
+	for isActive, maxCount := range map[bool]int{false: 0, true: 3} { // Each member may describe the restart differently.
 		synctest.Test(t, func(t *testing.T) {
 			c := newCluster(t, 3, 3, 1)
 			c.adjustConfig = func(config *Config) { config.MayRecordSyncedEntry = func() bool { return isActive } }
@@ -188,35 +188,18 @@ func TestNodeStoresAnUncheckedRestartOnlyFromStateValidation(t *testing.T) {
 			c.writeToAllGroups(1, 64)
 			c.rollBackDuringOutage(0)
 			c.startNodesWithoutRecords(c.nodes...)
-			storedCount := 0
 			for _, n := range c.nodes {
-				storedCount = max(storedCount, n.countStoredUncheckedRestarts())
-			}
-			if storedCount != expectedCount {
-				t.Errorf("is_active=%t: a node stores %d unchecked restarts, expected %d", isActive, storedCount, expectedCount)
+				storedCount := n.countStoredUncheckedRestarts()
+				if minCount := min(1, maxCount); storedCount < minCount || storedCount > maxCount {
+					t.Errorf("is_active=%t: node=%s stores %d unchecked restarts, expected %d to %d", isActive, n.Name, storedCount, minCount, maxCount)
+				}
 			}
 		})
 	}
 }
 
-// checkRollbackIsUnreported is the expected failure of checkLateRollbackReport.
-func (c *testCluster) checkRollbackIsUnreported() {
-	c.t.Helper()
-	time.Sleep(time.Minute)
-	for _, n := range c.nodes {
-		if len(n.fatalErrors) > 0 {
-			c.t.Fatalf("node=%s has failed with error=%v; if it reports the rollback, narrow the known issue K39 in README.md", n.Name, <-n.fatalErrors)
-		}
-	}
-	c.writeToAllGroups(1, 64)
-}
-
-// Every node loses the poll of the first resumption, because later ones evict it. The expected result is a report of the rollback.
-func TestKnownIssueRollbackIsUnreportedOnceItsPollIsLost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 3, 3, 1)
-		c.startNodes(c.nodes...)
-		c.writeToAllGroups(1, 64)
+func TestLateRecordsShowARollbackAfterManyResumptions(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
 		c.rollBackDuringOutage(2)
 		for range 3 * rollback.MaxUncheckedRestartCount {
 			c.cutPowerOfNodes(c.nodes...)
@@ -225,29 +208,139 @@ func TestKnownIssueRollbackIsUnreportedOnceItsPollIsLost(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		c.isStoreDown.Store(false)
-		c.checkRollbackIsUnreported()
+		c.checkLateRollbackReport()
 	})
 }
 
-// This is TestReplacedRecordStillShowsARolledBackMajority with one further restart. The expected result is a report of the rollback.
-func TestKnownIssueRollbackIsUnreportedOnceARecordHasTwoLaterRestarts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 3, 3, 1)
-		c.startNodes(c.nodes...)
+// The records cover the lost write, whose index the logs truncate.
+func TestLateRecordsShowALostEntryAfterManyResumptions(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+		c.checkConvergence()
+		restoreDisks := copyDisks(c.nodes...)
 		c.writeToAllGroups(1, 64)
+		c.stopAllNodes()
+		restoreDisks()
+		c.isStoreDown.Store(true)
+		for range rollback.MaxTermChangeCount + 2 {
+			c.stopAllNodes()
+			c.startNodesWithoutRecords(c.nodes...)
+			c.writeToAllGroups(2, 40<<10)
+			c.releasePayloads()
+			time.Sleep(time.Second)
+		}
+		c.isStoreDown.Store(false)
+		c.checkRollbackFailure(c.nodes...)
+	})
+}
+
+// replaceRecordOfNode1 restarts all nodes restartCount times after the rollback of the nodes 0 and 1. No node can read the
+// record of node 0 until the result is cleared. Only node 1 reads and replaces its own record.
+func (c *testCluster) replaceRecordOfNode1(restartCount int) (isUnreadable *atomic.Bool) {
+	c.rollBackDuringOutage(2)
+	earlyNodes := c.getOtherNodes(c.nodes[1])
+	isUnreadable = c.hideRecords(rollback.RecordKeyPrefix, earlyNodes...)
+	hideFromEarlyNodes := c.adjustConfig
+	c.adjustConfig = func(config *Config) {
+		hideFromEarlyNodes(config)
+		config.Store = unreadableRecordStore{config.Store, rollback.RecordKeyPrefix + c.nodes[0].Name, isUnreadable}
+	}
+	for range restartCount {
+		c.cutPowerOfNodes(c.nodes...)
+		c.startNodes(c.nodes...)
+		c.resumeWithoutRecords(earlyNodes...)
+		c.writeToAllGroups(1, 64)
+		c.isStoreDown.Store(false)
+		c.waitUntil("node 1 has uploaded its record", time.Minute, c.nodes[1].host.session.Load().guard.Load().recorder.IsRecording)
+		time.Sleep(5 * time.Second)
+	}
+	return isUnreadable
+}
+
+func TestRecordShowsARolledBackMajorityAfterFurtherRestarts(t *testing.T) {
+	for _, restartCount := range []int{2, 4} {
+		runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+			c.replaceRecordOfNode1(restartCount).Store(false)
+			c.checkLateRollbackReport()
+		})
+	}
+}
+
+// The history object has only one synced entry per node.
+func TestHistoryOfAnotherShardKeepsTheEvidenceOfAReplacedRecord(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+		c.replaceRecordOfNode1(1)
+		c.announceHistory(1)
+		c.adjustConfig = nil
+		c.checkLateRollbackReport()
+	})
+}
+
+func TestCrashBeforeACheckpointHidesNoRolledBackMajority(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
 		c.rollBackDuringOutage(2)
-		earlyNodes := c.getOtherNodes(c.nodes[1])
-		isUnreadable := c.hideRecords(rollback.RecordKeyPrefix, earlyNodes...)
-		for range 2 {
+		c.startNodes(c.nodes...)
+		time.Sleep(5 * time.Second)
+		for _, n := range c.nodes {
+			s := n.host.session.Load()
+			s.checkpointer.storageLock.acquire()
+			context.AfterFunc(s.ctx, s.checkpointer.storageLock.release)
+			if isResumed, err := ResumeWithoutRecords(t.Context(), n.host.client, n.Address); !isResumed {
+				t.Fatalf("node=%s has not resumed: error=%v", n.Name, err)
+			}
+		}
+		c.writeDuring(5 * time.Second)
+		c.cutPowerOfNodes(c.nodes...)
+		c.startNodesWithoutRecords(c.nodes...)
+		c.writeToAllGroups(1, 64)
+		c.isStoreDown.Store(false)
+		c.checkLateRollbackReport()
+	})
+}
+
+// Node 2 does not restart with the majority. Its disk then returns to a copy from before that restart.
+func TestEveryMemberStoresAnUncheckedRestart(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		checkStoredRestarts := func() {
+			t.Helper()
+			for _, n := range c.nodes {
+				if n.countStoredUncheckedRestarts() == 0 {
+					t.Errorf("node=%s stores no unchecked restart", n.Name)
+				}
+			}
+		}
+		time.Sleep(3 * rollback.UploadInterval)
+		c.isStoreDown.Store(true)
+		restoreEarlierDisk := copyDisks(c.nodes[2])
+		c.cutPowerOfNodes(c.nodes[:2]...)
+		c.startNodesWithoutRecords(c.nodes[:2]...)
+		c.writeToAllGroups(1, 64)
+		checkStoredRestarts()
+		c.cutPowerOfNodes(c.nodes[2])
+		restoreEarlierDisk()
+		c.startNodes(c.nodes[2])
+		time.Sleep(5 * time.Second)
+		checkStoredRestarts()
+		c.isStoreDown.Store(false)
+	})
+}
+
+func TestUnreadableRecordNeedsTheOperatorAfterManyRestarts(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		time.Sleep(3 * rollback.UploadInterval)
+		c.hideRecords(rollback.RecordKeyPrefix+c.nodes[1].Name, c.nodes...)
+		for restartCount := 0; c.nodes[0].countStoredUncheckedRestarts() < rollback.MaxUncheckedRestartCount; restartCount++ {
+			if restartCount > rollback.MaxUncheckedRestartCount {
+				t.Fatalf("restart_count=%d has not reached the limit", restartCount)
+			}
+			c.writeToAllGroups(1, 64)
 			c.cutPowerOfNodes(c.nodes...)
 			c.startNodes(c.nodes...)
-			c.resumeWithoutRecords(earlyNodes...)
-			c.writeToAllGroups(1, 64)
-			c.isStoreDown.Store(false)
-			c.waitUntil("node 1 has uploaded its record", time.Minute, c.nodes[1].host.session.Load().guard.Load().recorder.IsRecording)
-			time.Sleep(5 * time.Second)
+			time.Sleep(3 * time.Second)
 		}
-		isUnreadable.Store(false)
-		c.checkRollbackIsUnreported()
+		c.cutPowerOfNodes(c.nodes...)
+		c.startNodes(c.nodes...)
+		c.checkNoWriteSucceeds()
+		c.checkWaitReason(c.nodes[0], WaitForStore)
+		c.resumeWithoutRecords(c.nodes...)
 	})
 }

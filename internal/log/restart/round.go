@@ -87,7 +87,7 @@ func (r *Round) computeResult(o Observation) roundResult {
 	return result
 }
 
-// DescribeRestart is for the round that has confirmed the polling replica, whose log ends at lastEntry.
+// DescribeRestart is for the round that would confirm the polling replica, whose log ends at lastEntry.
 //
 // A replica records only entries of its current term. So the later records of a confirmed member have at least the term of
 // its answer. A restarted one first takes a term above those of all logs, and so exceeds the last entry of the preceding round.

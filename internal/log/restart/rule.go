@@ -55,7 +55,7 @@ type Observation struct {
 type Gate interface {
 	// CheckRound reports whether a complete round counts.
 	CheckRound(config raftgroup.Config, answers map[string]Answer) bool
-	// BlocksConfirmation reports whether the replica must wait for another one of its node.
+	// BlocksConfirmation reports whether the replica must wait although its last round counts.
 	BlocksConfirmation(isMajorityRecovering bool) bool
 	// RetainsRemovedLog reports whether a removed replica may be the last one with some committed entries.
 	RetainsRemovedLog(answers map[string]Answer) bool

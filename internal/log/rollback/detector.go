@@ -73,6 +73,9 @@ func (d *Detector) ObserveListing(listing *Listing) Points {
 	return points
 }
 
+// HasListing reports whether ObserveListing was called.
+func (d *Detector) HasListing() bool { return d.recordedEntries != nil }
+
 // ObserveCommittedEntry adds the entry of a verified receipt. It must follow ObserveListing.
 func (d *Detector) ObserveCommittedEntry(shard statemachine.ShardID, entry raftgroup.Position) {
 	if entry != (raftgroup.Position{}) && !slices.Contains(d.recordedEntries[shard], entry) {
@@ -126,6 +129,8 @@ type Restart struct {
 	// HasEmptyVoter is set if a voter has answered from an empty disk, which may have been the only path to the
 	// current members.
 	HasEmptyVoter bool
+	// UncheckedRestartCount is the number that the node keeps for the shard.
+	UncheckedRestartCount int
 }
 
 // GateDecision says whether a restarted replica may be confirmed, as far as the presence of the records decides that.
@@ -150,6 +155,8 @@ func (d *Detector) CheckRestart(restart Restart) GateDecision {
 	case hasAllRecords || d.isOverridden:
 		return GateOpen
 	case !d.hasReadFailed || restart.HasEmptyVoter || restart.IsMajority && d.lacksRecords(restart.Config):
+		return AwaitStore
+	case restart.IsMajority && restart.UncheckedRestartCount >= MaxUncheckedRestartCount && !d.HasReadRecords(restart.Config):
 		return AwaitStore
 	}
 	return GateOpen

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// MaxTermChangeCount bounds TermChanges.
+	// MaxTermChangeCount bounds TermChanges, except for the restarts that AppendChange keeps.
 	MaxTermChangeCount = 32
 	// MinRestartTermIncrease distinguishes the restart of a majority from an election. Every loss of committed entries
 	// includes such a restart.
@@ -31,13 +31,18 @@ func (c TermChange) isElection() bool { return c.NextTerm-c.LastEntry.Term < Min
 type TermChanges []TermChange
 
 // AppendChange returns a new list. At MaxTermChangeCount it drops a change of the older half, if possible not
-// the restart of a majority, because that is where a rollback skips entries.
-func (c TermChanges) AppendChange(added TermChange) TermChanges {
+// the restart of a majority, because that is where a rollback skips entries. With keepsRestarts it drops no restart,
+// for a node that has yet to compare an UncheckedRestart with the records.
+func (c TermChanges) AppendChange(added TermChange, keepsRestarts bool) TermChanges {
 	c = append(slices.Clip(c), added)
 	if len(c) <= MaxTermChangeCount {
 		return c
 	}
-	index := max(0, slices.IndexFunc(c[:MaxTermChangeCount/2], TermChange.isElection))
+	index := slices.IndexFunc(c[:len(c)-1-MaxTermChangeCount/2], TermChange.isElection)
+	if index < 0 && keepsRestarts {
+		return c
+	}
+	index = max(0, index)
 	return slices.Delete(c, index, index+1)
 }
 

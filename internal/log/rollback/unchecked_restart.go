@@ -1,6 +1,8 @@
 package rollback
 
 import (
+	"context"
+	"maps"
 	"math"
 	"slices"
 
@@ -10,6 +12,7 @@ import (
 
 const (
 	// MaxUncheckedRestartCount bounds the restarts that a node keeps per shard, while a record stays unreadable.
+	// Each further one needs Detector.ObserveOverride, because none may be dropped.
 	MaxUncheckedRestartCount = 16
 	// EndOfTermIndex stands for any entries of a term after the last one that a log has. Every log that continues in a
 	// later term has skipped that position.
@@ -31,6 +34,18 @@ type PolledLog struct {
 	LastEntry raftgroup.Position
 	// RecordLimit separates the entries that the member has recorded before its answer from the later ones, which exceed it.
 	RecordLimit raftgroup.Position
+}
+
+// IsEqual reports whether both restarts have the same verdict for any records.
+func (u UncheckedRestart) IsEqual(other UncheckedRestart) bool {
+	return u.Config.GetVersion() == other.Config.GetVersion() && maps.Equal(u.Logs, other.Logs)
+}
+
+// IsContinuedBy reports whether later has the same replicas, none of which has lost entries since u.
+func (u UncheckedRestart) IsContinuedBy(later UncheckedRestart) bool {
+	return maps.EqualFunc(u.Logs, later.Logs, func(log, laterLog PolledLog) bool {
+		return log.ReplicaID == laterLog.ReplicaID && log.LastEntry.CompareTo(laterLog.LastEntry) <= 0
+	})
 }
 
 // SelectPossiblyLostEntries returns the results of FindLostEntry among recorded, and the first entry that no polled log reaches.
@@ -68,16 +83,36 @@ func (d *Detector) IsMajorityRolledBack(shard statemachine.ShardID, config raftg
 func (d *Detector) FindLostEntry(shard statemachine.ShardID, restart UncheckedRestart) (_ raftgroup.Position, isFound bool) {
 	var lostTerm uint64
 	hasMajority := restart.Config.HasMajority(func(m raftgroup.Member) bool {
-		log, point := restart.Logs[m.Name], d.pointsByNode[m.Name][shard]
-		syncedEntry := selectLatestUpTo(log.RecordLimit,
-			point.SyncedEntry, point.PreviousSyncedEntry, d.historyPoints[shard].SyncedEntries[m.Name])
-		isEarlierCopy := log.ReplicaID == m.ReplicaID && log.LastEntry.CompareTo(syncedEntry) < 0
-		if isEarlierCopy {
-			lostTerm = max(lostTerm, syncedEntry.Term)
-		}
-		return isEarlierCopy || log.ReplicaID < m.ReplicaID && syncedEntry != raftgroup.Position{}
+		term, isRolledBack := d.findLostTerm(shard, restart, m)
+		lostTerm = max(lostTerm, term)
+		return isRolledBack
 	})
 	return raftgroup.Position{Term: lostTerm, Index: EndOfTermIndex}, hasMajority && lostTerm != 0 && !d.NeedsEveryVoter
+}
+
+// IsOwnDiskRolledBack reports whether the node's own record counts toward the majority of FindLostEntry.
+func (d *Detector) IsOwnDiskRolledBack(shard statemachine.ShardID, restart UncheckedRestart) bool {
+	return slices.ContainsFunc(restart.Config.Members, func(m raftgroup.Member) bool {
+		_, isRolledBack := d.findLostTerm(shard, restart, m)
+		return isRolledBack && m.Name == d.NodeName
+	})
+}
+
+// findLostTerm returns the term of the recorded entry that the polled log of m lacks. It is 0 if m had no replica.
+func (d *Detector) findLostTerm(shard statemachine.ShardID, restart UncheckedRestart, m raftgroup.Member) (term uint64, isRolledBack bool) {
+	log, point := restart.Logs[m.Name], d.pointsByNode[m.Name][shard]
+	syncedEntry := selectLatestUpTo(log.RecordLimit,
+		point.SyncedEntry, point.PreviousSyncedEntry, d.historyPoints[shard].SyncedEntries[m.Name])
+	if log.ReplicaID == m.ReplicaID && log.LastEntry.CompareTo(syncedEntry) < 0 {
+		return syncedEntry.Term, true
+	}
+	return 0, log.ReplicaID < m.ReplicaID && syncedEntry != raftgroup.Position{}
+}
+
+// ReadListing reads all records again. It returns nil if the listing fails, and marks the records whose read fails.
+func (r *Recorder) ReadListing(ctx context.Context) *Listing {
+	listing, _ := r.reader.readRecords(ctx, func(*Listing) {})
+	return listing
 }
 
 // HasReadRecords reports whether no further listing can change the result of FindLostEntry for config.
