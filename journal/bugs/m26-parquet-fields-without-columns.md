@@ -13,3 +13,9 @@
 **Cost.** A directory with `NULL` needs the flag, and a file with such an index needs `--other-fields`.
 
 A test of the fix, by a model, found that an index was still dropped if pyarrow had split its rows among files. Nothing says which row has which value, so such a directory is refused (`TestNamedRangeIndexOfADirectoryIsNotDropped`).
+
+## Indexes with unusual names
+
+A review of the fix, by a model, found three more indexes that were dropped with exit status 0: one whose name is no string, and a range or a stored index with the name of a column.
+The first is now a field. The others are still omitted while they equal that column, as after `set_index(drop=False)`, and otherwise stop the import at the first difference (`TestPandasIndexWithAnUnusualNameIsNotDropped`).
+Thirteen files from pandas 3 gave the expected result. A range index of another length than its single file stays omitted, because pandas cannot read it either.

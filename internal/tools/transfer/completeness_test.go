@@ -210,6 +210,39 @@ func TestNamedRangeIndexOfPandasIsAField(t *testing.T) {
 	}
 }
 
+func TestPandasIndexWithAnUnusualNameIsNotDropped(t *testing.T) {
+	type indexedRow struct {
+		ID        string `parquet:"id"`
+		Embedding string `parquet:"embedding"`
+		Page      int64  `parquet:"page"`
+		Index     int64  `parquet:"__index_level_0__"`
+	}
+	const rangeFormat, columnFormat = `{"index_columns":[{"kind":"range","name":%s,"start":1,"stop":%d,"step":%d}]}`, `{"columns":[{"name":%s,"field_name":"__index_level_0__"}]}`
+	const lastRecord, refusal = `"id":"b","embedding":[1.0],"metadata":{"page":2}`, `row 2: the pandas index "page" differs`
+	for _, test := range []struct {
+		description string
+		lastIndex   int64
+		expected    string
+	}{
+		{fmt.Sprintf(rangeFormat, `7`, 5, 2), 2, `"metadata":{"7":3,"page":2}`},
+		{fmt.Sprintf(rangeFormat, `"page"`, 3, 1), 9, lastRecord},
+		{fmt.Sprintf(rangeFormat, `"page"`, 5, 2), 2, refusal},
+		{fmt.Sprintf(columnFormat, `"page"`), 2, lastRecord},
+		{fmt.Sprintf(columnFormat, `"page"`), 9, refusal},
+		{fmt.Sprintf(columnFormat, `null`), 9, lastRecord},
+	} {
+		var output bytes.Buffer
+		rows := []indexedRow{{"a", "[1]", 1, 1}, {"b", "[1]", 2, test.lastIndex}}
+		requireNoError(t, parquet.Write(&output, rows, parquet.KeyValueMetadata("pandas", test.description)))
+		var recorder lineRecorder
+		err := importBytes(t.Context(), FormatParquet, output.Bytes(), &recorder, ImportOptions{OtherFields: StoreOtherFields})
+		if actual := fmt.Sprint(err, string(recorder.lines)); !strings.Contains(actual, test.expected) {
+			t.Errorf("description=%s: result = %s, expected %s", test.description, actual, test.expected)
+		}
+		requireNoError(t, importBytes(t.Context(), FormatParquet, output.Bytes(), &recorder, ImportOptions{OtherFields: IgnoreOtherFields}))
+	}
+}
+
 func TestNamedRangeIndexOfADirectoryIsNotDropped(t *testing.T) {
 	type textRow struct {
 		ID        string `parquet:"id"`

@@ -82,9 +82,9 @@ func OpenParquetDirectory(directory fs.FS, options *ImportOptions) (*Source, io.
 		}
 	}
 	// The order of the files need not be that of the data frame's rows.
-	if index := source.omittedIndex; index.Name != "" && index.hasLength(total) {
+	if index := source.omittedIndex; index.Label != "" && index.hasLength(total) {
 		return nil, nil, fmt.Errorf("the pandas index %q spans several files, which have no column for it; "+
-			"write the data frame after reset_index(), or set --other-fields to ignore", index.Name)
+			"write the data frame after reset_index(), or set --other-fields to ignore", index.Label)
 	}
 	reader.files = files
 	source.total, source.appendLine, source.getPosition = total, reader.appendLine, func() int64 { return reader.rowCount }

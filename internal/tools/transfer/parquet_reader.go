@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
@@ -13,11 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/gateway/payload"
 )
 
-const (
-	// pandasIndexPrefix starts the name of the column in which pandas stores an unnamed index.
-	pandasIndexPrefix = "__index_level_"
-	readRowCount      = 64
-)
+const readRowCount = 64
 
 type parquetReader struct {
 	input io.ReaderAt
@@ -35,8 +30,9 @@ type parquetReader struct {
 	encodeRecord    valueEncoder
 	partitionFields []partitionField
 	// index has a name only if it is imported.
-	index    rangeIndex
-	rowCount int64
+	index           rangeIndex
+	shadowedIndexes []shadowedIndex
+	rowCount        int64
 }
 
 // OpenParquet reads the columns of a Parquet file as the fields of JSON Lines.
@@ -65,12 +61,13 @@ func openParquetPartition(input io.ReaderAt, size int64, options *ImportOptions,
 		names = append(names, field.name)
 	}
 	pandasIndex, omittedIndex := readNamedRangeIndex(file), rangeIndex{}
-	if slices.Contains(names, pandasIndex.Name) || options.OtherFields == IgnoreOtherFields && !slices.Contains(options.Fields[:], pandasIndex.Name) {
-		pandasIndex.Name = ""
+	indexName := string(pandasIndex.Label)
+	if slices.Contains(names, indexName) || options.OtherFields == IgnoreOtherFields && !slices.Contains(options.Fields[:], indexName) {
+		pandasIndex.Label = ""
 	} else if !pandasIndex.hasLength(file.NumRows()) {
 		pandasIndex, omittedIndex = rangeIndex{}, pandasIndex
-	} else if pandasIndex.Name != "" {
-		names = append(names, pandasIndex.Name)
+	} else if indexName != "" {
+		names = append(names, indexName)
 	}
 	embeddingName, metadataName := options.Fields[1], options.Fields[4]
 	for index, name := range options.Fields {
@@ -82,10 +79,13 @@ func openParquetPartition(input io.ReaderAt, size int64, options *ImportOptions,
 	}
 	reader := &parquetReader{input: input, file: file, buffer: make([]parquet.Row, readRowCount), columns: make([][]parquet.Value, len(file.Schema().Columns()))}
 	reader.partitionFields, reader.index = partitionFields, pandasIndex
+	if options.OtherFields != IgnoreOtherFields {
+		reader.shadowedIndexes = listShadowedIndexes(file)
+	}
 	for _, column := range selected {
 		reader.leaves = append(reader.leaves, listLeaves(column)...)
 	}
-	schema, pandasTypes := readSchema(file), readPandasTypes(file)
+	schema, pandasColumns := readSchema(file), readPandasColumns(file)
 	reader.encodeRecord = createObjectEncoder(selected, func(column *parquet.Column) valueEncoder {
 		switch repeated, leaves := schema.listContainerLeaves(column); {
 		case column.Name() == embeddingName && len(leaves) == 1:
@@ -94,7 +94,7 @@ func openParquetPartition(input io.ReaderAt, size int64, options *ImportOptions,
 			return createJSONEncoder(column)
 		case slices.Contains(options.Fields[:], column.Name()) && column.Leaf() && !column.Repeated():
 			return schema.createLeafEncoder(column) // A document of the type JSON stays text.
-		case strings.HasPrefix(pandasTypes[column.Name()], "period["):
+		case strings.HasPrefix(pandasColumns[column.Name()].Type, "period["):
 			return func(destination []byte, _ [][]parquet.Value) ([]byte, error) {
 				return destination, errors.New("pandas stores a Period as its ordinal; convert the column to strings or timestamps")
 			}
@@ -137,14 +137,18 @@ func (r *parquetReader) appendLine(destination []byte) (_ []byte, err error) {
 	}
 	r.pending = r.pending[1:]
 	r.rowCount++
+	for _, index := range r.shadowedIndexes {
+		if err := index.checkRow(r.columns, r.rowCount-1); err != nil {
+			return destination, err
+		}
+	}
 	line, err := r.encodeRecord(destination, r.columns)
 	if err != nil {
 		return line, err
 	}
 	fields := r.partitionFields
-	if r.index.Name != "" {
-		value := strconv.FormatInt(r.index.Start+(r.rowCount-1)*r.index.Step, 10)
-		fields = append(slices.Clip(fields), partitionField{name: r.index.Name, value: value, isLiteral: true})
+	if r.index.Label != "" {
+		fields = append(slices.Clip(fields), partitionField{name: string(r.index.Label), value: r.index.formatValue(r.rowCount - 1), isLiteral: true})
 	}
 	return appendPartitionFields(line, len(line)-len(destination) == len("{}"), fields), nil
 }

@@ -1,8 +1,6 @@
 package transfer
 
 import (
-	"cmp"
-	"encoding/json"
 	"fmt"
 
 	"github.com/parquet-go/parquet-go"
@@ -43,49 +41,6 @@ func readSchema(file *parquet.File) parquetSchema {
 	}
 	addColumn(file.Root())
 	return schema
-}
-
-// readPandasTypes returns the dtype of each column of a file from pandas.
-func readPandasTypes(file *parquet.File) map[string]string {
-	var described struct {
-		Columns []struct {
-			Name string `json:"field_name"`
-			Type string `json:"numpy_type"`
-		}
-	}
-	text, _ := file.Lookup("pandas")
-	_ = json.Unmarshal([]byte(text), &described) // Other writers omit the key.
-	types := map[string]string{}
-	for _, column := range described.Columns {
-		types[column.Name] = column.Type
-	}
-	return types
-}
-
-// rangeIndex is a pandas index of evenly spaced integers, which has no column.
-type rangeIndex struct {
-	Kind, Name        string
-	Start, Stop, Step int64
-}
-
-// hasLength reports whether the index describes rowCount rows. Otherwise a tool has filtered or split them.
-func (i rangeIndex) hasLength(rowCount int64) bool {
-	return i.Step != 0 && (i.Stop-i.Start+i.Step-int64(cmp.Compare(i.Step, 0)))/i.Step == rowCount
-}
-
-// readNamedRangeIndex returns the zero value if the file has none.
-func readNamedRangeIndex(file *parquet.File) rangeIndex {
-	var described struct {
-		Indexes []rangeIndex `json:"index_columns"`
-	}
-	text, _ := file.Lookup("pandas")
-	_ = json.Unmarshal([]byte(text), &described) // An index with a column is a string, and is decoded as the zero value.
-	for _, index := range described.Indexes {
-		if index.Kind == "range" {
-			return index
-		}
-	}
-	return rangeIndex{}
 }
 
 const jsonTypeName = "JSON in BYTE_ARRAY"

@@ -1,0 +1,116 @@
+package transfer
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/parquet-go/parquet-go"
+)
+
+// pandasIndexPrefix starts the name of the column in which pandas stores an index that has no name, or a column's.
+const pandasIndexPrefix = "__index_level_"
+
+// pandasLabel is the name of a column or an index in a data frame. It need not be a string.
+type pandasLabel string
+
+func (l *pandasLabel) UnmarshalJSON(text []byte) error {
+	if json.Unmarshal(text, (*string)(l)) != nil {
+		*l = pandasLabel(text)
+	}
+	return nil
+}
+
+type pandasColumn struct {
+	Label     pandasLabel `json:"name"`
+	FieldName string      `json:"field_name"`
+	Type      string      `json:"numpy_type"`
+}
+
+// readPandasColumns describes the columns of a file from pandas, by their names in the file.
+func readPandasColumns(file *parquet.File) map[string]pandasColumn {
+	var described struct{ Columns []pandasColumn }
+	text, _ := file.Lookup("pandas")
+	_ = json.Unmarshal([]byte(text), &described) // Other writers omit the key.
+	columns := map[string]pandasColumn{}
+	for _, column := range described.Columns {
+		columns[column.FieldName] = column
+	}
+	return columns
+}
+
+// rangeIndex is a pandas index of evenly spaced integers, which has no column.
+type rangeIndex struct {
+	Kind              string
+	Label             pandasLabel `json:"name"`
+	Start, Stop, Step int64
+}
+
+func (i rangeIndex) formatValue(rowIndex int64) string {
+	return strconv.FormatInt(i.Start+rowIndex*i.Step, 10)
+}
+
+// hasLength reports whether the index describes rowCount rows. Otherwise a tool has filtered or split them.
+func (i rangeIndex) hasLength(rowCount int64) bool {
+	return i.Step != 0 && (i.Stop-i.Start+i.Step-int64(cmp.Compare(i.Step, 0)))/i.Step == rowCount
+}
+
+// readNamedRangeIndex returns the zero value if the file has none.
+func readNamedRangeIndex(file *parquet.File) rangeIndex {
+	var described struct {
+		Indexes []rangeIndex `json:"index_columns"`
+	}
+	text, _ := file.Lookup("pandas")
+	_ = json.Unmarshal([]byte(text), &described) // An index with a column is a string, and is decoded as the zero value.
+	for _, index := range described.Indexes {
+		if index.Kind == "range" {
+			return index
+		}
+	}
+	return rangeIndex{}
+}
+
+// shadowedIndex is an index with the name of a column, as after set_index with drop=False. It is omitted, so its values
+// must be those of the column.
+type shadowedIndex struct {
+	column *parquet.Column
+	// indexColumn is nil if rangeIndex has the values.
+	indexColumn *parquet.Column
+	rangeIndex  rangeIndex
+}
+
+func listShadowedIndexes(file *parquet.File) (indexes []shadowedIndex) {
+	root, described := file.Root(), readPandasColumns(file)
+	if index := readNamedRangeIndex(file); index.Label != "" && index.hasLength(file.NumRows()) {
+		indexes = append(indexes, shadowedIndex{column: root.Column(string(index.Label)), rangeIndex: index})
+	}
+	for _, indexColumn := range root.Columns() {
+		if label := string(described[indexColumn.Name()].Label); strings.HasPrefix(indexColumn.Name(), pandasIndexPrefix) && label != "" {
+			indexes = append(indexes, shadowedIndex{column: root.Column(label), indexColumn: indexColumn})
+		}
+	}
+	return slices.DeleteFunc(indexes, func(index shadowedIndex) bool { return index.column == nil })
+}
+
+// checkRow takes the values of each leaf in the row at rowIndex.
+func (i shadowedIndex) checkRow(values [][]parquet.Value, rowIndex int64) error {
+	formatColumn := func(column *parquet.Column) (texts []string) {
+		for _, leaf := range listLeaves(column) {
+			for _, value := range values[leaf.Index()] {
+				texts = append(texts, value.String())
+			}
+		}
+		return texts
+	}
+	indexTexts := []string{i.rangeIndex.formatValue(rowIndex)}
+	if i.indexColumn != nil {
+		indexTexts = formatColumn(i.indexColumn)
+	}
+	if !slices.Equal(indexTexts, formatColumn(i.column)) {
+		return fmt.Errorf("the pandas index %q differs from the column with that name; rename it, or set --other-fields to ignore", i.column.Name())
+	}
+	return nil
+}
