@@ -72,6 +72,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K41: each attempt of a deletion job left its upload probe](bugs/k41-leaked-upload-probe.md)
 - Bug: [Q14: a killed backup or export stopped all slot moves](bugs/q14-killed-command-stops-slot-moves.md)
 - Bug: [Q15: slices moved to pool nodes that were still slow](bugs/q15-slices-return-to-slow-nodes.md)
+- Bug: [Q28: leaderships returned to a node behind a saturated link](bugs/q28-leadership-returns-to-saturated-link.md)
 - Bug: [Q16: a cell with two slow nodes kept its shards](bugs/q16-two-slow-nodes.md)
 - Bug: [K29: after a lost finalization, a restore lowered the versions of the data shards](bugs/k29-restore-lowers-shard-versions.md)
 - Bug: [M6: after a redirect, a command reported success for nothing](bugs/m6-redirected-command-reports-success.md)

@@ -78,7 +78,9 @@ type Health struct {
 	// slowTime grows while the node is above its limit, and falls otherwise.
 	slowTime time.Duration
 	// lastSlowTime is that of the last sample above the limit for a recovery.
-	lastSlowTime                           time.Time
+	lastSlowTime time.Time
+	// lastRecoveredTime is that of the last sample that followed recoveryPeriod below that limit.
+	lastRecoveredTime                      time.Time
 	cpuSaturationTime, writeSaturationTime time.Time
 	// peakLeaderCount is the highest count of the drainPeriod before a fault. The node last had it at peakLeaderTime.
 	peakLeaderCount                int
@@ -86,7 +88,7 @@ type Health struct {
 	// The rest describes the current fault, or else the previous one.
 	startTime, endTime time.Time
 	holdDown           time.Duration
-	// isIndependentOfLoad waives the hold-down of a fault that has also shown without load.
+	// isIndependentOfLoad waives the hold-down of a fault that has lasted without load.
 	isIndependentOfLoad bool
 }
 
@@ -123,11 +125,13 @@ func (h *Health) ObserveSample(s Sample) {
 		h.lastSlowTime, h.isSevere = s.Time, h.isSevere || isSevere
 		// The queue of a narrow link can take longer to drain, which a relapse reveals.
 		isTrusted := h.cause == CauseStalls || h.holdDown <= minHoldDown
-		h.isIndependentOfLoad = isTrusted && s.Time.Sub(h.lastLeaderTime) >= 2*drainPeriod
+		h.isIndependentOfLoad = isTrusted && min(s.Time.Sub(h.lastLeaderTime), s.Time.Sub(h.lastRecoveredTime)) >= 2*drainPeriod
 	case excessDelay > slowMargin/2:
 		h.lastSlowTime = s.Time
-	case s.Time.Sub(h.lastSlowTime) >= recoveryPeriod && !h.isHeldDown(&s):
-		h.cause, h.isSevere, h.slowTime, h.endTime = "", false, 0, s.Time
+	case s.Time.Sub(h.lastSlowTime) >= recoveryPeriod:
+		if h.lastRecoveredTime = s.Time; !h.isHeldDown(&s) {
+			h.cause, h.isSevere, h.slowTime, h.endTime = "", false, 0, s.Time
+		}
 	}
 }
 

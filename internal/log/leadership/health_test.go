@@ -119,6 +119,19 @@ func TestRecoveryDuringAProposalPauseHasAHoldDown(t *testing.T) {
 	}
 }
 
+func TestLaterDisturbanceDoesNotWaiveTheHoldDown(t *testing.T) {
+	node := testNode{linkDelay: time.Second, needsLoad: true}
+	node.runUntilChange()
+	for startTime := node.elapsed; node.elapsed-startTime < minHoldDown-time.Second; node.runTick() {
+		if node.diskDelay = 0; node.elapsed%(5*time.Second) < time.Second {
+			node.diskDelay = 2 * slowMargin
+		}
+		if node.health.GetSlowCause() == "" {
+			t.Fatalf("the node recovered after %s, expected %s", node.elapsed-startTime, minHoldDown)
+		}
+	}
+}
+
 func TestRecoveryThatLoadDoesNotExplainHasNoHoldDown(t *testing.T) {
 	for _, keepsLoad := range []bool{false, true} {
 		node := testNode{linkDelay: 100 * millisecond, keepsLoad: keepsLoad}

@@ -74,7 +74,11 @@ type Follower struct {
 	AcceptsAppends bool
 	// IsSlow is Faults.IsSlow of its node.
 	IsSlow bool
+	// IsModeratelySlow is set if that node also reports that it is not severely slow.
+	IsModeratelySlow bool
 }
+
+func (f Follower) mayBeSeverelySlow() bool { return f.IsSlow && !f.IsModeratelySlow }
 
 func (f Follower) isCaughtUp() bool { return f.IsNearCommitIndex && f.AcceptsAppends }
 
@@ -125,9 +129,20 @@ func (o *Observation) hasHealthyMajority() bool {
 	return o.hasMajority(!o.Leader.Faults.IsSlow, func(f Follower) bool { return o.acceptsLeadership(f) && !f.IsSlow })
 }
 
+// hasResponsiveMajority is hasHealthyMajority with the moderately slow voters, whose delay is far below a severe one.
+func (o *Observation) hasResponsiveMajority() bool {
+	isResponsive := func(f Follower) bool { return o.acceptsLeadership(f) && !f.mayBeSeverelySlow() }
+	return o.hasMajority(!o.Leader.Faults.IsSeverelySlow, isResponsive)
+}
+
+// hasFasterMajority reports whether a quorum is faster than f, so that f should not lead.
+func (o *Observation) hasFasterMajority(f Follower) bool {
+	return f.IsSlow && o.hasHealthyMajority() || f.mayBeSeverelySlow() && o.hasResponsiveMajority()
+}
+
 // mustYield reports whether a slow leader hands over without the planner, which it may be unable to reach.
 func (o *Observation) mustYield() bool {
-	return o.Leader.Faults.IsSeverelySlow && o.hasHealthyMajority()
+	return o.Leader.Faults.IsSeverelySlow && o.hasResponsiveMajority()
 }
 
 // mustTransfer reports whether any follower is a better leader.

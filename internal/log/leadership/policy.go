@@ -73,6 +73,9 @@ func (p *Policy) GetAwaitedSuccessor(tick int64) (replicaID uint64) {
 	return 0
 }
 
+// HasRecentTransfer reports whether a transfer has begun so recently that the next one must wait.
+func (p *Policy) HasRecentTransfer(tick int64) bool { return tick < p.nextTransferTick }
+
 // IsCampaignPaused reports whether the replica has just stepped down, and must let the others elect a leader.
 func (p *Policy) IsCampaignPaused(tick int64) bool { return tick < p.campaignPauseEndTick }
 
@@ -109,7 +112,7 @@ func (p *Policy) SelectAction(o *Observation) Decision {
 func (p *Policy) selectSuccessor(o *Observation) (best Follower, needsEntry bool) {
 	leader := &o.Leader
 	for _, f := range o.Followers {
-		if !o.acceptsLeadership(f) || f.Rank == UndesiredRank || f.IsSlow && o.hasHealthyMajority() {
+		if !o.acceptsLeadership(f) || f.Rank == UndesiredRank || o.hasFasterMajority(f) {
 			continue
 		}
 		isStable, isCurrent := o.Tick-f.LastRefusalTick >= preferenceDelayTicks, p.HasRecentEntries(f.MatchIndex)

@@ -153,6 +153,32 @@ func TestSlowLeaderYieldsUntilItRecovers(t *testing.T) {
 	}
 }
 
+func TestSeverelySlowNodeLeadsNoShardBesideAModeratelySlowOne(t *testing.T) {
+	faults := []func(c *balancedCluster){
+		func(c *balancedCluster) { c.delayLinks(350 * time.Millisecond) },
+		func(c *balancedCluster) { c.disks[1].SyncDelay.Store(int64(200 * time.Millisecond)) },
+	}
+	for firstIndex := range faults {
+		t.Run(fmt.Sprint("first_index=", firstIndex), func(t *testing.T) {
+			runBalancedCluster(t, 3, 4, func(c *balancedCluster) {
+				defer c.startWrites(250*time.Millisecond, 64)()
+				faults[firstIndex](c)
+				time.Sleep(slowLeaderTimeout)
+				faults[1-firstIndex](c)
+				time.Sleep(slowLeaderTimeout)
+				for second := range 60 {
+					for shard := statemachine.ShardID(1); shard <= 3; shard++ {
+						if c.FindLeader(shard) == 0 {
+							c.t.Fatalf("the severely slow node leads shard=%d at second=%d", shard, second)
+						}
+					}
+					time.Sleep(time.Second)
+				}
+			})
+		})
+	}
+}
+
 // The load needs 4 MB/s from the leader, and its backlog is sent as large entries. Without it, a narrow link has a short round trip.
 func TestLeaderBehindANarrowLinkYields(t *testing.T) {
 	runBalancedCluster(t, 3, 1, func(c *balancedCluster) {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nerola/logvec/internal/log/leadership"
+	"github.com/nerola/logvec/internal/log/raftgroup"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rpc"
 )
@@ -24,8 +25,11 @@ const (
 	maxLatencyAge         = 3 * time.Second
 	// minOverdueAge is the age from which an unanswered probe to a live peer counts as a round trip. Behind a saturated
 	// link, the replies would arrive only after several elections.
-	minOverdueAge  = 3 * probeInterval
-	unknownLatency = time.Duration(math.MaxInt64)
+	minOverdueAge = 3 * probeInterval
+	// minDeposingDelay is the lowest age of the last answered probe when a follower times out. That probe can follow
+	// the last heartbeat, and the follower counts whole ticks.
+	minDeposingDelay = (electionTicks - raftgroup.HeartbeatTicks - 1) * tickInterval
+	unknownLatency   = time.Duration(math.MaxInt64)
 	// syncDivisor discounts the leader's syncs, because an entry commits without them until the WAL's queue is full.
 	syncDivisor = 4
 )
@@ -77,11 +81,15 @@ type peerLatency struct {
 	lastProbeTime   time.Time
 	// answeredTime is when the last answered probe was sent. A silence of the peer or a pause of this node advances it.
 	answeredTime time.Time
-	// delay and isSlow are the peer's Health. hasDelay is false until it has sent one.
-	delay            time.Duration
-	hasDelay, isSlow bool
+	// delay, isSlow and isModeratelySlow are the peer's Health. hasDelay is false until it has sent one.
+	delay                              time.Duration
+	hasDelay, isSlow, isModeratelySlow bool
 	// commonDelay is the part of delay that is the round trip to this node, if that is the peer's only live link.
 	commonDelay time.Duration
+}
+
+func (l *peerLatency) hasPausedProbing(now time.Time) bool {
+	return now.Sub(l.lastProbeTime) > 2*probeInterval
 }
 
 // getRoundTrip takes the higher of both nodes' medians, because a node that runs in short slices sends
@@ -109,6 +117,8 @@ type latencyMonitor struct {
 	health        leadership.Health
 	// onlyLinkDelay is the last Sample.LinkDelay while only one peer is live, and otherwise 0.
 	onlyLinkDelay time.Duration
+	// isDeposedByLinks is set if a delay of the links has ended a leadership since lastProbeTime.
+	isDeposedByLinks bool
 }
 
 func (l *latencyMonitor) recordSyncSeconds(seconds float64) {
@@ -149,15 +159,33 @@ func (l *latencyMonitor) measureLatencies() {
 			}
 		}
 		// A node with a slow link is far from the quorum of every group.
-		roundTrip = min(roundTrip, r.computeQuorumRoundTrip(now))
+		roundTrip = min(roundTrip, r.computeQuorumDelay(func(p *peer) time.Duration { return p.latency.getRoundTrip(now) }))
 	}
 	sample.LinkDelay = getKnownLatency(roundTrip)
 	s.batcher.roundTrip = sample.LinkDelay
+	if l.isDeposedByLinks {
+		sample.LinkDelay, l.isDeposedByLinks = max(sample.LinkDelay, electionTicks*tickInterval), false
+	}
 	sample.PeerDelays, l.onlyLinkDelay = listPeerDelays(livePeers), 0
 	if len(livePeers) == 1 {
 		l.onlyLinkDelay = sample.LinkDelay
 	}
 	l.updateHealth(sample)
+}
+
+// recordLeadershipLoss detects a node that runs and hears its followers, but whose messages to them are delayed for an
+// election timeout. Its links drain with the loss of its load, often before a probe has reached minOverdueAge.
+func (l *latencyMonitor) recordLeadershipLoss(r *Replica) {
+	s, now := l.session, time.Now()
+	delay := r.computeQuorumDelay(func(p *peer) time.Duration {
+		if p.latency.hasPausedProbing(now) || !s.isRecent(p.lastHeardTick) || s.isRecent(p.lastRefusalTick) {
+			return 0
+		}
+		return now.Sub(p.latency.answeredTime)
+	})
+	if delay >= minDeposingDelay && !r.policy.HasRecentTransfer(s.tickCount) {
+		l.isDeposedByLinks = true
+	}
 }
 
 // listPeerDelays omits what this node causes as the common end of several slow links. Either end of a single one may be at fault.
@@ -196,8 +224,7 @@ func (l *latencyMonitor) areMostAppendsLarge() bool {
 }
 
 func (l *latencyMonitor) sendProbe(p *peer, now time.Time, usesLargeFrame bool) {
-	hasPaused := now.Sub(p.latency.lastProbeTime) > 2*probeInterval
-	if hasPaused || !l.session.isRecent(p.lastHeardTick) {
+	if p.latency.hasPausedProbing(now) || !l.session.isRecent(p.lastHeardTick) {
 		p.latency.answeredTime = now
 	}
 	p.latency.lastProbeTime = now
@@ -231,7 +258,8 @@ func (l *latencyMonitor) recordProbeReply(p *peer, m *receivedMessage) {
 	}
 }
 
-func (r *Replica) computeQuorumRoundTrip(now time.Time) time.Duration {
+// computeQuorumDelay returns the highest delay within the nearest quorum.
+func (r *Replica) computeQuorumDelay(getDelay func(*peer) time.Duration) time.Duration {
 	roundTrips := make([]time.Duration, 0, 8)
 	for _, m := range r.config.Members {
 		switch {
@@ -239,7 +267,7 @@ func (r *Replica) computeQuorumRoundTrip(now time.Time) time.Duration {
 		case m.ReplicaID == r.id:
 			roundTrips = append(roundTrips, 0)
 		default:
-			roundTrips = append(roundTrips, r.remotes[m.ReplicaID].peer.latency.getRoundTrip(now))
+			roundTrips = append(roundTrips, getDelay(r.remotes[m.ReplicaID].peer))
 		}
 	}
 	slices.Sort(roundTrips)

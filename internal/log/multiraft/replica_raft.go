@@ -256,6 +256,8 @@ func (r *Replica) setLeadership(leadership Leadership) {
 		r.session.logger.Info("became leader", "group", r.group, "term", r.term)
 		r.session.host.metrics.electionsWon.Inc()
 		r.configChangeIndex = r.appliedIndex
+	} else if r.leadership.IsLeader {
+		r.session.latency.recordLeadershipLoss(r)
 	}
 	r.leadership, r.uncommittedBytes = leadership, 0
 	r.policy.ObserveLeaderChange()

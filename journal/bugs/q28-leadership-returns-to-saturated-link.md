@@ -1,0 +1,18 @@
+# Q28: leaderships returned to a node behind a saturated link
+
+**Found by** a rare failure of `operations/narrow_link_delays_handover.py`. Release `7af6b8b` has all three causes.
+
+**Symptom.** The node led a shard up to 15.5 s after its link had dropped to 250 kB/s, and each return cost an election timeout without writes.
+The script had passed 192 of 192 runs on idle cores. With eight copies on five busy cores, 4 of 96 runs took 7.9 to 15.5 s, and their logs showed two causes.
+With those fixed, and more load on the cores, 4 of 128 runs failed by a third.
+
+| Cause | Runs | Fix | Test that fails without it |
+|---|---|---|---|
+| A second node became moderately slow, by stalls of 50 to 90 ms. Without a healthy majority all slow nodes counted as equal, so the healthy node passed shards to the one with a delay of a second | 3 | A frame says whether its slow sender is only moderately slow. A severely slow node yields, and gets no transfer, while the others are a majority | `TestSeverelySlowNodeLeadsNoShardBesideAModeratelySlowOne`, and three cases of `TestSuccessor` |
+| Followers time out after 0.6 s, but a probe counted only after 1 s. The loss of its shards drained the link in between, so the node looked healthy, and got them back after 2 s, three times | 1 | A loss of a leadership without a transfer counts as a link delay of one election timeout, if the node ran, heard its quorum throughout, and had no answer from it | `TestNodeThatLosesALeadershipToItsLinkReportsThat` |
+| The hold-down is waived for a fault that lasts without load, but any one slow sample from 8 s after the last leadership counted as that | 4 | The delay must last for those 8 s | `TestLaterDisturbanceDoesNotWaiveTheHoldDown` |
+
+**A wrong guess.** The second fix first required a full election timeout since the last answered probe, and missed 2 of 20 runs of its test. A probe can follow the last heartbeat.
+
+**Cost.** One delay of a node's outgoing messages that deposes it now starts a hold-down of a minute, which took a delay of 1 s. A pause or a partition in both directions does not.
+Beside a severely and a moderately slow node, the planner still prefers the former for some shards, so the two others can carry uneven shares. A slow node of an earlier release counts as severely slow.
