@@ -64,7 +64,23 @@ The argument uses only those two promises, so any fix must give up one of them. 
 | Results wait for a record once the leader's last upload is 2 s old | Still lost its writes in 2 of 2 runs, because they fall into those 2 s | `TestObjectStoreOutage` failed: no write succeeded for 2 minutes. It bounds the loss, and only a limit of zero ends it, which is `--commit-record-sync` |
 
 The first could exempt a clean stop, but only by a mark in the store that each start removes before its first acknowledgement: the copy of a cleanly stopped disk has any mark on the disk too. The prototype had no such exemption, and crashes would wait all the same.
-A note on the disks that the uploads are failing would stop only the copies from within an outage, and would need the operator whenever the store fails shortly before the servers. It was not built.
+A note on the disks that the uploads are failing would stop only the copies from within an outage, and would need the operator whenever the store fails shortly before the servers. It was not built, because the argument also holds for a T within the outage: that first run must resume too.
+
+The last 0.5 s before a crash are the same case, with T just after an upload. Below cluster version 23 a record has no `SyncedEntry`, so nothing in it is evidence against its own node's disk.
+
+## A receipt that arrives after many restarts
+
+A late receipt is missed once its index is truncated and 16 further restarts of a majority have passed. [Late records no longer are](k39-resumption-hides-rolled-back-majority.md#the-evidence-could-be-lost), because a node knows that it awaits them.
+It cannot know that a query node still has a receipt. To judge every receipt, a replica needs the last index of each term before any restart. Those indexes are independent, so no bounded state holds them, and refusing all old receipts would stop intact shards.
+
+## Identifiers of the lost period
+
+After such a loss, a stale `if_versions` can pass, because the record's next write gets the lost offset. On real processes it got 200.
+A prototype added the term of the last restart of a majority to the [history key](j7-version-with-two-meanings.md). The stale write then got 409, but so did a correct one after a plain crash, which changed every version.
+That breaks the promise that a version changes only with its record, so it was not kept. By the argument above, any change of the key at such a rollback also happens at a power loss.
+
+Only new writes may therefore get other versions. That needs gaps in the offsets, which manifests and the backlog exclude, or a stored list of restarts in each collection. Neither was built, and no proof excludes them.
+The same holds for idempotency sequences and slot epochs. Reused job epochs [damage no object](k12-stale-compactor-after-rollback.md#backups-and-late-deletions).
 
 ## A resumption hides the rolled-back majority
 

@@ -48,6 +48,9 @@ after which the collection is just as unreadable. `logvec verify` lists it in bo
 | No deletion without a record | The segment stays | `TestDeletionsFreeAStoreThatRefusesAllUploads` fails: the bucket stays full |
 | The job first deletes the commit records, which the start gate reports | The shards wait | They also wait after a plain crash of all nodes in that period, without a rollback. It erases the evidence of all other shards too |
 
+The argument covers every fix: until the deletion, a run with the later rollback equals one without it, and that one must delete. It affects the segments of a collection whose deletion was lost,
+and the inputs of a merge that no record covers. Keeping only the latter was considered and not built. A merge's own output can fill the bucket, which would then stay full, with its deleted records beyond `--purge-age`, without any rollback.
+
 **Rejected.**
 
 | Option | Why |
