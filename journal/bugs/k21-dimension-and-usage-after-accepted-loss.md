@@ -17,7 +17,19 @@ From `StateValidation`, a shard that has no slot left drops its counts, also bef
 **Cost.** One more read of a data shard if a catalog's leader runs `7af6b8b`, or if two creations race.
 
 **Remaining.** Until a catalog's leader has learned of the history, a lookup can still use the cache. `accept-loss` tells every node that answers before it returns.
-`TestKnownIssueDimensionIsStaleUntilTheCatalogLearnsOfALoss` shows that. A fix would make every data shard wait for all catalogs, or let each catalog vouch for its history only under a lease from the object store. Both trade availability for a field that no write relies on, and neither was tried.
+`TestKnownIssueDimensionIsStaleUntilTheCatalogLearnsOfALoss` shows that.
+A catalog's read also names the history that its reconciliation has stored, so a later leader whose node has not learned of it no longer revives the cached dimensions
+(`TestReconciledCatalogEndsTheCachedDimensionsOfALostPeriod`). That needs no new cluster version, and costs nothing.
+
+**No fix keeps the availability.** A query node and a catalog that are cut off from the data shard, the operator and the store receive the same messages whether or not a loss is accepted. So one side must wait:
+
+| Who waits | Result |
+|---|---|
+| The lookup, for the data shard | [That was tried, and reverted](#removing-the-cache-failed). An expiry of the cache's entries has the same effect during an outage |
+| The lookup, for a lease from the store | No lookup by name succeeds from the cache during an outage of the store |
+| The data shard, until every catalog has learned of the history | After `accept-loss`, one cell that is down would stop all collections |
+
+Each costs more than a stale field that no write relies on.
 
 **Slots that returned.** A shard that was emptied and got some of its slots back, all within the lost period, still counted its earlier records twice. The target of a move that passes counts now stores that move's sequence.
 Before it starts a history, the source learns of it, and drops its counts if it has not decided that move. `TestLostMoveCountsRecordsOnceIfSlotsHaveReturnedToItsSource` counted 6 records for 3 without that.

@@ -66,3 +66,16 @@ A read of the list that the end of a leadership had canceled also counted as an 
   The state then equals one in which the tenant was resumed and suspended again after the rollback, but for the number of changes.
 - A leader or a gateway of `7af6b8b` does not wait for the list. Such a leader can also acknowledge a suspension in the second before its skip. If it then ends without the skip, a listed resumption ends that suspension.
   `TestKnownIssueListedResumptionEndsASuspensionThatPrecedesTheVersionSkip` shows it, with a service without the list as that leader.
+
+**No fix exists where `7af6b8b` leads first.** It stores no time or version of a suspension, and its checkpoint has no restart term. So the upgraded leader finds a suspended tenant, a listed resumption, and in each case one of two equal states:
+
+| The state | Its suspension may be from before the rollback | Or from after it |
+|---|---|---|
+| Has the skip | `7af6b8b` only started on the copy | It also acknowledged a new suspension |
+| Lacks the skip | The copy has it | `7af6b8b` acknowledged it, and stopped |
+
+Any rule is wrong for one column of each row. The present one assumes the likelier column without the skip, and keeps the suspension with it.
+
+**Failed attempt, for a failed first read.** The leader delayed the skip until a read of the list had succeeded. The skip also releases keys, suspensions and new tenants, so an unfinalized cluster then
+served no key during an outage of the store, even after `cluster resume`. `TestUnfinalizedShardWaitsOncePerRestartForAStalledStore` failed. Delaying only the skip would still stop suspensions for the whole outage,
+and version 22 has no other replicated event that ends the wait of later leaders. A repeated suspension is visible, and one resumption ends it, so the attempt was removed.

@@ -27,4 +27,9 @@ The finder's script passed 3 of 3 runs, also with `--permanent`, and was removed
 
 **Cost.** About 40 bytes of memory per tenant and shard.
 
-**What remains.** Records that were written before the finalization, or to a collection with an ID of version 4, still count for the name. No stored data tells their tenant.
+**What remains.** Records that were written before the finalization, or to a collection with an ID of version 4, still count for the name. No stored data tells their tenant:
+a shard of version 22 has one count per name. If both tenants precede the finalization, it has added their writes, so no fix exists.
+
+**Failed attempt, for a tenant from after the finalization.** Its incarnation is random, so its usage took only the counts of that incarnation, and omitted the rest of the name's.
+But the system shard is finalized first, and a data shard of version 22 counts for the name only. A tenant that wrote 7 records between the two had `records_written` 0, permanently.
+So would the writes of every such tenant to a shard that has returned to a copy from before the finalization, until its version is raised. That is wrong more often than K37, so the attempt was removed.

@@ -35,3 +35,12 @@ Without a proof the tenant stays live and keeps its keys. The entry stays listed
 
 - A copy from before the finalization returns a deleted tenant that shares no key with its state at the deletion. It stays live, with those of the copy's keys that the list lacks. The copy has no random value that identifies it.
 - A listed suspension still matches a reissued incarnation, and by reading so does a resumption. A proof for those would end real suspensions of tenants without a common key.
+
+**No complete fix exists.** A tenant of `52382ff` has a name, a counter as its incarnation, and keys. A client that repeats its lost creation after a rollback gets the same name and incarnation, and other keys.
+Such a tenant equals the copy of the listed one whose keys have all been replaced since. The list must delete or suspend the second and not the first, so any rule is wrong for one of them.
+The state of `7af6b8b` does not say at which cluster version an incarnation was issued, so its copies are as ambiguous. In both remaining cases the present rule keeps the data live, and one request corrects the result.
+
+| Would narrow it, and was rejected by reasoning | Why |
+|---|---|
+| The name as a proof of a suspension | It fails for the repeated creation, which is the likely one, and an undelete under another name would escape a real suspension |
+| The random IDs of the tenant's databases as a proof of a deletion | The system shard serves no key until it has applied the list, and would then also wait for every catalog |

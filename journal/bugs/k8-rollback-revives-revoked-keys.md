@@ -107,7 +107,11 @@ A deletion that is repeated from the list takes no locks, so a query node's cach
 ## What remains
 
 - An undelete below `StateValidation` starts a new lineage, so only common keys link its incarnations. So does the undelete of a tenant whose earlier undelete the system shard has lost, which has no keys.
-  That is the rest of K40: `TestKnownIssueSuspensionMissesAnIncarnationFromBeforeAnUnfinalizedUndelete`. No fix was attempted, because `Apply` cannot store that link below `StateValidation`.
+  That is the rest of K40: `TestKnownIssueSuspensionMissesAnIncarnationFromBeforeAnUnfinalizedUndelete`.
+  **No complete fix exists.** `7af6b8b` stores no link between the two incarnations, and the purge removes the source's entry within seconds. The state then equals one in which the tenant was deleted permanently and another got its name,
+  and a suspension of that one must not reach the first.
+  **Failed attempt.** An upgraded leader listed the keys that an unfinalized undelete drops as revoked, which is the only status that stays true under a leader of `7af6b8b`. The earlier key then got 401, although the suspension was still undone.
+  But after a rollback to the bin, an undelete with `restore_keys` returned a working key, and the next leader revoked it permanently. That is as likely as K40, so the attempt was removed.
 - Incarnations that a rollback issues again are [K47](k47-listed-deletion-matches-reissued-incarnation.md).
 - Below `StateValidation`, only revoked and rotated keys are listed, from the replicas' memory, and each new leader revokes them again with the old command (`TestRevocationBeforeTheFinalizationIsRepeatedAfterARollback`).
   No request waits, so a key can work for a moment after a rollback, and one that was revoked in an outage of the store can return. A suspension is not listed, because a leader of `7af6b8b` would not remove it at the resumption.

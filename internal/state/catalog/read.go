@@ -21,7 +21,7 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	if err := wire.Unmarshal(query.Body, &arguments); err != nil {
 		return statemachine.Reply{}, err
 	}
-	result := reply{NextIntent: m.nextIntent, Epoch: m.deletionEpochs[arguments.Incarnation], History: new(query.Log.History)}
+	result := reply{NextIntent: m.nextIntent, Epoch: m.deletionEpochs[arguments.Incarnation], History: new(max(query.Log.History, m.history))}
 	listsCollections := query.Kind == readCollectionPage || query.Kind == readCollectionCount || arguments.IsCollectionBin
 	result.Intents = m.selectRevealedIntents(&arguments, listsCollections)
 	switch query.Kind {
