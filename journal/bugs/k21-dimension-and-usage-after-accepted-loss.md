@@ -47,5 +47,16 @@ An independent test of tenants, by a model, then found two regressions. They nee
 
 ## E23: listings still wait for uncached dimensions
 
-The cache has no entry for an empty collection, or for one that the query node has not described yet. A listing of those holds its 768 KiB during the outage of a data shard, by reading also at `7af6b8b`.
-`TestKnownIssueListingsThatWaitForADataShardKeepTheMemoryOfAFullPage` shows the reservation. A fix could reduce it to the size of the page that arrived. That was not tried, because the effect on the memory of large responses is unmeasured.
+The cache has no entry for an empty collection, or for one that the query node has not described yet. A listing of those waits during the outage of a data shard, as does one that reveals an unfinished deletion.
+
+**Cause.** A large read reserved 768 KiB for a full page before its request, and kept that whatever the page's size. By reading, `7af6b8b` does too.
+
+**Fix.** It releases the unused part when the catalog's reply arrives, before it waits for any data shard. It keeps six times the encoded size, so no element has less than in a full page.
+A listing of collections reserves its response separately, so large responses are unaffected.
+
+**Tests.** Both cases of `TestListingsThatWaitForADataShardReserveOnlyTheirPages` fail without the fix. On real processes with one of two servers killed, 200 waiting listings of 12 empty collections reserved 157 MB before it, and 2.8 MB in each of 3 runs after it.
+
+**Cost.** None.
+
+**What remains.** A listing of several hundred collections still holds its pages while it waits, because they are in memory (`TestKnownIssueLargeListingsThatWaitForADataShardKeepTheirPages`).
+Discarding a page after a timeout and reading it again was rejected by reasoning: the earlier pages of the listing would stay, and each slow data shard would double the reads of the catalog.

@@ -306,6 +306,15 @@ func (c *Client) proposeCommand(ctx context.Context, kind statemachine.Kind, arg
 
 // sendRead is a linearizable read that completes the intents that its answer depends on.
 func (c *Client) sendRead(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
+	result, err := c.readReply(ctx, kind, arguments)
+	if err != nil {
+		return reply{}, err
+	}
+	return c.completeReply(ctx, arguments.Tenant, result)
+}
+
+// readReply is the part of sendRead that waits only for the catalog.
+func (c *Client) readReply(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
 	shardID, send, cost := c.selectShard(arguments.Tenant), c.log.Read, 0
 	if err := c.requireVersion(ctx, shardID, getReadVersion(kind)); err != nil {
 		return reply{}, err
@@ -313,17 +322,18 @@ func (c *Client) sendRead(ctx context.Context, kind statemachine.Kind, arguments
 	if arguments.MaxReplyBytes > maxSmallMessageBytes {
 		send, cost = c.log.ReadBulk, min(1+arguments.MaxReplyBytes/MaxAttributeBytes, maxLargeReadCount/2)
 	}
-	result, err := c.limitRequest(ctx, arguments.Tenant, cost, func() (reply, error) {
+	return c.limitRequest(ctx, arguments.Tenant, cost, func() (reply, error) {
 		for {
 			if result, err := sendRequest(ctx, send, shardID, kind, arguments); errcode.GetCode(err) != errAttributeReplaced.Code {
 				return result, err
 			}
 		}
 	})
-	if err != nil {
-		return reply{}, err
-	}
-	if err := c.completeIntents(ctx, shardID, result.Intents); err != nil {
+}
+
+// completeReply is the part of sendRead that waits for data shards.
+func (c *Client) completeReply(ctx context.Context, tenantName string, result reply) (reply, error) {
+	if err := c.completeIntents(ctx, c.selectShard(tenantName), result.Intents); err != nil {
 		return reply{}, newIncompleteError(false, err)
 	}
 	return result, result.getError()
@@ -336,6 +346,7 @@ func sendRequest(
 	body, err := send(ctx, statemachine.Address{Shard: shardID, Service: statemachine.ServiceCatalog, Kind: kind}, wire.Marshal(arguments))
 	if err == nil {
 		err = wire.Unmarshal(body, &result)
+		result.encodedBytes = len(body)
 	}
 	return result, err
 }

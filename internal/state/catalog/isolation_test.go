@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
-	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -112,34 +112,71 @@ func TestListingsThatWaitForAFailedShardReserveBoundedMemory(t *testing.T) {
 	})
 }
 
-// This shows the known issue E23. The expected result is the bound of TestListingsThatWaitForAFailedShardReserveBoundedMemory.
-func TestKnownIssueListingsThatWaitForADataShardKeepTheMemoryOfAFullPage(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.createCollection(defaultTenant, "empty", errcode.OK)
-		time.Sleep(3 * resumeInterval)
-		scheduler := overload.NewScheduler(overload.Config{}, nil)
-		f.SetScheduler(scheduler)
-		f.cluster.SetInterceptor(func(ctx context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
-			if isCommand || address != shardproto.GetAddress(address.Shard, shardproto.ReadDescriptions) {
-				return execute()
-			}
-			clock.SleepFor(ctx, statemachine.RequestTimeout)
-			return nil, errcode.Errorf(errcode.Unavailable, "shard=%d has no leader", address.Shard)
-		})
-		var listings sync.WaitGroup
-		defer listings.Wait()
-		const listingCount = 10 * maxLargeReadCount
-		for range listingCount {
-			admitted, err := scheduler.AdmitRequest(t.Context(), defaultTenant.Name)
-			requireCode(t, err, errcode.OK)
-			admitted.Context = t.Context()
-			listings.Go(func() {
-				defer admitted.Close()
-				_, _ = f.ListCollections(admitted, defaultTenant, DefaultDatabaseName, 0, -1)
-			})
-			time.Sleep(time.Millisecond)
+const waitingListingCount = 10 * maxLargeReadCount
+
+// measureWaitingListings returns the memory that waitingListingCount calls of list reserve while all data shards are unavailable.
+func (f *fixture) measureWaitingListings(t *testing.T, list func(ctx context.Context)) (reservedBytes int64) {
+	scheduler := overload.NewScheduler(overload.Config{}, nil)
+	f.SetScheduler(scheduler)
+	f.cluster.SetInterceptor(func(ctx context.Context, address statemachine.Address, _ bool, execute func() ([]byte, error)) ([]byte, error) {
+		if address.Service != statemachine.ServiceCollections {
+			return execute()
 		}
-		if reservedBytes := scheduler.GetReservedBytes(); reservedBytes < listingCount*replyCopyCount*listingPageBytes {
+		clock.SleepFor(ctx, statemachine.RequestTimeout)
+		return nil, errcode.Errorf(errcode.Unavailable, "shard=%d has no leader", address.Shard)
+	})
+	var listings sync.WaitGroup
+	defer listings.Wait()
+	for range waitingListingCount {
+		admitted, err := scheduler.AdmitRequest(t.Context(), defaultTenant.Name)
+		requireCode(t, err, errcode.OK)
+		admitted.Context = t.Context()
+		listings.Go(func() {
+			defer admitted.Close()
+			list(admitted)
+		})
+		time.Sleep(time.Millisecond)
+	}
+	return scheduler.GetReservedBytes()
+}
+
+func (f *fixture) listDefaultCollections(ctx context.Context) {
+	_, _ = f.ListCollections(ctx, defaultTenant, DefaultDatabaseName, 0, -1)
+}
+
+func TestListingsThatWaitForADataShardReserveOnlyTheirPages(t *testing.T) {
+	for _, awaited := range []string{"dimension", "deletion"} {
+		t.Run(awaited, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.createCollection(defaultTenant, "empty", errcode.OK)
+				time.Sleep(3 * resumeInterval)
+				list := f.listDefaultCollections
+				if awaited == "deletion" {
+					requireCode(t, f.CreateDatabase(t.Context(), defaultTenant, "deleted"), errcode.OK)
+					f.cluster.SetInterceptor(failDataCommands)
+					requireCode(t, f.DeleteDatabase(t.Context(), defaultTenant, "deleted"), errcode.UnknownOutcome)
+					list = func(ctx context.Context) { _, _ = f.ListDatabases(ctx, defaultTenant, 0, -1) }
+				}
+				const minReservedBytes, maxReservedBytes = waitingListingCount * replyCopyCount * elementOverheadBytes, replyCopyCount * listingPageBytes
+				if reservedBytes := f.measureWaitingListings(t, list); reservedBytes < minReservedBytes || reservedBytes > maxReservedBytes {
+					t.Errorf("reserved_bytes=%d, expected %d to %d", reservedBytes, minReservedBytes, maxReservedBytes)
+				}
+			})
+		})
+	}
+}
+
+// This shows the known issue E23. The expected result is the bound of TestListingsThatWaitForAFailedShardReserveBoundedMemory.
+func TestKnownIssueLargeListingsThatWaitForADataShardKeepTheirPages(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const metadataBytes = 4 << 10
+		for index := range listingPageBytes / metadataBytes {
+			create := CreateRequest{Name: fmt.Sprint("empty-", index), Space: collection.SpaceL2, Metadata: make([]byte, metadataBytes)}
+			_, err := f.CreateCollection(t.Context(), defaultTenant, DefaultDatabaseName, create)
+			requireCode(t, err, errcode.OK)
+		}
+		time.Sleep(3 * resumeInterval)
+		if reservedBytes := f.measureWaitingListings(t, f.listDefaultCollections); reservedBytes < waitingListingCount*replyCopyCount*listingPageBytes {
 			t.Errorf("reserved_bytes=%d is below a full page per listing; remove the known issue E23 from README.md", reservedBytes)
 		}
 	})

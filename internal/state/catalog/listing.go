@@ -32,6 +32,8 @@ const (
 	minPageTimeout = time.Second
 	// replyCopyCount counts a reply and its decoded form, which has more bytes per element.
 	replyCopyCount = 3
+	// maxPageBytesPerEncodedByte bounds what an element counts toward MaxReplyBytes, with its overhead, by its encoded size.
+	maxPageBytesPerEncodedByte = 2
 	// listedCreationTimeout bounds a page's wait for unfinished creations, which a shard with full disks cannot commit.
 	listedCreationTimeout = time.Second
 )
@@ -210,6 +212,7 @@ func (c *Client) lookUpCollection(ctx context.Context, kind statemachine.Kind, a
 
 // sendLargeRead reserves the reply's memory first, so that no slot waits for memory. A read that would queue must first
 // get a small reply from the shard: otherwise the waiters of a failed shard would reserve all memory of the node.
+// For the same reason it releases what the reply has not used, before the request waits for a data shard.
 func (c *Client) sendLargeRead(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
 	if shardID := c.selectShard(arguments.Tenant); c.largeRequests.GetLimiter(int(shardID)).HasWaiters() {
 		probe := request{Tenant: arguments.Tenant, Incarnation: arguments.Incarnation, Database: DefaultDatabaseName}
@@ -217,10 +220,16 @@ func (c *Client) sendLargeRead(ctx context.Context, kind statemachine.Kind, argu
 			return reply{}, err
 		}
 	}
-	if err := overload.GetRequest(ctx).ReserveMemory(ctx, replyCopyCount*arguments.MaxReplyBytes); err != nil {
+	admitted := overload.GetRequest(ctx)
+	if err := admitted.ReserveMemory(ctx, replyCopyCount*arguments.MaxReplyBytes); err != nil {
 		return reply{}, err
 	}
-	return c.sendRead(ctx, kind, arguments)
+	result, err := c.readReply(ctx, kind, arguments)
+	if err != nil {
+		return reply{}, err
+	}
+	admitted.ReleaseMemory(replyCopyCount * max(0, arguments.MaxReplyBytes-maxPageBytesPerEncodedByte*result.encodedBytes))
+	return c.completeReply(ctx, arguments.Tenant, result)
 }
 
 // limitRequest calls send with capacity of the tenant's shard, unless cost is 0. send must wait for no other shard,
