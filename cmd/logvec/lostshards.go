@@ -32,6 +32,21 @@ func addRecordedAddresses(addresses []string, points rollback.Points) []string {
 			addresses = append(addresses, member.Address)
 		}
 	}
+	return sortDistinct(addresses)
+}
+
+// addFounderAddresses adds the nodes that create lostShards, which no commit record need name.
+func addFounderAddresses(addresses []string, lostShards membership.ShardFounders) []string {
+	addresses = slices.Clone(addresses)
+	for _, founders := range lostShards {
+		for _, founder := range founders {
+			addresses = append(addresses, founder.Address)
+		}
+	}
+	return sortDistinct(addresses)
+}
+
+func sortDistinct(addresses []string) []string {
 	slices.Sort(addresses)
 	return slices.Compact(addresses)
 }
@@ -45,14 +60,22 @@ func findLostShards(ctx context.Context, network rpc.Network, addresses []string
 	return selectLostShards(points, addresses, disks)
 }
 
+// indexIncarnations returns the incarnation of the disk at each of addresses.
+func indexIncarnations(addresses []string, disks []multiraft.DiskContent) map[string]raftgroup.Incarnation {
+	incarnationsByAddress := map[string]raftgroup.Incarnation{}
+	for index, disk := range disks {
+		incarnationsByAddress[addresses[index]] = raftgroup.Incarnation(disk.Incarnation)
+	}
+	return incarnationsByAddress
+}
+
 // selectLostShards makes the last recorded voters the founders. It omits a shard if the disk of a member was replaced,
 // because that may still have the replica. disks has the answer of each of addresses.
 func selectLostShards(points rollback.Points, addresses []string, disks []multiraft.DiskContent) membership.ShardFounders {
 	// The first disks of all nodes have the same incarnation.
-	points, incarnationsByAddress := maps.Clone(points), map[string]raftgroup.Incarnation{}
+	points, incarnationsByAddress := maps.Clone(points), indexIncarnations(addresses, disks)
 	delete(points, statemachine.SystemShard)
-	for index, disk := range disks {
-		incarnationsByAddress[addresses[index]] = raftgroup.Incarnation(disk.Incarnation)
+	for _, disk := range disks {
 		for _, shard := range disk.Groups {
 			delete(points, shard)
 		}

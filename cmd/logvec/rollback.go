@@ -185,26 +185,53 @@ func (c *connectionFlags) requireStoppedNodes(ctx context.Context) error {
 	return nil
 }
 
+// foundLosses is what one history accepts.
+type foundLosses struct {
+	// reported and undecided are the results of collectLosses.
+	reported  map[statemachine.ShardID]*multiraft.Loss
+	undecided map[statemachine.ShardID]multiraft.WaitingReplica
+	// lostShards have no replica on any disk.
+	lostShards membership.ShardFounders
+}
+
 func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup.Cluster, addresses []string) error {
 	points, _, readErr := rollback.ReadPoints(ctx, cluster.Store, slog.New(slog.DiscardHandler)) // startHistory logs the same.
 	addresses = addRecordedAddresses(addresses, points)
-	losses, undecided, err := collectLosses(ctx, func() []multiraft.WaitingReplica {
+	reported, undecided, err := collectLosses(ctx, func() []multiraft.WaitingReplica {
 		replies, _ := callLogNodes(ctx, cluster.Network, addresses, multiraft.FetchWaitingReplicas)
 		return slices.Concat(replies...)
 	})
-	lostShards := findLostShards(ctx, cluster.Network, addresses, points)
+	lostShards, hasMap := findUnrecordedLostShards(ctx, cluster, addresses, points)
+	maps.Copy(lostShards, findLostShards(ctx, cluster.Network, addresses, points))
 	if len(lostShards) > 0 && errors.Is(err, errNoRollback) {
 		err = nil // A shard without a replica cannot report its loss.
 	}
 	if err = cmp.Or(err, readErr); err != nil {
 		return err
 	}
+	if err := a.acceptLosses(ctx, cluster, addresses, foundLosses{reported, undecided, lostShards}); err != nil {
+		return err
+	}
+	if !hasMap { // The system shard has waited for the history.
+		if lostShards, _ = findUnrecordedLostShards(ctx, cluster, addresses, points); len(lostShards) > 0 {
+			if err := a.acceptLosses(ctx, cluster, addresses, foundLosses{lostShards: lostShards}); err != nil {
+				return err
+			}
+		}
+	}
+	return describeUnfinishedRecovery(a.verifyRecovery(ctx, cluster))
+}
+
+// acceptLosses starts a history, and waits until the system shard serves.
+func (a lossAcceptance) acceptLosses(ctx context.Context, cluster backup.Cluster, addresses []string, losses foundLosses) error {
 	for index, err := range announceHistory(ctx, cluster.Network, addresses, 0) {
 		if errors.Is(err, rpc.ErrNoHandler) {
 			return fmt.Errorf("the log node at %s runs a release without histories; upgrade it first", addresses[index])
 		}
 	}
-	isLossAccepted := func(shard statemachine.ShardID) bool { return losses[shard] != nil || lostShards[shard] != nil }
+	isLossAccepted := func(shard statemachine.ShardID) bool {
+		return losses.reported[shard] != nil || losses.lostShards[shard] != nil
+	}
 	usedShards, err := listUsedShards(ctx, cluster.Store, cluster.Log.GetShardCount())
 	if err != nil {
 		return err
@@ -213,8 +240,20 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 	if err != nil {
 		return err
 	}
-	for _, shard := range slices.Sorted(maps.Keys(losses)) {
-		last, recorded := losses[shard].LastEntry, losses[shard].RecordedEntry
+	a.printLosses(losses)
+	// A node that misses the announcement learns the history from a poll or from the object store.
+	announceHistory(ctx, cluster.Network, addFounderAddresses(addresses, losses.lostShards), history)
+	a.printLine("Started history %d.", history)
+	if err = recreateShards(ctx, cluster.Log, history, losses.lostShards); err == nil {
+		_, err = statemachine.ReadVersion(ctx, cluster.Log, statemachine.SystemShard)
+		err = describeWaitingCluster(err)
+	}
+	return describeUnfinishedRecovery(err)
+}
+
+func (a lossAcceptance) printLosses(losses foundLosses) {
+	for _, shard := range slices.Sorted(maps.Keys(losses.reported)) {
+		last, recorded := losses.reported[shard].LastEntry, losses.reported[shard].RecordedEntry
 		if last.CompareTo(recorded) >= 0 || recorded.Index == rollback.EndOfTermIndex {
 			a.printLine("A majority of the disks of shard %s were rolled back. It continues from index %d of term %d, and loses any later entries.",
 				formatShard(shard), last.Index, last.Term)
@@ -223,37 +262,37 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 		a.printLine("Shard %s has lost entries up to index %d of term %d. It continues from index %d of term %d.",
 			formatShard(shard), recorded.Index, recorded.Term, last.Index, last.Term)
 	}
-	for _, shard := range slices.Sorted(maps.Keys(lostShards)) {
+	for _, shard := range slices.Sorted(maps.Keys(losses.lostShards)) {
 		a.printLine("Shard %s has no replica on any disk. It is created again, empty.", formatShard(shard))
 	}
-	for _, shard := range slices.Sorted(maps.Keys(undecided)) {
+	for _, shard := range slices.Sorted(maps.Keys(losses.undecided)) {
 		a.printLine("Shard %s is not included: it waits for %s, which may have its writes. "+
 			"If it reports a rollback after their start, repeat this command.",
-			formatShard(shard), undecided[shard].FormatAwaitedNames())
+			formatShard(shard), losses.undecided[shard].FormatAwaitedNames())
 	}
-	// A node that misses the announcement learns the history from a poll or from the object store.
-	announceHistory(ctx, cluster.Network, addresses, history)
-	a.printLine("Started history %d.", history)
-	if err = recreateShards(ctx, cluster.Log, history, lostShards); err == nil {
-		err = a.finishRecovery(ctx, cluster)
-	}
-	if err != nil {
-		return fmt.Errorf("the loss is accepted, but %w", err)
-	}
-	return nil
 }
 
-// finishRecovery waits until the system shard serves, and then verifies the collections.
-func (a lossAcceptance) finishRecovery(ctx context.Context, cluster backup.Cluster) error {
-	_, err := statemachine.ReadVersion(ctx, cluster.Log, statemachine.SystemShard)
-	if err == nil && !a.skipsVerification {
-		err = waitForRepairs(ctx, shardclient.NewClient(cluster.Log))
+func describeUnfinishedRecovery(err error) error {
+	if err == nil {
+		return nil
 	}
-	if err != nil {
-		return fmt.Errorf("the cluster still waits; see 'logvec cluster status': %w", err)
+	return fmt.Errorf("the loss is accepted, but %w", err)
+}
+
+func describeWaitingCluster(err error) error {
+	if err == nil {
+		return nil
 	}
+	return fmt.Errorf("the cluster still waits; see 'logvec cluster status': %w", err)
+}
+
+// verifyRecovery waits for the repairs of the slots, and then verifies the collections.
+func (a lossAcceptance) verifyRecovery(ctx context.Context, cluster backup.Cluster) error {
 	if a.skipsVerification {
 		return nil
+	}
+	if err := waitForRepairs(ctx, shardclient.NewClient(cluster.Log)); err != nil {
+		return describeWaitingCluster(err)
 	}
 	a.printLine("The cluster serves again. Checking for unreadable collections; an interrupt stops only this check.")
 	return verifyCluster(ctx, cluster, "", a.output)

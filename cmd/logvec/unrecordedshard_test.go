@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/log/logclient"
+	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -24,9 +24,8 @@ import (
 type secondCellRollback struct {
 	*twoCellCluster
 	// log has a receipt of addedShard.
-	log            *logclient.Client
-	addedShard     statemachine.ShardID
-	collectionPath string
+	log        *logclient.Client
+	addedShard statemachine.ShardID
 }
 
 // rollBackSecondCell adds shards while all requests to the store block, so no slot moves. After outageDuration, only the
@@ -37,7 +36,7 @@ func rollBackSecondCell(t *testing.T, outageDuration time.Duration) *secondCellR
 	t.Cleanup(c.log.Close)
 	earlierDisks := c.cloneDisks()
 	for index := range 16 {
-		c.collectionPath = c.GetAPI(0).GetOrCreateCollection(t, fmt.Sprint("notes-", index))
+		c.GetAPI(0).GetOrCreateCollection(t, fmt.Sprint("notes-", index))
 	}
 	time.Sleep(2 * time.Second)
 	outageEnded := make(chan struct{})
@@ -79,49 +78,62 @@ func rollBackSecondCell(t *testing.T, outageDuration time.Duration) *secondCellR
 	return c
 }
 
-func (c *secondCellRollback) acceptLoss() error {
-	acceptance := lossAcceptance{output: io.Discard, logger: slog.New(slog.DiscardHandler), skipsVerification: true}
+// requireRecovery accepts the loss once. The output must name the added shard, which then serves the holder of its receipt
+// and gets slots.
+func (c *secondCellRollback) requireRecovery() {
+	t := c.t
+	var output strings.Builder
+	acceptance := lossAcceptance{output: &output, logger: slog.New(slog.DiscardHandler), skipsVerification: true}
 	cluster := backup.Cluster{Log: c.log, Network: c.network, Store: c.Store}
-	return acceptance.acceptReportedLosses(c.t.Context(), cluster, c.log.GetLogNodeAddresses())
+	if err := acceptance.acceptReportedLosses(t.Context(), cluster, c.log.GetLogNodeAddresses()); err != nil {
+		t.Fatal(err)
+	}
+	if !strings.Contains(output.String(), fmt.Sprintf("hard %d ", c.addedShard)) {
+		t.Errorf("output=%q, expected a line for shard=%d", output.String(), c.addedShard)
+	}
+	if _, err := statemachine.ReadVersion(t.Context(), c.log, c.addedShard); err != nil {
+		t.Fatalf("shard=%d: %v, expected it to serve", c.addedShard, err)
+	}
+	nodetest.WaitUntil(t, "the added shard has slots", func() bool {
+		status, err := membership.NewClient(c.log).GetStatus(t.Context())
+		return err == nil && status.Shards[c.addedShard].SlotCount > 0
+	})
+	api := c.GetAPI(0)
+	path := createCollectionInShard(t, api, c.log, c.addedShard)
+	api.RequireSuccess(t, http.MethodPost, path+"/upsert", nodetest.Object{"ids": []string{"later"}, "embeddings": [][]float32{{1, 2}}}, nil)
+	if err := acceptance.acceptReportedLosses(t.Context(), cluster, c.log.GetLogNodeAddresses()); !errors.Is(err, errNoRollback) {
+		t.Errorf("second call: error=%v, expected %q", err, errNoRollback)
+	}
 }
 
-// K49. The outage outlasts the controller's first upload of the marker, so the system shard has removed the shard's founders.
-func TestKnownIssueShardWithoutAReplicaOrARecordBlocksTheRecovery(t *testing.T) {
+// The outage outlasts the controller's first upload of the marker, so the system shard has removed the shard's founders.
+func TestAcceptLossCreatesAShardWithoutAReplicaOrARecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { rollBackSecondCell(t, 25*time.Second).requireRecovery() })
+}
+
+// The system shard cannot name the added shard before the loss is accepted.
+func TestAcceptLossCreatesAnUnrecordedShardOfAWaitingSystemShard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := rollBackSecondCell(t, 25*time.Second)
-		if err := c.acceptLoss(); err != nil {
+		earlierDisks := c.cloneDisks()
+		if err := membership.NewClient(c.log).SetShardCount(t.Context(), 2*twoCellShardCount); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := statemachine.ReadVersion(t.Context(), c.log, c.addedShard); err == nil {
-			t.Fatalf("shard=%d serves, expected K49; remove it from the known issues", c.addedShard)
+		time.Sleep(2 * time.Second)
+		for _, name := range c.logNames[:3] {
+			c.CrashNode(name)
+			c.disks[name] = earlierDisks[name]
 		}
-		if err := c.acceptLoss(); !errors.Is(err, errNoRollback) {
-			t.Fatalf("second call: error=%v, expected %q", err, errNoRollback)
+		c.StartNodes(c.logNames[:3]...)
+		time.Sleep(5 * time.Second)
+		if _, err := statemachine.ReadVersion(t.Context(), c.log, statemachine.SystemShard); err == nil {
+			t.Fatal("the system shard serves, expected it to wait")
 		}
-		status, err := c.GetAPI(0).SendRequest(t.Context(), http.MethodGet, c.collectionPath+"/count", nil, nil)
-		if status != http.StatusServiceUnavailable {
-			t.Errorf("count: status=%d error=%v, expected status=503", status, err)
-		}
+		c.requireRecovery()
 	})
 }
 
-// K50. The system shard still has the shard's founders, so they create it again.
-func TestKnownIssueReceiptOfAMarkedShardWithoutSlotsStopsItsCell(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := rollBackSecondCell(t, 4*time.Second)
-		if err := c.acceptLoss(); err != nil {
-			t.Fatal(err)
-		}
-		if _, err := statemachine.ReadVersion(t.Context(), c.log, c.addedShard); err == nil {
-			t.Fatalf("shard=%d serves, expected K50; remove it from the known issues", c.addedShard)
-		}
-		isStopped := slices.ContainsFunc(c.logNames[3:], func(name string) bool {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			return strings.Contains(fmt.Sprint(c.GetNode(name).WaitForFailure(ctx)), fmt.Sprintf("group=%d ", c.addedShard))
-		})
-		if !isStopped {
-			t.Errorf("no log node has stopped for shard=%d, expected K50", c.addedShard)
-		}
-	})
+// The system shard still has the shard's founders, so they create it again.
+func TestAcceptLossIncludesAShardThatItsFoundersHaveCreatedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { rollBackSecondCell(t, 4*time.Second).requireRecovery() })
 }

@@ -36,7 +36,7 @@ func createCollectionInShard(t *testing.T, api nodetest.API, log *logclient.Clie
 		t.Fatalf("error=%v table=%v, expected slots in shard=%d", err, table, shard)
 	}
 	for index := 0; ; index++ {
-		path := api.GetOrCreateCollection(t, fmt.Sprint("notes-", index))
+		path := api.GetOrCreateCollection(t, fmt.Sprint("added-", index))
 		id := collection.ID(uuid.MustParse(strings.TrimPrefix(path, nodetest.DefaultCollectionsPath+"/")))
 		if table.FindRun(table.GetSlot(id)).Owner == shard {
 			return path

@@ -77,11 +77,14 @@ func (h *Host) CreateGroup(group statemachine.ShardID, founders []Founder, write
 	return s.checkpointer.commitReplacement(group, r)
 }
 
+// initialIndex is that of the virtual entry after which the log of a new group starts. So every later replica needs a
+// snapshot, which carries the configuration.
+const initialIndex = 1
+
 // newInitialState returns the state of this node's replica in a new group of members, with ReplicaID 0 if it has none.
-// The log starts after a virtual entry 1, so that every later replica needs a snapshot, which carries the configuration.
 func (s *session) newInitialState(members []member) replicaState {
 	state := replicaState{
-		Instance: raftstore.InstanceID(generateRandomID()), Term: 1, AppliedIndex: 1, AppliedTerm: 1, RetainedIndex: 2,
+		Instance: raftstore.InstanceID(generateRandomID()), Term: 1, AppliedIndex: initialIndex, AppliedTerm: 1, RetainedIndex: initialIndex + 1,
 	}
 	state.Config.NextReplicaID = 1
 	for _, added := range members {

@@ -114,7 +114,7 @@ func (poller *poller) listWaitingReplicas() (replicas []WaitingReplica) {
 	for _, r := range s.replicas {
 		if reason := r.getGateReason(hasLoss); reason != "" {
 			replicas = append(replicas, WaitingReplica{
-				Node: s.config.Node.Name, Shard: r.group, Reason: reason, AwaitedNodes: []Node{s.config.Node}, Loss: r.describeLoss(),
+				Node: s.config.Node.Name, Shard: r.group, Reason: reason, AwaitedNodes: []Node{s.config.Node}, Loss: r.describeLoss(reason),
 			})
 			continue
 		}
@@ -215,16 +215,18 @@ func (r *Replica) getGateReason(hasLoss bool) WaitReason {
 	return ""
 }
 
-func (r *Replica) describeLoss() *Loss {
-	if !r.restart.checker.LacksRecordedEntry() {
+// describeLoss takes a result of getGateReason. A group whose logs are all empty on rolled-back disks has lost any entry
+// that it had, as after its founders have created it again, so that needs no record.
+func (r *Replica) describeLoss(reason WaitReason) *Loss {
+	checker := &r.restart.checker
+	lastEntry := checker.GetLastKnownEntry(r.getLastEntry())
+	isGroupEmpty := reason == WaitForLostEntries && !checker.HasLoss() && lastEntry.Index <= initialIndex
+	if !checker.LacksRecordedEntry() && !isGroupEmpty {
 		return nil
 	}
 	recorded := r.getRecordedEntries()
 	skippedEntry, _ := r.describeLog().FindLostEntry(recorded)
-	return &Loss{
-		LastEntry:     r.restart.checker.GetLastKnownEntry(r.getLastEntry()),
-		RecordedEntry: cmp.Or(skippedEntry, recorded.GetLast()),
-	}
+	return &Loss{LastEntry: lastEntry, RecordedEntry: cmp.Or(skippedEntry, recorded.GetLast())}
 }
 
 // describeLostMove takes a round whose polled nodes are all empty. If only the commit records have moved the shard to

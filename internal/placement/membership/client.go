@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -28,6 +29,16 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 		return nil, err
 	}
 	return status, nil
+}
+
+// FetchMap returns the whole placement map of the presumed leader.
+func (c *Client) FetchMap(ctx context.Context) (placement.State, error) {
+	var update mapUpdate
+	body, err := c.client.ReadHint(ctx, getAddress(readMap), wire.Marshal(mapRequest{}))
+	if err == nil {
+		err = wire.Unmarshal(body, &update)
+	}
+	return new(placement.State).ApplyDelta(&update.Delta), err
 }
 
 // DrainNode starts moving every replica off a log node, which is then reported as StateDraining and
