@@ -14,6 +14,7 @@ import (
 
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/log/logclient"
+	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/errcode"
@@ -102,8 +103,14 @@ func TestReceiptOfALostShardWithSlotsReportsItsLoss(t *testing.T) {
 			defer cancel()
 			return strings.Contains(fmt.Sprint(c.GetNode(name).WaitForFailure(ctx)), fmt.Sprintf("group=%d ", shard))
 		})
+		// A successor that has not passed the receipt's term has skipped no entry, so it waits instead.
+		receiptEntry := rollback.Receipt(receiptHolder.GetReceipt(shard)).GetEntry()
+		replies, _ := callLogNodes(t.Context(), c.network, c.GetSeeds(), multiraft.FetchWaitingReplicas)
+		isReported = isReported || slices.ContainsFunc(slices.Concat(replies...), func(w multiraft.WaitingReplica) bool {
+			return w.Shard == shard && w.Reason == multiraft.WaitForLostEntries && w.Loss != nil && w.Loss.RecordedEntry == receiptEntry
+		})
 		if !isReported {
-			t.Errorf("no log node has stopped for shard=%d, expected a report of its loss", shard)
+			t.Errorf("no log node has stopped or waits for shard=%d, expected a report of its loss", shard)
 		}
 	})
 }
