@@ -44,80 +44,124 @@ func createCollectionInShard(t *testing.T, api nodetest.API, log *logclient.Clie
 	}
 }
 
-// requireUnreportedLoss accepts a loss of shard 1 while the store refuses commit records, and grows to shardCount shards.
-// It then rolls back a write to the last shard. The query node runs throughout, so it has the receipt of that write.
-func requireUnreportedLoss(t *testing.T, shardCount int) {
-	disks, earlierDisks := map[string]*vfs.MemFS{}, map[string]*vfs.MemFS{}
-	cluster := nodetest.New(t, nodetest.Options{LogNodeCount: 3, ShardCount: 1, ConfigureLog: func(config *node.LogConfig) {
-		config.FS = disks[config.Name]
-	}})
-	logNames := cluster.Names[:3]
-	for _, name := range logNames {
-		disks[name] = vfs.NewCrashableMem()
-	}
-	cluster.StartNodes(cluster.Names...)
-	cluster.WaitUntilReady()
-	api := cluster.GetAPI(0)
-	path := api.GetOrCreateCollection(t, "notes")
-	upsertRecord := func(id string) {
-		api.RequireSuccess(t, http.MethodPost, path+"/upsert", nodetest.Object{"ids": []string{id}, "embeddings": [][]float32{{1, 2}}}, nil)
-	}
-	loseUpsert := func(id string) {
-		time.Sleep(4 * time.Second)
-		for _, name := range logNames {
-			earlierDisks[name] = disks[name].CrashClone(vfs.CrashCloneCfg{})
-		}
-		upsertRecord(id)
-		time.Sleep(2 * time.Second)
-		for _, name := range logNames {
-			cluster.CrashNode(name)
-			disks[name] = earlierDisks[name]
-		}
-	}
-	loseUpsert("accepted-loss")
-	cluster.StartNodes(logNames...)
-	time.Sleep(5 * time.Second)
+// refusingCluster has three log nodes, and a store that can refuse the uploads of commit records. Its only query node
+// runs throughout, so each read shows the receipt of the last write.
+type refusingCluster struct {
+	*nodetest.Cluster
+	t              *testing.T
+	disks          map[string]*vfs.MemFS
+	logNames       []string
+	refusesRecords atomic.Bool
+	collectionPath string
+}
 
-	var isRefusing atomic.Bool
-	isRefusing.Store(true)
-	cluster.Store.SetInterceptor(func(_ context.Context, method objectstore.Method, key string, execute func() error) error {
-		if isRefusing.Load() && method == objectstore.MethodPut && strings.HasPrefix(key, rollback.RecordKeyPrefix) {
+func startRefusingCluster(t *testing.T, refusesRecords bool) *refusingCluster {
+	c := &refusingCluster{t: t, disks: map[string]*vfs.MemFS{}}
+	c.Cluster = nodetest.New(t, nodetest.Options{LogNodeCount: 3, QueryNodeCount: 1, ShardCount: 1, ConfigureLog: func(config *node.LogConfig) {
+		config.FS = c.disks[config.Name]
+	}})
+	c.logNames = c.Names[:3]
+	for _, name := range c.logNames {
+		c.disks[name] = vfs.NewCrashableMem()
+	}
+	c.refusesRecords.Store(refusesRecords)
+	c.Store.SetInterceptor(func(_ context.Context, method objectstore.Method, key string, execute func() error) error {
+		if c.refusesRecords.Load() && method == objectstore.MethodPut && strings.HasPrefix(key, rollback.RecordKeyPrefix) {
 			return errcode.Errorf(errcode.Unavailable, "the store refuses key=%q", key)
 		}
 		return execute()
 	})
-	network := cluster.Network.GetHost("operator")
-	log, err := logclient.Connect(t.Context(), logclient.Config{Seeds: cluster.GetSeeds(), Network: network})
+	c.StartNodes(c.Names...)
+	c.WaitUntilReady()
+	c.collectionPath = c.GetAPI(0).GetOrCreateCollection(t, "notes")
+	return c
+}
+
+func (c *refusingCluster) upsertRecord(id string) {
+	body := nodetest.Object{"ids": []string{id}, "embeddings": [][]float32{{1, 2}}}
+	c.GetAPI(0).RequireSuccess(c.t, http.MethodPost, c.collectionPath+"/upsert", body, nil)
+}
+
+// loseUpsert restarts the log nodes on disks that lack the record with id. The store then accepts all uploads.
+func (c *refusingCluster) loseUpsert(id string) {
+	time.Sleep(4 * time.Second)
+	earlierDisks := map[string]*vfs.MemFS{}
+	for _, name := range c.logNames {
+		earlierDisks[name] = c.disks[name].CrashClone(vfs.CrashCloneCfg{})
+	}
+	c.upsertRecord(id)
+	time.Sleep(2 * time.Second)
+	for _, name := range c.logNames {
+		c.CrashNode(name)
+	}
+	c.disks = earlierDisks
+	c.refusesRecords.Store(false)
+	c.StartNodes(c.logNames...)
+	time.Sleep(5 * time.Second)
+}
+
+// acceptLoss returns the client of the command.
+func (c *refusingCluster) acceptLoss() *logclient.Client {
+	network := c.Network.GetHost("operator")
+	log, err := logclient.Connect(c.t.Context(), logclient.Config{Seeds: c.GetSeeds(), Network: network})
 	if err != nil {
-		t.Fatal(err)
+		c.t.Fatal(err)
 	}
-	defer log.Close()
+	c.t.Cleanup(log.Close)
 	acceptance := lossAcceptance{output: io.Discard, logger: slog.New(slog.DiscardHandler), skipsVerification: true}
-	target := backup.Cluster{Log: log, Network: network, Store: cluster.Store}
-	if err := acceptance.acceptReportedLosses(t.Context(), target, log.GetLogNodeAddresses()); err != nil {
-		t.Fatal(err)
+	target := backup.Cluster{Log: log, Network: network, Store: c.Store}
+	if err := acceptance.acceptReportedLosses(c.t.Context(), target, log.GetLogNodeAddresses()); err != nil {
+		c.t.Fatal(err)
 	}
-	if shardCount > 1 {
-		if err := membership.NewClient(log).SetShardCount(t.Context(), shardCount); err != nil {
+	return log
+}
+
+// requireReportedLoss rolls back a write, and expects an error for reads until that loss is accepted.
+func (c *refusingCluster) requireReportedLoss() {
+	t, api := c.t, c.GetAPI(0)
+	c.upsertRecord("kept")
+	c.loseUpsert("acknowledged")
+	if status, err := api.SendRequest(t.Context(), http.MethodGet, c.collectionPath+"/count", nil, nil); status != http.StatusServiceUnavailable {
+		t.Fatalf("count: status=%d error=%v, expected status=503", status, err)
+	}
+	for _, name := range c.logNames {
+		c.CrashNode(name)
+	}
+	c.StartNodes(c.logNames...)
+	time.Sleep(5 * time.Second)
+	c.acceptLoss()
+	if ids := api.GetIDs(t, c.collectionPath); !slices.Equal(ids, []string{"kept"}) {
+		t.Errorf("ids=%q after the accepted loss, expected only \"kept\"", ids)
+	}
+}
+
+// startHistoryWithoutRecords accepts a loss of shard 1 while the store refuses commit records.
+func startHistoryWithoutRecords(t *testing.T) (*refusingCluster, *logclient.Client) {
+	c := startRefusingCluster(t, false)
+	c.loseUpsert("accepted-loss")
+	c.refusesRecords.Store(true)
+	return c, c.acceptLoss()
+}
+
+func TestReceiptIsValidBeforeTheFirstCommitRecordOfACluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { startRefusingCluster(t, true).requireReportedLoss() })
+}
+
+func TestReceiptIsValidBeforeTheFirstCommitRecordOfAHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := startHistoryWithoutRecords(t)
+		c.requireReportedLoss()
+	})
+}
+
+func TestReceiptOfAnAddedShardIsValidBeforeTheFirstCommitRecordOfAHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, log := startHistoryWithoutRecords(t)
+		if err := membership.NewClient(log).SetShardCount(t.Context(), 2); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(40 * time.Second)
-		path = createCollectionInShard(t, api, log, statemachine.ShardID(shardCount))
-	}
-	upsertRecord("kept")
-	loseUpsert("acknowledged")
-	isRefusing.Store(false)
-	cluster.StartNodes(logNames...)
-	time.Sleep(10 * time.Second)
-	if ids := api.GetIDs(t, path); !slices.Equal(ids, []string{"kept"}) {
-		t.Errorf("ids=%q, expected only \"kept\" (K51)", ids)
-	}
-}
-
-func TestKnownIssueReceiptsAreVoidUntilAHistoryHasACommitRecord(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { requireUnreportedLoss(t, 1) })
-}
-
-func TestKnownIssueReceiptsOfAnAddedShardAreVoidUntilAHistoryHasACommitRecord(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { requireUnreportedLoss(t, 2) })
+		c.collectionPath = createCollectionInShard(t, c.GetAPI(0), log, 2)
+		c.requireReportedLoss()
+	})
 }

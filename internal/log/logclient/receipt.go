@@ -32,7 +32,7 @@ func (c *Client) recordReceipt(shard statemachine.ShardID, receipt logproto.Rece
 // updateReceipt keeps and returns the later receipt of one term. Only a leader that has checked the current receipt, which
 // isChecked says, replaces it with one of another term.
 func (c *Client) updateReceipt(shard statemachine.ShardID, receipt logproto.Receipt, isChecked bool) logproto.Receipt {
-	// A leader that has started without the object store knows no record.
+	// A leader of release 7af6b8b or earlier has no ID before its first upload in a history.
 	if lastID := c.lastRecordID.Load(); receipt.RecordID == 0 {
 		receipt.RecordID = lastID
 	} else if isChecked || lastID == 0 {

@@ -225,7 +225,7 @@ func (r *Replica) hasSkippedEntry(entry logPosition) bool {
 }
 
 // GetRecordID returns the rollback.Receipt.RecordID for an entry that this replica has applied.
-func (r *Replica) GetRecordID() uint64 { return r.session.guard.Load().recorder.GetRecordID() }
+func (r *Replica) GetRecordID() uint64 { return r.session.guard.Load().recorder.GetReceiptRecordID() }
 
 // WaitUntilRecorded returns true once a commit record in the object store covers the entry of a receipt. It returns
 // false after statemachine.RequestTimeout, and when the session or its history ends.

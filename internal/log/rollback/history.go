@@ -56,7 +56,8 @@ func StartHistory(
 			points[shard] = point
 		}
 	}
-	if _, err := store.PutObjectIfMatch(ctx, formatHistoryKey(history), encodeSaltedRecord(0, rand.Uint64(), points), ""); err != nil {
+	data := encodeSaltedRecord(rand.Uint64(), rand.Uint64(), points)
+	if _, err := store.PutObjectIfMatch(ctx, formatHistoryKey(history), data, ""); err != nil {
 		return 0, fmt.Errorf("create key=%q: %w", formatHistoryKey(history), err)
 	}
 	return history, nil
@@ -134,12 +135,7 @@ func (l *Listing) collectSyncedEntries(shard statemachine.ShardID) map[string]ra
 
 // collectRecordIDs returns the Point.RecordIDs of shard for the next history. A receipt may have the ID of any node.
 func (l *Listing) collectRecordIDs(shard statemachine.ShardID) []uint64 {
-	recordIDs := slices.Clone(l.getHistoryPoints()[shard].RecordIDs)
-	for _, record := range l.Records {
-		if record.id != 0 {
-			recordIDs = append(recordIDs, record.id)
-		}
-	}
+	recordIDs := slices.Concat(l.getHistoryPoints()[shard].RecordIDs, l.listRecordIDs())
 	slices.Sort(recordIDs)
 	return slices.Compact(recordIDs)
 }

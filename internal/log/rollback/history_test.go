@@ -49,8 +49,11 @@ func startHistoryForShard1(t *testing.T, point Point) objectstore.Store {
 func TestHistoryKeepsEvidenceByNodeOnlyFromStateValidation(t *testing.T) {
 	entry := makePosition(2, 9)
 	for syncedEntry, expected := range map[raftgroup.Position]Point{
-		{}:    {Entry: entry},
-		entry: {Entry: entry, SyncedEntry: entry, SyncedEntries: map[string]raftgroup.Position{"log": entry}, RecordIDs: []uint64{7}},
+		{}: {Entry: entry},
+		entry: {
+			Entry: entry, SyncedEntry: entry, SyncedEntries: map[string]raftgroup.Position{"log": entry},
+			RecordIDs: []uint64{7, getFallbackRecordID(0)},
+		},
 	} {
 		store := startHistoryForShard1(t, Point{Entry: entry, SyncedEntry: syncedEntry})
 		listing, err := readListing(t.Context(), store, slog.New(slog.DiscardHandler), true)

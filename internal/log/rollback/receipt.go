@@ -1,9 +1,11 @@
 package rollback
 
 import (
+	"math"
 	"slices"
 
 	"github.com/nerola/logvec/internal/log/raftgroup"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // The commit records lack the entries since their last upload. A process that outlives a rollback still knows those: a
@@ -16,9 +18,26 @@ const maxPolledReceiptCount = 4
 // Receipt names an entry that was committed in its own term.
 type Receipt struct {
 	Term, Index uint64
-	// RecordID is the ID of a record that existed before the receipt. The receipt is void unless that record belongs
-	// to the latest history, or is among the shard's Point.RecordIDs.
+	// RecordID identifies the history of the receipt. The receipt is void unless the ID is among the result of
+	// listRecordIDs for the latest history, or among the shard's Point.RecordIDs.
 	RecordID uint64
+}
+
+// getFallbackRecordID returns the Receipt.RecordID of a node that knows no object of history with an ID. The random ID of
+// an object is preferred: release 7af6b8b accepts only those, and a bucket that returns to a copy repeats history numbers.
+func getFallbackRecordID(history statemachine.HistoryNumber) uint64 {
+	return math.MaxUint64 - uint64(history)
+}
+
+// listRecordIDs returns each known Receipt.RecordID of l.History, in the order of preference. A history object is first,
+// because it is never overwritten.
+func (l *Listing) listRecordIDs() (recordIDs []uint64) {
+	for _, record := range l.Records {
+		if record.id != 0 {
+			recordIDs = append(recordIDs, record.id)
+		}
+	}
+	return append(recordIDs, getFallbackRecordID(l.History))
 }
 
 // GetEntry returns the position of the entry.

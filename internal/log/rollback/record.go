@@ -108,7 +108,8 @@ func (p Points) mergePoints(other Points) (isChanged bool) {
 type encodedRecord struct {
 	Version int
 	Points  cbor.RawMessage
-	// ID is random, and passes to the node's later records of one history. Releases before 52382ff omit both fields.
+	// ID is random, and passes to the node's later records of one history. Releases before 52382ff omit both fields,
+	// and a history object of 7af6b8b has the ID 0.
 	ID       uint64
 	Checksum uint32
 	// Salt is random in a history object. It makes the result of ReadHistorySalt unique.

@@ -64,6 +64,8 @@ type Recorder struct {
 	reader recordReader
 	// storedID is the ID of the node's record once the object store has one.
 	storedID atomic.Uint64
+	// listedID is the preferred result of Listing.listRecordIDs.
+	listedID atomic.Uint64
 	// hasUploaded is set by an upload, and cleared by the check for a later history.
 	hasUploaded atomic.Bool
 	// firstUploadDeadline is set from the read of the node's stored record until the first upload.
@@ -110,11 +112,15 @@ func NewRecorder(config RecorderConfig) *Recorder {
 	}
 	r.syncQueue.wakeSignal = make(chan struct{}, 1)
 	r.storedID.Store(config.RecordID)
+	r.listedID.Store(getFallbackRecordID(config.History))
 	return r
 }
 
-// GetRecordID returns the Receipt.RecordID for an entry that the node has applied.
+// GetRecordID returns the ID of the node's record, or 0 before its first upload in the history.
 func (r *Recorder) GetRecordID() uint64 { return r.storedID.Load() }
+
+// GetReceiptRecordID returns the Receipt.RecordID for an entry that the node has applied. It is never 0.
+func (r *Recorder) GetReceiptRecordID() uint64 { return cmp.Or(r.storedID.Load(), r.listedID.Load()) }
 
 // Run returns after ctx has ended.
 func (r *Recorder) Run(ctx context.Context) {
@@ -196,6 +202,7 @@ func (r *Recorder) reportListing(listing *Listing) {
 		r.config.Host.ObserveHistory(listing.History)
 		return
 	}
+	r.listedID.Store(listing.listRecordIDs()[0]) // ObserveListing can let a replica serve.
 	r.config.Host.ObserveListing(listing)
 	isOwnUnread := func(record Record) bool { return record.NodeName == r.config.NodeName && record.IsUnread }
 	if !slices.ContainsFunc(listing.Records, isOwnUnread) {
@@ -327,8 +334,7 @@ func (r *Recorder) verifyReceipts(ctx context.Context) error {
 		r.historyPoints = points
 	}
 	for shard, receipt := range receipts {
-		hasRecord := r.historyPoints.keepsReceipt(shard, receipt.RecordID) ||
-			slices.ContainsFunc(listing.Records, func(record Record) bool { return record.id == receipt.RecordID })
+		hasRecord := r.historyPoints.keepsReceipt(shard, receipt.RecordID) || slices.Contains(listing.listRecordIDs(), receipt.RecordID)
 		if !hasRecord && err != nil {
 			continue
 		}
