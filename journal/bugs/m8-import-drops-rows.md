@@ -35,3 +35,7 @@ An export wrote whole pages of lines, so `logvec export - | logvec import -` imp
 
 No fix exists for a file that another tool cuts at a line's end, or that is empty. It has the same bytes as a complete file of fewer records, which must be imported.
 A count, a trailer or an index in logvec's own exports does not help: the guide promises that a filtered export is imported, and a filter that selects the first records gives the same bytes as the cut.
+
+An independent test of the imports, by a model, found that the same holds within the last value of a CSV row, unless it is quoted: `year=2024` cut to `20` was stored as 20. The guide had promised an error.
+RFC 4180 lets the last row lack its line break, and editors save such files, so the cut file again has the bytes of a complete one. `truncated_export_imports_part.py` shows only the cut at a line's end, and
+`TestKnownIssueCSVThatIsCutWithinItsLastValueIsImported` this one.

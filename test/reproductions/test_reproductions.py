@@ -37,6 +37,7 @@ FIXED_COMMANDS = [
     "operations/draining_node_is_ready_with_unconfirmed_replicas.py",
     "operations/narrow_link_delays_handover.py",
     "operations/drain_puts_majority_into_one_zone.py",
+    "clients/haproxy_reload_closes_idle_connections.py",
     "clients/python_client_dot_segment_deletes_parent.py",
     "clients/deletes_by_filter_fail_beside_paced_load.py",
     "operations/inaccessible_manifest_keeps_other_backups.py",

@@ -259,3 +259,12 @@ func TestNamedRangeIndexOfADirectoryIsNotDropped(t *testing.T) {
 		}
 	}
 }
+
+// M8. The test fails once the cut file is refused, and the README then needs an update.
+func TestKnownIssueCSVThatIsCutWithinItsLastValueIsImported(t *testing.T) {
+	const complete = "id,embedding,document\na,[1],allergic to nothing but peanuts\n"
+	lines, err := importStream(t, "notes.csv", []byte(strings.TrimSuffix(complete, " but peanuts\n")))
+	if err != nil || !strings.Contains(lines, `"allergic to nothing"`) {
+		t.Errorf("error = %v, records = %s, expected the partial document", err, lines)
+	}
+}
