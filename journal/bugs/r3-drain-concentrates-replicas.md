@@ -26,3 +26,8 @@ The command checks the status, so it works with log nodes of any release. Two dr
 **Test.** `TestDrainIsRefusedIfOneZoneWouldGetAMajority` asserted the exemption. It now expects the refusal, and fails without the fix. The script passed 3 of 3 runs.
 
 **Cost.** Ending the wait for a silent node by a drain needs the flag in such a cluster.
+
+## A dead node in another zone skipped the check
+
+**Found by** a review of that fix, by a model. While the only node of zone c was dead, no placement could survive the loss of a zone, so the drain of a's only node passed, and the majorities outlasted c's return.
+The check now also counts the dead nodes. `TestDrainIsRefusedIfOneZoneWouldKeepAMajorityAfterTheReturnOfADeadNode` fails without that. It was not run on real processes.

@@ -21,23 +21,28 @@ func (s *Status) countByZone(isCounted func(NodeStatus) bool) map[string]int {
 	return counts
 }
 
-// canSurviveZoneLoss reports whether the active log nodes other than excludedName can hold a shard with only a minority
-// of its replicas in each zone.
-func (s *Status) canSurviveZoneLoss(excludedName string) bool {
+// canSurviveZoneLoss reports whether the log nodes in one of states, other than excludedName, can hold a shard with only
+// a minority of its replicas in each zone.
+func (s *Status) canSurviveZoneLoss(excludedName string, states []NodeState) bool {
 	usableCount := 0
-	for _, nodeCount := range s.countByZone(func(node NodeStatus) bool { return node.State == StateActive && node.Name != excludedName }) {
+	for _, nodeCount := range s.countByZone(func(node NodeStatus) bool { return slices.Contains(states, node.State) && node.Name != excludedName }) {
 		usableCount += min(nodeCount, (s.ReplicationFactor-1)/2)
 	}
 	return usableCount >= s.ReplicationFactor
 }
 
-// CheckZonesAfterDrain returns an error if the shards survive the loss of any zone only with the named log node.
+// CheckZonesAfterDrain returns an error if the shards survive the loss of any zone only with the named log node,
+// now or once the dead nodes have returned.
 // A stopped node counts until it is dead, because it keeps its replicas, and a drain also prevents their return.
 func (s *Status) CheckZonesAfterDrain(name string) error {
 	index := slices.IndexFunc(s.Nodes, func(node NodeStatus) bool { return node.Role == RoleLog && node.Name == name })
 	activeCount := len(slices.DeleteFunc(slices.Clone(s.Nodes), func(node NodeStatus) bool { return node.Role != RoleLog || node.State != StateActive }))
+	isNeededAmong := func(states ...NodeState) bool {
+		return s.canSurviveZoneLoss("", states) && !s.canSurviveZoneLoss(name, states)
+	}
 	// DrainNode itself refuses to leave too few nodes.
-	if index < 0 || activeCount <= s.ReplicationFactor || !s.canSurviveZoneLoss("") || s.canSurviveZoneLoss(name) {
+	if index < 0 || s.Nodes[index].State != StateActive || activeCount <= s.ReplicationFactor ||
+		!isNeededAmong(StateActive) && !isNeededAmong(StateActive, StateDead) {
 		return nil
 	}
 	return fmt.Errorf("draining node=%q would let the loss of one zone stop the shards; add a log node in zone=%q or in a new one first",

@@ -41,6 +41,16 @@ func TestDrainIsRefusedIfOneZoneWouldGetAMajority(t *testing.T) {
 	}
 }
 
+func TestDrainIsRefusedIfOneZoneWouldKeepAMajorityAfterTheReturnOfADeadNode(t *testing.T) {
+	for zones, isRefused := range map[string]bool{"a,b,b,b,c": true, "a,a,b,b,c": false, "a,b,b,b,a": false} {
+		status := buildZonedStatus(3, zones)
+		status.Nodes[4].State = StateDead
+		if err := status.CheckZonesAfterDrain("log-0"); (err != nil) != isRefused {
+			t.Errorf("zones=%s: error=%v, expected is_refused=%t", zones, err, isRefused)
+		}
+	}
+}
+
 func TestStatusNamesZonesWithAMajority(t *testing.T) {
 	for zones, expected := range map[string]string{"a,b,c": "", "a,a,a": "", ",,": "", "a,b,a": "1 of 1 shards have a majority of their replicas in one of zones=[a]"} {
 		status := buildZonedStatus(3, zones)
