@@ -1,10 +1,7 @@
 package shard
 
 import (
-	"bytes"
 	"maps"
-	"math"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,15 +18,9 @@ import (
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
 
-// keyEffect is what an event does to the keys of one type.
-type keyEffect string
+type keyEffect = statemachinetest.KeyEffect
 
-const (
-	unchanged keyEffect = "unchanged"
-	changed   keyEffect = "changed"
-	// removed leaves no key of the type.
-	removed keyEffect = "removed"
-)
+const unchanged, changed, removed = statemachinetest.Unchanged, statemachinetest.Changed, statemachinetest.Removed
 
 // keyRules has the effects on the sample of newKeyTypeSample. Those of a move are in its target, and those of a restore
 // omit the flush of the tails.
@@ -127,96 +118,56 @@ func (s *keyTypeSample) forkCollection(index int) {
 	s.applyCommand(shardproto.CommandForkCollections, []shardproto.ForkSpec{fork})
 }
 
-func readAllKeys(m *Machine) storedKeys {
-	keys := storedKeys{}
-	m.MarkAllKeysChanged()
-	m.WriteChanges(keys)
-	return keys
-}
-
-func selectKeys(keys storedKeys, isSelected func(key []byte) bool) storedKeys {
-	selected := maps.Clone(keys)
-	maps.DeleteFunc(selected, func(key string, _ []byte) bool { return !isSelected([]byte(key)) })
-	return selected
-}
-
-func requireKeyEffects(t *testing.T, before, after storedKeys, getExpected func(keyRules) keyEffect) {
-	t.Helper()
-	for keyType, rules := range rulesByKeyType {
-		hasType := func(key []byte) bool { return key[0] == keyType }
-		earlier, later, effect := selectKeys(before, hasType), selectKeys(after, hasType), changed
-		if maps.EqualFunc(earlier, later, bytes.Equal) {
-			effect = unchanged
-		} else if len(later) == 0 {
-			effect = removed
-		}
-		if expected := getExpected(rules); effect != expected {
-			t.Errorf("key_type=%d is %s, expected %s", keyType, effect, expected)
-		}
-	}
-}
-
 func TestEveryKeyTypeHasRulesAndASample(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newKeyTypeSample(t)
-		keys := readAllKeys(s.machines[s.shardID])
-		for number := range math.MaxUint8 + 1 {
-			keyType := byte(number)
-			isRegistered := errcode.GetCode(NewOfflineMachine(1).LoadKey([]byte{keyType}, nil)) != errcode.NewerFormat
-			_, hasRules := rulesByKeyType[keyType]
-			hasSample := len(selectKeys(keys, func(key []byte) bool { return key[0] == keyType })) > 0
-			if hasRules != isRegistered || hasSample != isRegistered {
-				t.Errorf("key_type=%d: is_registered=%t, has_rules=%t, has_sample=%t", keyType, isRegistered, hasRules, hasSample)
-			}
-		}
+		statemachinetest.RequireKeyRules(t, NewOfflineMachine(1), rulesByKeyType, statemachinetest.ReadAllKeys(s.machines[s.shardID]))
 	})
 }
 
 func TestMoveFollowsTheRuleOfEachKeyType(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newKeyTypeSample(t)
-		before := readAllKeys(s.machines[s.target])
+		before := statemachinetest.ReadAllKeys(s.machines[s.target])
 		order := shardproto.MoveOrder{Target: s.target, FoundingShardCount: moveShardCount}
 		// The last move passes the counts of the tenants.
 		for _, run := range requireResult(s.client.ReadSlots(t.Context(), s.shardID)).Table.ListOwnedRuns(s.shardID) {
 			order.Slots = run.GetRange()
 			s.finishMove(s.shardID, s.installSlots(s.shardID, order))
 		}
-		requireKeyEffects(t, before, readAllKeys(s.machines[s.target]), func(rules keyRules) keyEffect { return rules.move })
+		statemachinetest.RequireKeyEffects(t, rulesByKeyType, before, statemachinetest.ReadAllKeys(s.machines[s.target]), func(rules keyRules) keyEffect { return rules.move })
 	})
 }
 
 func TestForkFollowsTheRuleOfEachKeyType(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newKeyTypeSample(t)
-		before := readAllKeys(s.machines[s.shardID])
+		before := statemachinetest.ReadAllKeys(s.machines[s.shardID])
 		s.forkCollection(3)
-		requireKeyEffects(t, before, readAllKeys(s.machines[s.shardID]), func(rules keyRules) keyEffect { return rules.fork })
+		statemachinetest.RequireKeyEffects(t, rulesByKeyType, before, statemachinetest.ReadAllKeys(s.machines[s.shardID]), func(rules keyRules) keyEffect { return rules.fork })
 	})
 }
 
 func TestRestoreFollowsTheRuleOfEachKeyType(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newKeyTypeSample(t)
-		before, restored := readAllKeys(s.machines[s.shardID]), NewOfflineMachine(s.shardID)
-		keys := selectKeys(before, checkpoint.IsBackupKey)
-		for _, key := range slices.Sorted(maps.Keys(keys)) {
-			s.expectCode(restored.LoadKey([]byte(key), keys[key]), errcode.OK)
-		}
-		s.expectCode(restored.FinishLoad(), errcode.OK)
-		restored.DiscardSlotState()
-		restored.DetachFromCluster(1<<40, statemachine.Time(time.Hour))
-		restored.AdoptBlobs(statemachine.Time(time.Hour))
-		restored.WriteChanges(keys)
-		requireKeyEffects(t, before, keys, func(rules keyRules) keyEffect { return rules.restore })
+		before, restored := statemachinetest.ReadAllKeys(s.machines[s.shardID]), NewOfflineMachine(s.shardID)
+		keys := maps.Clone(before)
+		maps.DeleteFunc(keys, func(key string, _ []byte) bool { return !checkpoint.IsBackupKey([]byte(key)) })
+		keys = statemachinetest.EditKeys(t, restored, keys, func() {
+			restored.DiscardSlotState()
+			restored.DetachFromCluster(1<<40, statemachine.Time(time.Hour))
+			restored.AdoptBlobs(statemachine.Time(time.Hour))
+		})
+		statemachinetest.RequireKeyEffects(t, rulesByKeyType, before, keys, func(rules keyRules) keyEffect { return rules.restore })
 	})
 }
 
 func TestNewHistoryFollowsTheRuleOfEachKeyType(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newKeyTypeSample(t)
-		before := readAllKeys(s.machines[s.shardID])
+		before := statemachinetest.ReadAllKeys(s.machines[s.shardID])
 		s.expectCode(s.client.StartHistory(t.Context(), s.shardID, 1), errcode.OK)
-		requireKeyEffects(t, before, readAllKeys(s.machines[s.shardID]), func(rules keyRules) keyEffect { return rules.history })
+		statemachinetest.RequireKeyEffects(t, rulesByKeyType, before, statemachinetest.ReadAllKeys(s.machines[s.shardID]), func(rules keyRules) keyEffect { return rules.history })
 	})
 }
