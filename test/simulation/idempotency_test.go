@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -20,6 +21,10 @@ type keyedWrite struct {
 	// The cluster keeps the key at least until retentionEnd.
 	retentionEnd          time.Time
 	isApplied, isCanceled bool
+}
+
+func (s *scenario) getIdempotencyAge() time.Duration {
+	return min(cmp.Or(s.Policy.IdempotencyAge, 10*time.Minute), s.Policy.PurgeAge/4)
 }
 
 // ensureIssueTime returns false during a fault, and before the cluster's upgrade is finalized.
@@ -57,7 +62,7 @@ func (m *modelClient) sendKeyedWrite(route string, body jsonObject, rows []model
 	} else if route == "delete" {
 		write.deletedCount = len(ids)
 	}
-	write.retentionEnd = time.Now().Add(min(10*time.Minute, m.cluster.Policy.PurgeAge/4))
+	write.retentionEnd = time.Now().Add(m.cluster.getIdempotencyAge())
 	m.keyedWrites = append(m.keyedWrites, write)
 	m.uncertainWrite, m.isUncertain, m.uncertainRows, m.uncertaintyEnd = write, true, rows, time.Time{}
 	if m.random.IntN(3) == 0 {

@@ -73,6 +73,7 @@ var mutations = []mutation{
 // TestSimulation alone would miss that defect, so multiraft has TestCommitWaitsForAFollowersSyncOnBothPaths.
 var preparations = map[string]mutation{
 	"sync_before_acknowledgment": {path: "log/multiraft/steady_state.go", replacements: []string{"return r.handleSteadyAppend(m)", "return false"}},
+	"frozen_slots_of_a_restore":  {path: "state/shard/restore.go", replacements: []string{"m.blobs.RemoveBorrowedBlobs()", "m.blobs.RemoveBorrowedBlobs(); m.DiscardSlotState()"}},
 }
 
 // writeOverlay writes the mutated files, and returns the path for "go build -overlay".
@@ -121,7 +122,7 @@ var (
 
 // TestMutationsMatchTheSource keeps the list current between runs of TestMutationsAreDetected.
 func TestMutationsMatchTheSource(t *testing.T) {
-	for _, m := range slices.Concat(mutations, moveMutations, scriptedMoveMutations, restartMutations, recoveryMutations) {
+	for _, m := range slices.Concat(mutations, moveMutations, scriptedMoveMutations, restartMutations, recoveryMutations, keyMoveMutations) {
 		t.Run(m.name, func(t *testing.T) { m.writeOverlay(t) })
 	}
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"math/rand/v2"
+	"path"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -10,12 +11,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/log/wal/waltest"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/state/shard/policy"
 	"github.com/nerola/logvec/internal/storage/identity"
 )
 
@@ -32,6 +36,7 @@ func TestRecoveryUnderFaults(t *testing.T) {
 	requiredCounters := slices.Concat(keyedWriteCounters, []string{
 		"restored cluster", "accepted loss", "recovery that lost writes", "recovered recycled collection", "refused stale version",
 		"compared versions", "compared attributes", "moved collection", "expired record", "rewritten expired ID", "compared replicas",
+		"backup during a move",
 	})
 	if isRaceDetectorEnabled() && *seedCountFlag == 0 {
 		*seedCountFlag = 1 // A seed then takes 12 to 60 s. make test-simulation runs further ones.
@@ -59,6 +64,7 @@ func (c *cluster) runRecoveries(random *rand.Rand, seed uint64) {
 	c.runFaultPeriod(workload, random, faultKinds, func() {})
 	c.waitUntil(c.checkSlots)
 	c.waitUntil(c.checkReplication)
+	c.verifyBackupDuringMove(workload.model, random)
 	c.verifyNewBackup()
 	c.waitForConvergence()
 	c.waitUntil(c.compareAttributes)
@@ -83,6 +89,29 @@ func (c *cluster) verifyNewBackup() {
 		c.reportViolation("verify backup_id=%d: error=%v damage=%v", manifest.ID, err, report.GetError())
 	}
 	c.waitUntil(func() error { return backups.DeleteBackup(ctx, manifest.ID) })
+}
+
+// verifyBackupDuringMove pauses a move of the model's collection, which has a log tail, before the move's decision.
+func (c *cluster) verifyBackupDuringMove(model *modelClient, random *rand.Rand) {
+	const attemptCount, pauseTimeout = 20, 10 * time.Second
+	id := collection.ID(uuid.MustParse(path.Base(model.path)))
+	pause, resumeMove := context.WithTimeout(c.t.Context(), pauseTimeout)
+	defer c.waitUntil(c.checkSlots)
+	defer resumeMove()
+	step := pickValue(random, policy.MoveStepFrozen, policy.MoveStepInstalled)
+	for range attemptCount {
+		if model.writeRandomBatch() != nil {
+			return
+		}
+		c.orderMove(pause, random, id)
+		select {
+		case c.movePauses[step] <- pause:
+			c.recordEvent("backup during a move")
+			c.verifyNewBackup()
+			return
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
 }
 
 // runFaultPeriod calls savePoint at a random time during the faults. Afterwards no request has an unknown outcome.

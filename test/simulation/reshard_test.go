@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/state/shard/policy"
@@ -88,11 +89,15 @@ func (c *cluster) runSlotMoves(ctx context.Context, random *rand.Rand) {
 // orderRandomMove competes with the system shard's leader, whose ranges mostly have no collection.
 func (c *cluster) orderRandomMove(ctx context.Context, random *rand.Rand) {
 	infos, err := c.scanCollections()
-	if err != nil || len(infos) == 0 {
-		return
+	if err == nil && len(infos) > 0 {
+		c.orderMove(ctx, random, pickValue(random, infos...).Reference.ID)
 	}
+}
+
+// orderMove draws a target for the slot of id, and does nothing if that is its owner.
+func (c *cluster) orderMove(ctx context.Context, random *rand.Rand, id collection.ID) {
 	table := c.shards.GetSlotTable()
-	slot := table.GetSlot(pickValue(random, infos...).Reference.ID)
+	slot := table.GetSlot(id)
 	source := table.FindRun(slot).Owner
 	if target := 1 + statemachine.ShardID(random.IntN(int(slices.Max(table.ListOwners())))); target != source {
 		order := shardproto.MoveOrder{Slots: slottable.Range{Start: slot, End: slot + 1}, Target: target}

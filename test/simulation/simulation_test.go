@@ -62,6 +62,9 @@ func checkSimulation(t *testing.T, seed uint64, random *rand.Rand, totals *count
 		if config.RecreateInterval < c.FaultPeriod {
 			config.TenantCount = pickValue(random, 1, 2)
 		}
+		if config.IsFinalized = !c.HasUpgrade; config.IsFinalized {
+			config.RecycleAge, config.IdempotencyAge, config.CursorAge = c.Policy.GetRecycleAge(), c.getIdempotencyAge(), min(time.Hour, c.Policy.PurgeAge/2)
+		}
 		recorder = history.NewRecorder(config)
 		c.runSimulation(random, recorder)
 	}, adjustments...)

@@ -85,14 +85,34 @@ func (r *Recorder) sendWithHeader(endpoint, method, path string, header http.Hea
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusConflict:
 		return outcomeRejected, failure
 	case http.StatusPreconditionFailed, http.StatusNotImplemented, http.StatusGone:
-		// A token or a cursor can expire, and a cluster has no transactions, expiry or feed before its upgrade is finalized.
-		if strings.Contains(path, "/conditional/") || strings.HasSuffix(path, "/patch") || strings.HasSuffix(path, "/changes") {
+		if r.isRefusalPermitted(path, response.StatusCode) {
 			return outcomeRejected, failure
 		}
 	case http.StatusGatewayTimeout:
 		return outcomeTimedOut, failure
 	}
 	return outcomeDisconnected, fmt.Errorf("%w: unexpected %w", errMalformedAnswer, failure)
+}
+
+// isRefusalPermitted takes the status 410, 412 or 501 of a request without an idempotency key. A token or a cursor can
+// expire, and a cluster has no transactions, expiry or feed before its upgrade is finalized.
+func (r *Recorder) isRefusalPermitted(path string, status int) bool {
+	isTransaction, isFeed := strings.Contains(path, "/conditional/"), strings.HasSuffix(path, "/changes")
+	switch status {
+	case http.StatusPreconditionFailed:
+		return isTransaction
+	case http.StatusGone:
+		return isFeed
+	}
+	return !r.config.IsFinalized && (isTransaction || isFeed || strings.HasSuffix(path, "/patch"))
+}
+
+// checkRetention reports that subject has expired, if less than half of age has passed since startTime. The other half
+// is a tolerance for the different rates of the clocks.
+func (r *Recorder) checkRetention(subject string, startTime time.Time, age time.Duration) {
+	if elapsed := time.Since(startTime); elapsed < age/2 {
+		r.reportViolation(subject, fmt.Errorf("it has expired after elapsed=%s, expected age=%s", elapsed, age))
+	}
 }
 
 type statusError struct {

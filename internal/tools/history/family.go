@@ -17,6 +17,7 @@ const (
 	familyDatabasePath = tenantsPath + "/default_tenant/databases/default_database"
 	familyPath         = familyDatabasePath + "/collections"
 	counterID          = "counter"
+	issueTimeHeader    = "X-Logvec-Issue-Time"
 	maxExpiringCount   = 256
 	// clockTolerance is the time by which the client's wall clock may be behind the cluster's.
 	clockTolerance = time.Second
@@ -96,7 +97,8 @@ func (f *family) generateName() string {
 func (f *family) sendStep(kind, method, path string, header http.Header, body, answer any) (outcome, error) {
 	result, err := f.sendWithHeader(f.selectEndpoint(f.random), method, path, header, body, answer)
 	// An issue time can expire, and these routes need a finalized upgrade.
-	if status := formatOutcome(err); status == fmt.Sprint(http.StatusPreconditionFailed) || status == fmt.Sprint(http.StatusNotImplemented) {
+	if status := formatOutcome(err); status == fmt.Sprint(http.StatusPreconditionFailed) && header.Get(issueTimeHeader) != "" ||
+		status == fmt.Sprint(http.StatusNotImplemented) && !f.config.IsFinalized {
 		result = outcomeRejected
 	} else if f.config.HasEarlierRelease && result == outcomeNotFound && strings.Contains(err.Error(), "no route matches") {
 		// A node of 52382ff lacks these routes, so its 404 says nothing about the collection.
@@ -142,17 +144,23 @@ func (f *family) planKeyedWrite(id, route string, body jsonObject, finishWrite f
 		IssueTime string `json:"issue_time"`
 	}
 	key, successCount := f.generateName(), 0
+	var requestTime time.Time
 	f.planStep(func() bool {
+		requestTime = time.Now()
 		result, _ := f.sendStep("issue_time", http.MethodPost, familyPath+"/"+id+"/issue_time", nil, nil, &issued)
 		return result == outcomeSuccess
 	})
 	f.planStep(func() bool {
-		header := http.Header{"Idempotency-Key": {key}, "X-Logvec-Issue-Time": {issued.IssueTime}}
+		header := http.Header{"Idempotency-Key": {key}, issueTimeHeader: {issued.IssueTime}}
 		result, err := f.sendStep("keyed "+route, http.MethodPost, familyPath+"/"+id+"/"+route, header, body, nil)
 		if result == outcomeSuccess {
 			successCount++
 		}
-		isSettled := successCount == 2 || formatOutcome(err) == fmt.Sprint(http.StatusPreconditionFailed)
+		isExpired := formatOutcome(err) == fmt.Sprint(http.StatusPreconditionFailed)
+		if isExpired {
+			f.checkRetention("the issue time of "+familyPath+"/"+id, requestTime, f.config.IdempotencyAge)
+		}
+		isSettled := successCount == 2 || isExpired
 		if isSettled {
 			finishWrite(successCount > 0)
 		}
@@ -248,9 +256,9 @@ func (f *family) planFork() {
 	})
 }
 
-// planRestore starts a new family if the entry has left the recycle bin, whose age limit the client does not know.
+// planRestore starts a new family if the entry has left the recycle bin.
 func (f *family) planRestore() {
-	restorePath := familyDatabasePath + "/deleted_collections/" + f.id + "/restore"
+	restorePath, planTime := familyDatabasePath+"/deleted_collections/"+f.id+"/restore", time.Now()
 	f.planRequest("recycle", http.MethodDelete, familyPath+"/"+f.name, nil, nil, http.StatusNotFound)
 	f.name, f.id = f.generateName(), ""
 	isAcknowledged := false
@@ -262,6 +270,8 @@ func (f *family) planRestore() {
 	f.planLookup(f.name, func(id string) {
 		if f.id = id; id == "" && isAcknowledged {
 			f.reportViolation(restorePath, errors.New("the restored collection does not exist"))
+		} else if id == "" {
+			f.checkRetention("the bin entry of "+restorePath, planTime, f.config.RecycleAge)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
 )
@@ -21,6 +22,8 @@ type feedConsumer struct {
 	rows       map[string]row
 	// changedGroups has the groups that the pages since the last recorded read have named.
 	changedGroups map[int]struct{}
+	// completeTime precedes the first page, or the latest one without has_more.
+	completeTime time.Time
 }
 
 type feedAnswer struct {
@@ -35,7 +38,7 @@ func (r *Recorder) followFeed(ctx context.Context, random *rand.Rand, name *coll
 	consumer := &feedConsumer{}
 	for hasMore := false; ctx.Err() == nil && (hasMore || clock.SleepFor(ctx, (retryDelay+r.config.ThinkTime)<<random.IntN(6))); {
 		if latest := name.getLatestIncarnation(); latest != consumer.collection || consumer.cursor == "" {
-			consumer = &feedConsumer{r, name, latest, "", map[string]row{}, map[int]struct{}{}}
+			consumer = &feedConsumer{r, name, latest, "", map[string]row{}, map[int]struct{}{}, time.Now()}
 		}
 		hasMore = consumer.collection != nil && consumer.readPage(random)
 	}
@@ -58,8 +61,10 @@ func (c *feedConsumer) readPage(random *rand.Rand) (hasMore bool) {
 	case errors.Is(err, errMalformedAnswer):
 		c.reportViolation(c.collection.path+"/changes", err)
 	case formatOutcome(err) == fmt.Sprint(http.StatusGone):
+		c.checkRetention("the cursor of "+c.collection.path, c.completeTime, c.config.CursorAge)
 		c.cursor = ""
 	case err == nil && !answer.HasMore:
+		c.completeTime = c.startTime.Add(time.Duration(startTime))
 		c.recordReads(random, startTime, endTime)
 	}
 	return err == nil && answer.HasMore

@@ -45,6 +45,10 @@ type Config struct {
 	// HasEarlierRelease says that a node may lack a route. Before Recorder.EnableExpiry, the clients then send only future
 	// expiry times, and write no expired ID again, because 7af6b8b loses such writes.
 	HasEarlierRelease bool
+	// IsFinalized says that the cluster has every feature, so that no request may get 501.
+	IsFinalized bool
+	// These are the times for which the cluster keeps a bin entry, an issue time and a cursor. 0 permits any expiry.
+	RecycleAge, IdempotencyAge, CursorAge time.Duration
 	// CheckTimeout bounds the check of one group; the default is 5 minutes.
 	CheckTimeout time.Duration
 }
