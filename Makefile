@@ -29,7 +29,7 @@ RACE_TOOLCHAIN ?= go1.27.3
 CPU_BOUND_STAGES := test-go lint-go test-simulation lint-python build-releases
 REAL_TIME_STAGES := test-real-time test-clients test-examples test-s3
 # Each of these starts enough clusters for every core, so they run in series.
-FINAL_STAGES := test-upgrades test-reproductions test-known-issues
+FINAL_STAGES := test-history test-clock-skew test-upgrades test-reproductions test-known-issues
 STAGES := $(CPU_BOUND_STAGES) $(REAL_TIME_STAGES) $(FINAL_STAGES)
 STAGE_FLAGS := --no-print-directory --jobs=$(JOBS) $(if $(filter-out 1,$(JOBS)),$(OUTPUT_SYNC))
 REAL_TIME_PACKAGES := test/chaos test/e2e test/isolation
@@ -50,7 +50,7 @@ time-%:
 		echo "Stage $* ended with status $$status after $$(($$(date +%s) - start)) s."; exit $$status
 
 # These stages run in separate make processes, which must not build a shared prerequisite concurrently.
-time-test-clients time-test-examples time-test-s3 time-test-reproductions time-test-known-issues: build $(PYTHON_READY)
+time-test-clients time-test-examples time-test-s3 time-test-history time-test-reproductions time-test-known-issues: build $(PYTHON_READY)
 
 BASE ?= main
 check: $(GOLANGCI_LINT) lint-python
@@ -67,14 +67,35 @@ lint-python: $(PYTHON_READY)
 	$(PYTHON_BIN)/ruff format --check .
 	$(PYTHON_BIN)/mypy
 
+# With the race detector, the ranking tests omit their large cases.
 test-go:
 	$(if $(RACE),,@echo "The race detector is off: it needs a C compiler.")
 	$(GO_TEST) $(filter-out $(addprefix %/,$(REAL_TIME_PACKAGES)),$(shell go list -e ./...))
 	go test -C tools/historycheck -count=1 ./...
+	$(if $(RACE),go test -count=1 ./internal/engine/table -run '^Test(SearchRanksRowsThatFloat32CannotDistinguish|EqualDistancesAreInInsertionOrder)$$')
 
 test-real-time:
 	$(if $(shell command -v chromium),,@echo "The browser test of the status page is skipped: chromium is not in PATH.")
 	$(GO_TEST) $(addprefix ./,$(REAL_TIME_PACKAGES))
+
+# No result of this run depends on a latency. A failure keeps its history and logs. The scripts of bugs use lower ports.
+HISTORY_PORT ?= 10800
+test-history: build $(PYTHON_READY)
+ifeq ($(shell uname),Linux)
+	go build -C tools/historycheck -o ../../bin/ .
+	rm -rf $(CHAOS_ARTIFACTS)/history
+	LOGVEC_BINARY=$(abspath bin/logvec) HISTORY_BINARY=$(abspath bin/historycheck) $(PYTHON_BIN)/python tools/historycheck/run_deployment.py \
+		$(CHAOS_ARTIFACTS)/history --port $(HISTORY_PORT) --seconds 25 --reshard 8 --faults kill_log,pause_log,kill_all,rollback_log,kill_store \
+		--cluster-flags="--servers 3 --pool-servers 0 --partition-rows 1500" \
+		--recorder-flags="-blocks 20 -lanes 1x500,2x3000 -lane-rate 500 -lineage-rows 1000 -dimension 16 -delay 100ms"
+	rm -rf $(CHAOS_ARTIFACTS)/history
+else
+	@echo "The history check is skipped: its fault injector needs Linux."
+endif
+
+test-clock-skew:
+	go test -count=1 ./test/chaos -run '^TestFaultScheduleOnServers$$' -chaos.clock-skew \
+		-chaos.faults clock-skew,kill-log,pause-log,kill-majority -chaos.rounds 8 -chaos.filler 2000
 
 test-upgrades: $(addprefix test-upgrade-,$(RELEASES))
 	$(if $(word 4,$(RELEASES)),,@echo "Upgrade tests are skipped: the Git history lacks a released commit.")
@@ -90,7 +111,8 @@ SEED_COUNT ?= 400
 test-simulation:
 	go test -count=1 -timeout 0 ./test/simulation -run '^TestSimulation$$' -seed-count $(SEED_COUNT)
 	go test -count=1 -timeout 0 ./test/simulation -run '^Test(ReadsDuringSplitsMatchModel|UpgradeUnderFaults)$$' -seed-count 32
-	go test -count=1 -timeout 0 ./test/simulation -run '^TestRecoveryUnderFaults$$' -seed-count 3
+	go test -count=1 -timeout 0 ./test/simulation -run '^Test(SlotMovesUnderFaults|FailoverOnVirtualTime)$$' -seed-count 8
+	go test -count=1 -timeout 0 ./test/simulation -run '^Test(RecoveryUnderFaults|KeyedWritesDuringSlotMoves)$$' -seed-count 3
 
 test-mutations:
 	go test -count=1 -timeout 0 -parallel 5 -v ./test/simulation -run 'MutationsAreDetected$$' -mutations $(MUTATION_FLAGS)
