@@ -456,6 +456,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [Whole-cluster simulation](decisions/simulation.md)
 - Decision: [Restores and accepted losses in the simulation](decisions/recovery-simulation.md)
 - Decision: [Stages of the test suite](decisions/test-stages.md)
+- Measurement: [Gaps of the tests: the final state](measurements/test-gaps.md)
 - Measurement: [Faults that the tests had excluded](measurements/fault-coverage.md)
 - Measurement: [The independent check](measurements/independent-check.md)
 - Measurement: [A review of changed tests and version gates](measurements/review-of-tests-and-gates.md)

@@ -20,7 +20,7 @@ A backup that fails during the faults is repeated after them. Each client logs i
 - A rollback of only a majority, or of disks to different instants, and so lost collections and most of the reconciliation. All log disks return to one instant, with the steps of `accept-loss --offline`.
 - Damaged, added or removed log disks, and deletions of segments, in a period that is rolled back. Periods that end with a restore, and the last one, have them.
 - Undetected rollbacks, upgrades, wrong clocks, and the concurrent clients of the history check with their swaps, transactions and partition of a deletion.
-- A shard's invariants after every command, and the check that no entry's last copy is deleted.
+- The check that no entry's last copy is deleted.
 
 **Results.** It found no bug of the product. Seeds 1 to 200 pass, at 5.6 s of CPU time each.
 An earlier version failed in 1 of 158 seeds, because a blob stayed for over two minutes. A shard that is added after an accepted loss opens a hold for that history, and only the periodic sweep releases it, 10 minutes later.
@@ -31,7 +31,8 @@ That is within the purge age, so the test now deletes a backup, which starts a s
 | New generations of idempotency keys (K15) | 1 of 12 seeds failed: a lost write got 200 |
 | The history key of versions (J7) | 5 of 5 failed |
 | The jump of job epochs in a new history | 4 of 6 failed: a key got two contents |
-| The removal of borrowed blobs in a restore (K1) | **Not detected** in 18 seeds. It needs a particular order of shrinking within the deletion delay |
+| The removal of borrowed blobs in a restore (K1) | 5 of 10 failed by a shard's invariants. Without those, none of 18: the loss needs a particular order of shrinking within the deletion delay |
+| The discard of frozen slots in a restore (K3) | 6 of 7 failed, in the verification of a backup during a paused move |
 | The removal of change feeds in a new history | **Not detected** in 18 seeds |
 
-`go test ./test/simulation -run TestRecoveryDetectsMutations -mutations` repeats the first three. CI runs one seed with the race detector, and three without it.
+`go test ./test/simulation -run TestRecoveryDetectsMutations -mutations` repeats all but the last. CI runs one seed with the race detector, and three without it.
