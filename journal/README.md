@@ -76,6 +76,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [Q16: a cell with two slow nodes kept its shards](bugs/q16-two-slow-nodes.md)
 - Bug: [K29: after a lost finalization, a restore lowered the versions of the data shards](bugs/k29-restore-lowers-shard-versions.md)
 - Bug: [M33: a reload of HAProxy failed requests](bugs/m33-haproxy-reload-fails-requests.md)
+- Bug: [M34 and M35: the Python package and a copy from Chroma did not retry](bugs/m34-retries-end-early.md)
 - Bug: [M6: after a redirect, a command reported success for nothing](bugs/m6-redirected-command-reports-success.md)
 - Bug: [M8: an import dropped rows, and exited with 0](bugs/m8-import-drops-rows.md)
 - Bug: [M9: an import misread values, and exited with 0](bugs/m9-import-misreads-values.md)

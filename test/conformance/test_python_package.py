@@ -1,5 +1,6 @@
 """The package in clients/python."""
 
+import time
 from dataclasses import asdict
 from types import MappingProxyType
 from typing import Any
@@ -50,6 +51,42 @@ def test_write_with_lost_responses_is_applied_once(client: Any) -> None:
         notes.delete_records(ids=["a"], if_versions=[record.version - 1])
     with pytest.raises(logvec.RequestError, match="dimension"):
         notes.add_records(ids=["b"], embeddings=[[1, 2]])
+
+
+def test_write_after_an_idle_period_repeats_a_lost_request(client: Any) -> None:
+    notes = open_collection(client, lost_response_count=0, timeout_seconds=60)
+    notes._transport.issue_time = "1" * 32
+    notes._transport.issue_receive_time = time.monotonic() - 600
+    fail_first_patch(client, httpx.ReadError("the connection is lost"))
+    assert notes.patch_records(ids=["a"], increment={"hits": 1}) == 1
+    assert notes.get_records()[0].metadata == {"hits": 1}
+
+
+def test_refused_connection_leaves_an_expired_issue_time_renewable(client: Any) -> None:
+    notes = open_collection(client, lost_response_count=0, timeout_seconds=60)
+    notes._transport.issue_time = "1" * 32
+    fail_first_patch(client, httpx.ConnectError("the connection is refused"))
+    assert notes.patch_records(ids=["a"], increment={"hits": 1}) == 1
+
+
+def test_expired_issue_time_after_a_lost_request_is_an_unknown_outcome(
+    client: Any,
+) -> None:
+    notes = open_collection(client, lost_response_count=0, timeout_seconds=60)
+    notes._transport.issue_time = "1" * 32
+    fail_first_patch(client, httpx.ReadError("the connection is lost"))
+    with pytest.raises(logvec.UnknownOutcomeError, match="412"):
+        notes.patch_records(ids=["a"], increment={"hits": 1})
+
+
+def fail_first_patch(client: Any, error: httpx.TransportError) -> None:
+    errors = [error]
+
+    def raise_error(request: httpx.Request) -> None:
+        if request.url.path.endswith("/patch") and errors:
+            raise errors.pop()
+
+    client._server._session.event_hooks["request"].append(raise_error)
 
 
 def test_timeout_after_a_lost_response_is_an_unknown_outcome(client: Any) -> None:

@@ -20,6 +20,10 @@ REFUSING_SERVER_STATUSES = {501, 503}
 # This exceeds the server's request timeout.
 ATTEMPT_TIMEOUT_SECONDS = 30.0
 MAX_BACKOFF_SECONDS = 1.0
+# A write renews an older issue time, which could expire during its retries. Each renewal counts as an idempotency key.
+MAX_ISSUE_TIME_AGE_SECONDS = 60.0
+# These precede the first byte of a request.
+UNSENT_REQUEST_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 CHROMADB_WRITE_ROUTES = {"add", "upsert", "update", "delete", "conditional/commit"}
 
 # The issue times of this process's writes that have failed and may still arrive, by collection ID and idempotency key.
@@ -109,7 +113,7 @@ class Transport:
     def __init__(self, session: httpx.Client, url: str, timeout_seconds: float) -> None:
         self.session, self.url, self.timeout_seconds = session, url, timeout_seconds
         self.collection_id = url.rpartition("/")[2]
-        self.issue_time = ""
+        self.issue_time, self.issue_receive_time = "", time.monotonic()
 
     def send_read(self, route: str, body: Json | None) -> Any:
         """Send a GET if body is None."""
@@ -133,10 +137,7 @@ class Transport:
         """Send a write with an idempotency key and an issue time. No failed write of this process can follow it."""
         self.cancel_abandoned_writes()
         while True:
-            issue_time = (
-                self.issue_time or self.send_read("issue_time", {})["issue_time"]
-            )
-            self.issue_time, key = issue_time, str(uuid.uuid4())
+            issue_time, key = self.fetch_issue_time(), str(uuid.uuid4())
             try:
                 response = self.repeat_write(
                     route, body, create_key_headers(key, issue_time)
@@ -153,6 +154,15 @@ class Transport:
             ):
                 return parse_response(response)
             self.issue_time = ""
+
+    def fetch_issue_time(self) -> str:
+        """Return the cached issue time while it is recent."""
+        issue_time = self.issue_time
+        age_seconds = time.monotonic() - self.issue_receive_time
+        if not issue_time or age_seconds > MAX_ISSUE_TIME_AGE_SECONDS:
+            issue_time = self.send_read("issue_time", {})["issue_time"]
+            self.issue_time, self.issue_receive_time = issue_time, time.monotonic()
+        return issue_time
 
     def cancel_abandoned_writes(self) -> None:
         for (owner_id, key), issue_time in abandoned_writes.copy().items():
@@ -211,7 +221,8 @@ class Transport:
                 if (header := response.headers.get("Retry-After", "")).isdigit():
                     retry_after_seconds = int(header)
             except httpx.TransportError as error:
-                failure, is_ambiguous = error, True
+                is_unsent = isinstance(error, UNSENT_REQUEST_ERRORS)
+                failure, is_ambiguous = error, is_ambiguous or not is_unsent
             has_time = time.monotonic() + retry_after_seconds < deadline
             if has_time:
                 sleep_before_retry(attempt_index, retry_after_seconds)

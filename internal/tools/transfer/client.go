@@ -51,6 +51,8 @@ type Client struct {
 	ReportRetry func(cause error, delay time.Duration)
 
 	selector endpointSelector
+	// hasResponse is set once an endpoint has answered, which shows that the address is right.
+	hasResponse atomic.Bool
 	// issueTime is nil if the server has no idempotency keys.
 	issueTime  atomic.Pointer[issueTime]
 	collection collectionDescription
@@ -65,6 +67,9 @@ type collectionDescription struct {
 
 // sendFirstRequest is sendRequest that fails at once for a wrong address, instead of after RetryTimeout.
 func (c *Client) sendFirstRequest(ctx context.Context, request apiRequest) (_ []byte, err error) {
+	if c.hasResponse.Load() {
+		return c.sendRequest(ctx, &request)
+	}
 	const attemptsPerEndpoint = 3 // One attempt cannot tell a wrong address from a lost response.
 	for _, endpoint := range slices.Repeat(c.Endpoints, attemptsPerEndpoint) {
 		var attempt attemptResult
@@ -231,6 +236,7 @@ func (c *Client) sendAttempt(ctx context.Context, endpoint string, sent *apiRequ
 		c.selector.recordFailure(endpoint, time.Since(startTime)+result.minDelay)
 		return attemptResult{isRetryable: true, minDelay: result.minDelay}, err
 	}
+	c.hasResponse.Store(true)
 	status := response.StatusCode
 	if status == http.StatusOK || status == http.StatusCreated {
 		return result, nil

@@ -59,6 +59,17 @@ func TestOpenCollectionRepeatsALostResponseWithoutWaitingForAWrongAddress(t *tes
 	}
 }
 
+func TestOpenCollectionWaitsForAnEndpointThatHasAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := &scriptedTransport{statuses: []int{http.StatusBadRequest, 0, 0, 0, 0, http.StatusOK}, start: time.Now()}
+		client := Client{HTTPClient: &http.Client{Transport: transport}, Endpoints: []string{"http://a"}, RetryTimeout: time.Hour}
+		if err := client.OpenCollection(t.Context(), "first", Settings{}); !hasStatus(err, http.StatusBadRequest) {
+			t.Fatalf("error=%v, expected status 400", err)
+		}
+		requireNoError(t, client.OpenCollection(t.Context(), "second", Settings{}))
+	})
+}
+
 func TestThrottledClientReturnsToARecoveredEndpoint(t *testing.T) {
 	for _, failureStatus := range []int{http.StatusServiceUnavailable, 0} {
 		synctest.Test(t, func(t *testing.T) {
