@@ -12,4 +12,5 @@ Both original scripts failed 3 of 3 runs before, and passed 3 of 3 after.
 
 **Rejected.** The import's 10 s: each renewal counts as an idempotency key, so an agent that writes every few seconds would need twice as many. Treating a quick 412 as a refusal: a restore or an accepted loss also ends an issue time, and may have kept the write.
 
-**Cost.** At most one more request per minute for each `Collection` that writes. With an `--idempotency-age` below 2 minutes, an issue time can still expire during the retries. A copy whose target stops for good now waits for `--retry-timeout` for each collection.
+**Cost.** At most one more request per minute for each `Collection` that writes. With an `--idempotency-age` below 2 minutes, an issue time can still expire during the retries. A copy whose target stops for good waits for `--retry-timeout` once.
+The first version of the fix waited for each collection (`TestOpenCollectionWaitsOnceForAnEndpointThatHasStopped`).

@@ -51,7 +51,8 @@ type Client struct {
 	ReportRetry func(cause error, delay time.Duration)
 
 	selector endpointSelector
-	// hasResponse is set once an endpoint has answered, which shows that the address is right.
+	// hasResponse is set once an endpoint has answered, which shows that the address is right. A request that exhausts
+	// RetryTimeout clears it, so that a copy does not wait that long for each further collection.
 	hasResponse atomic.Bool
 	// issueTime is nil if the server has no idempotency keys.
 	issueTime  atomic.Pointer[issueTime]
@@ -172,6 +173,7 @@ func (c *Client) sendRequest(ctx context.Context, request *apiRequest) ([]byte, 
 			candidates = slices.DeleteFunc(candidates, func(candidate string) bool { return candidate == endpoint })
 		}
 		if time.Now().After(deadline) {
+			c.hasResponse.Store(false)
 			return nil, fmt.Errorf("still failing after --retry-timeout=%s: %w", c.RetryTimeout, err)
 		}
 		delay := max(backoff, attempt.minDelay)

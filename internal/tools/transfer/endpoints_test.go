@@ -70,6 +70,19 @@ func TestOpenCollectionWaitsForAnEndpointThatHasAnswered(t *testing.T) {
 	})
 }
 
+func TestOpenCollectionWaitsOnceForAnEndpointThatHasStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := &scriptedTransport{statuses: []int{http.StatusBadRequest, 0}, start: time.Now()}
+		client := Client{HTTPClient: &http.Client{Transport: transport}, Endpoints: []string{"http://a"}, RetryTimeout: time.Hour}
+		for index, isDelayExpected := range []bool{false, true, false} {
+			startTime := time.Now()
+			if err := client.OpenCollection(t.Context(), "notes", Settings{}); err == nil || (time.Since(startTime) > 0) != isDelayExpected {
+				t.Errorf("index=%d: error=%v after %v", index, err, time.Since(startTime))
+			}
+		}
+	})
+}
+
 func TestThrottledClientReturnsToARecoveredEndpoint(t *testing.T) {
 	for _, failureStatus := range []int{http.StatusServiceUnavailable, 0} {
 		synctest.Test(t, func(t *testing.T) {
