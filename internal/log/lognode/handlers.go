@@ -53,11 +53,12 @@ func (n *Node) handleGetRoute(call *rpc.ServerCall) {
 	if reader.Len() > 0 {
 		clientVersion = version.Version(reader.ReadUvarint())
 	}
+	route := n.buildRoute(shard, receipt)
+	// The check follows buildRoute, so it covers the version in the term of route.Stamp.
 	if err := n.checkClientVersion(shard, clientVersion); err != nil {
 		call.Reply(err)
 		return
 	}
-	route := n.buildRoute(shard, receipt)
 	if reader.Len() > 0 && !n.checkKnownVersion(shard, version.Version(reader.ReadUvarint())) {
 		route.Stamp = logproto.Stamp{}
 	}
@@ -66,7 +67,8 @@ func (n *Node) handleGetRoute(call *rpc.ServerCall) {
 }
 
 // checkClientVersion hides a data shard from older binaries, because a query node or compactor of release 52382ff keeps
-// working while its heartbeats are refused. It needs the system shard to receive and log that refusal.
+// working while its heartbeats are refused, and one of any release while they get no answer. It needs the system shard to
+// receive and log that refusal. logproto.ComputeStampTerm invalidates the routes that it has cached.
 func (n *Node) checkClientVersion(shard statemachine.ShardID, clientVersion version.Version) error {
 	replica := n.getReplicas()[shard]
 	if replica == nil || shard == statemachine.SystemShard || clientVersion >= replica.versions.GetVersion() {

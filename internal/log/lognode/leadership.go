@@ -92,8 +92,12 @@ func (l *leadership) getTime() statemachine.Time {
 	return l.startShardTime + statemachine.Time(time.Since(l.startTime))
 }
 
+func (l *leadership) getStampTerm() uint64 {
+	return logproto.ComputeStampTerm(l.term, l.replica.versions.GetVersion())
+}
+
 func (l *leadership) getStamp() logproto.Stamp {
-	return logproto.Stamp{Term: l.term, Time: l.getTime(), RestoreID: l.replica.restoreID}
+	return logproto.Stamp{Term: l.getStampTerm(), Time: l.getTime(), RestoreID: l.replica.restoreID}
 }
 
 func (l *leadership) sendStatus(call *rpc.ServerCall, status logproto.Status, payload []byte) {

@@ -87,7 +87,7 @@ func (l *leadership) resolveUnconfirmedLocked(pending *proposal, attempt *logpro
 	switch {
 	case attempt.Order.Action == logproto.ActionWithdraw:
 		l.rejectProposalLocked(pending, errWithdrawn)
-	case attempt.Order.Action != logproto.ActionConfirm || attempt.Deadline.Term != l.term || attempt.Order.CheckTime < pending.positionTime:
+	case attempt.Order.Action != logproto.ActionConfirm || attempt.Deadline.Term != l.getStampTerm() || attempt.Order.CheckTime < pending.positionTime:
 		l.requestConfirmationLocked(pending)
 		return
 	}

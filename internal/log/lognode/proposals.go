@@ -102,7 +102,7 @@ func (l *leadership) registerProposal(attempt *proposal) bool {
 		node.metrics.duplicateCount.Inc()
 		l.sendStatus(earlier.replyCall, logproto.StatusAmbiguous, nil)
 		earlier.replyCall = attempt.call
-	case attempt.envelope.Deadline.Term != l.term || attempt.envelope.Deadline.RestoreID != l.replica.restoreID ||
+	case attempt.envelope.Deadline.Term != l.getStampTerm() || attempt.envelope.Deadline.RestoreID != l.replica.restoreID ||
 		now >= attempt.envelope.Deadline.Time ||
 		getBucketNumber(attempt.envelope.FirstAttemptTime) < getFirstLiveBucket(now):
 		l.sendStatus(attempt.call, logproto.StatusStaleEnvelope, nil)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -102,11 +103,25 @@ func ReadRequestHeader(reader *wire.Reader) statemachine.Address {
 
 // Stamp is a reading of the clock of the leader of Term.
 type Stamp struct {
+	// Term is a result of ComputeStampTerm.
 	Term uint64
 	Time statemachine.Time
 	// RestoreID is random in a restored cluster, and otherwise zero. A restored cluster has its source's
 	// collection IDs with another history, so a client accepts only the value that it saw first.
 	RestoreID uint64
+}
+
+// stampVersionShift puts the version above every Raft term, which can be a time in Unix milliseconds, and below needsReceiptFlag.
+const stampVersionShift = 48
+
+// ComputeStampTerm returns a term that increases at each election, and at each activation from version.StateValidation on.
+// At a reply of another term, a client of any release discards its route and the result of a read. It then needs
+// MethodGetRoute, which refuses a binary below shardVersion. Lower versions have leaders that send the Raft term.
+func ComputeStampTerm(raftTerm uint64, shardVersion version.Version) uint64 {
+	if shardVersion < version.StateValidation {
+		return raftTerm
+	}
+	return raftTerm + uint64(shardVersion)<<stampVersionShift
 }
 
 func appendStamp(destination []byte, stamp Stamp) []byte {
