@@ -39,6 +39,25 @@ func newEarlierTableLimiter(scheduler *overload.Scheduler) *overload.Limiter {
 	})
 }
 
+// newUncachedTableLimiter leaves two slots of newEarlierTableLimiter to the tables that need no object store.
+func newUncachedTableLimiter(scheduler *overload.Scheduler) *overload.Limiter {
+	return scheduler.NewLimiter(overload.LimiterConfig{
+		Name: "downloads of earlier snapshots", Capacity: 6, MaxQueueLength: maxScanQueueLength, QueueTimeout: scanQueueTimeout,
+	})
+}
+
+// acquireDownloadSlot waits for uncachedTableLimiter if the disk cache lacks a segment of views.
+func (e *executor) acquireDownloadSlot(ctx context.Context, views []*view.View, tenant string) (release func(), _ error) {
+	for _, cached := range views {
+		if isUncached, err := cached.HasUncachedSegment(ctx); err != nil {
+			return nil, err
+		} else if isUncached {
+			return e.uncachedTableLimiter.AcquireCapacity(ctx, tenant, 1)
+		}
+	}
+	return func() {}, nil
+}
+
 // readAtToken is readTables that also serves a token below the history of tables, and changes whose deletions a small
 // table has dropped. It then loads the rows again, from the segments and the log.
 func (e *executor) readAtToken(
@@ -54,6 +73,11 @@ func (e *executor) readAtToken(
 	default:
 		return answered, err
 	}
+	releaseDownloadSlot, err := e.acquireDownloadSlot(ctx, views, op.key.Collection.Tenant)
+	if err != nil {
+		return answer{}, err
+	}
+	defer releaseDownloadSlot()
 	release, err := e.earlierTableLimiter.AcquireCapacity(ctx, op.key.Collection.Tenant, 1)
 	if err != nil {
 		return answer{}, err

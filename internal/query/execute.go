@@ -46,6 +46,7 @@ type executor struct {
 	scheduler                           *overload.Scheduler
 	scanLimiter, scatterLimiter         *overload.Limiter
 	earlierTableLimiter, excerptLimiter *overload.Limiter
+	uncachedTableLimiter                *overload.Limiter
 	searchWorkerSlots                   *semaphore.Weighted
 	recall                              recallSampler
 	recorder                            accounting.Recorder

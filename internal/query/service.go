@@ -149,6 +149,7 @@ func NewService(config Config) *Service {
 		scheduler: s.scheduler, searchWorkerSlots: semaphore.NewWeighted(searchWorkerSlotCount),
 		scanLimiter: newScanLimiter(scheduler), scatterLimiter: newScatterLimiter(scheduler), metrics: s.metrics,
 		earlierTableLimiter: newEarlierTableLimiter(scheduler), excerptLimiter: newExcerptLimiter(scheduler),
+		uncachedTableLimiter: newUncachedTableLimiter(scheduler),
 	}
 	s.forwarder.executeLocally, s.forwarder.isLocallyStalled = s.executor.executeOperation, s.executor.isStalled
 	s.prefetcher.startTasks(cmp.Or(config.PrefetchRate, 2000), max(1, config.MaxLoadCount/2))

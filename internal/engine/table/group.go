@@ -43,6 +43,7 @@ func (g Group) acquireVersion(selector *Selector) (*version, error) {
 			return nil, err
 		}
 	}
+	union.deletionLogOffset = union.offset // A union has no deletion log.
 	for index, v := range members {
 		union.addParts(g[index], v.getMemtableParts())
 	}

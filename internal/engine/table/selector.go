@@ -36,7 +36,10 @@ func (v *version) selectRows(ctx context.Context, s *scratch, selector *Selector
 			return nil, errcode.Errorf(errcode.Internal, "read_offset=%d is beyond table_offset=%d", readOffset, v.offset)
 		}
 		if readOffset < v.historyOffset {
-			return nil, fmt.Errorf("read_offset=%d, oldest_offset=%d: %w", readOffset, v.historyOffset, ErrOffsetNotRetained)
+			if !v.isAbsentSince(selector.IDs, readOffset) {
+				return nil, fmt.Errorf("read_offset=%d, oldest_offset=%d: %w", readOffset, v.historyOffset, ErrOffsetNotRetained)
+			}
+			readOffset = v.offset // The selection is empty at both offsets.
 		}
 	}
 	if selector.Filter != nil {

@@ -13,6 +13,7 @@ package table
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -75,6 +76,8 @@ type Table struct {
 	offset atomic.Uint64
 	// hiddenEndOffset is the argument of HideVersionsBefore.
 	hiddenEndOffset atomic.Uint64
+	// keptDeletionOffset is the offset from which a table without segments keeps every deletion.
+	keptDeletionOffset atomic.Uint64
 	// leases is nil until LeaseOffset.
 	leases atomic.Pointer[leaseSet]
 	// userCount is the number of acquired versions.
@@ -87,6 +90,9 @@ type Table struct {
 func New(config Config) *Table {
 	t := &Table{config: config, writerSlot: make(chan struct{}, 1)}
 	t.current.Store(&version{dimension: config.Dimension})
+	if !config.KeepsDeletions {
+		t.KeepDeletionsFrom(math.MaxUint64)
+	}
 	return t
 }
 
@@ -102,6 +108,12 @@ func Load(ctx context.Context, config Config, manifest *collection.Manifest) (*T
 
 // GetOffset returns the next offset to apply.
 func (t *Table) GetOffset() collection.Offset { return collection.Offset(t.offset.Load()) }
+
+// KeepDeletionsFrom stops a small table from dropping the deletions at or after offset. The caller bounds their memory
+// by advancing offset.
+func (t *Table) KeepDeletionsFrom(offset collection.Offset) {
+	t.keptDeletionOffset.Store(uint64(offset))
+}
 
 // HideVersionsBefore makes a read without an offset return ErrOffsetNotRetained if it starts while the table is above
 // its present offset and below endOffset.
@@ -203,9 +215,7 @@ func (t *Table) publishVersion(previous, next *version) error {
 	next.expireHistory(t.config.HistoryDuration)
 	next.reclaimLargeRows(t.config.Space)
 	next.reclaimRows(t.config.Space)
-	if !t.config.KeepsDeletions {
-		next.limitDeletionLog()
-	}
+	next.limitDeletionLog(collection.Offset(t.keptDeletionOffset.Load()))
 	if !t.current.CompareAndSwap(previous, next) {
 		return ErrClosed
 	}

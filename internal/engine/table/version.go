@@ -166,13 +166,34 @@ func (v *version) iterateDeletions(startOffset collection.Offset) iter.Seq2[coll
 	}
 }
 
-// limitDeletionLog keeps the log of a table without segments under 1/64 of its memory. Such a table may
-// never see another manifest; if it does, it skips those that end before deletionLogOffset. With
+// limitDeletionLog drops the deletions before keptOffset from a table without segments, if the log exceeds 1/64 of its
+// memory. Such a table may never see another manifest; if it does, it skips those that end before deletionLogOffset. With
 // segments, each manifest shortens the log.
-func (v *version) limitDeletionLog() {
-	if v.segmentCount == 0 && len(v.deletionLog) > 0 && int64(len(v.deletionLog)) > v.getMemoryBytes()/64 {
-		v.deletionLog, v.deletionLogOffset = nil, v.offset
+func (v *version) limitDeletionLog(keptOffset collection.Offset) {
+	keptOffset = min(keptOffset, v.offset)
+	if v.segmentCount == 0 && keptOffset > v.deletionLogOffset && len(v.deletionLog) > 0 && int64(len(v.deletionLog)) > v.getMemoryBytes()/64 {
+		v.deletionLog, v.deletionLogOffset = slices.Clone(v.getDeletionLogFrom(keptOffset)), keptOffset
 	}
+}
+
+// isAbsentSince reports whether a table without segments can show that none of ids has had a row since offset.
+func (v *version) isAbsentSince(ids [][]byte, offset collection.Offset) bool {
+	if len(ids) == 0 || v.segmentCount > 0 || offset < v.deletionLogOffset {
+		return false
+	}
+	isSelected := make(map[string]bool, len(ids))
+	for _, id := range ids {
+		if _, isLive := v.findLiveRow(collection.HashRecordID(id), id, 0, len(v.parts)); isLive {
+			return false
+		}
+		isSelected[string(id)] = true
+	}
+	for _, id := range v.iterateDeletions(offset) {
+		if isSelected[string(id)] {
+			return false
+		}
+	}
+	return true
 }
 
 // expireHistory advances historyOffset to an offset that the table had reached duration ago.

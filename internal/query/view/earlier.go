@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"slices"
 
 	"github.com/nerola/logvec/internal/engine/excerpt"
 	"github.com/nerola/logvec/internal/engine/segment"
@@ -42,6 +43,19 @@ func (v *View) LoadEarlierTable(ctx context.Context, offset collection.Offset) (
 		return nil, err
 	}
 	return rows, err
+}
+
+// HasUncachedSegment reports whether LoadEarlierTable may need the object store.
+func (v *View) HasUncachedSegment(ctx context.Context) (bool, error) {
+	tail, err := v.cache.config.Shards.ReadTail(ctx, shardproto.TailRequest{
+		Reference: v.key.Collection, Hashes: v.key.Hashes, StartAtManifest: true, OmitManifest: true, OmitBatches: true, IsHint: true, IsBulk: true,
+	})
+	if err != nil || tail.Manifest == nil {
+		return false, err
+	}
+	return slices.ContainsFunc(tail.Manifest.SelectSegments(v.key.Hashes), func(entry collection.Segment) bool {
+		return !v.cache.config.Blobs.ContainsRange(entry.Object, int64(entry.Position), int64(entry.Length))
+	}), nil
 }
 
 // ReadExcerptSource returns the manifest and the log of the view before offset, and does not load it. It fails like

@@ -108,6 +108,10 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 			}
 			state.Tier, isStale = max(state.Tier, tier), false
 		}
+		if v.key.Hashes.Bits == 0 {
+			// Commits and feeds then need no segment for the unflushed deletions, which the backlog limit bounds.
+			rows.KeepDeletionsFrom(tail.CompactedOffset)
+		}
 		cursor := max(rows.GetOffset(), tail.Offsets.End)
 		nextTail, err := v.foldPage(ctx, rows, &tail, cursor, state.HeadOffset, priority)
 		if err != nil {
