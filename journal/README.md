@@ -149,6 +149,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [R8: requests to a collection with an expiry time waited for a timer](bugs/r8-expiry-waits-for-timers.md)
 - Bug: [Q8: one tenant's forks retained the WAL, and another tenant's writes got 429](bugs/q8-forks-retain-the-wal.md)
 - Bug: [Q12: after a power loss, one missing server of the system shard stops the other cells](bugs/q12-system-shard-stops-other-cells.md)
+- Bug: [Q29: a commit and the feed of a collection in memory needed the object store](bugs/q29-earlier-tables-need-the-store.md)
 - Bug: [Q9: a collection with an expiry time could not be read while writes failed](bugs/q9-expiry-stops-reads-without-commits.md)
 - Decision: [The change feed](decisions/change-feed.md)
 - Decision: [Delete by filter](decisions/delete-by-filter.md)
@@ -400,6 +401,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [A panic in one read ended each node that took it](bugs/recovered-panics.md)
 - Bug: [Q17: updates of a grown record held three unreserved copies](bugs/q17-unreserved-metadata-copies.md)
 - Bug: [One distant vector repeated a whole batch query](bugs/second-round-of-batch-queries.md)
+- Bug: [J33: a forgotten query node lost updates after the finalization](bugs/j33-forgotten-node-keeps-its-routes.md)
 - Bug: [J7: a version or a read token had two meanings](bugs/j7-version-with-two-meanings.md)
 - Bug: [J10: a guessed read token returned deleted records](bugs/j10-guessed-read-token.md)
 - Bug: [J15: after an upgrade, a cursor over `#written` skipped records](bugs/j15-write-offsets-differ-between-views.md)
