@@ -30,4 +30,9 @@ A revocation stays final in every case.
 
 **Cost.** One more pass over the live tenants when a restart applies a changed list.
 
-**Limit.** By reading, the list of a rolled-back bucket still repeats a suspension that has ended since. A resumption ends it again.
+## K59: a rolled-back bucket repeats a suspension
+
+**Open.** The list of a bucket that alone returns to an earlier copy repeats a suspension that has ended since, at the next restart of the system shard. Another resumption ends it. `TestKnownIssueListOfARolledBackBucketRepeatsASuspension` shows it.
+
+**Tried.** Ignoring the suspensions of a list that does not follow the state fixed that test, and failed no other of the package. It was not kept. That order rests on restart terms, which follow the clocks.
+By reading, a suspension on earlier disks whose clocks are behind gives the same list, and the return to the latest disks would then end it. The tenant's keys would work again without a report, which is worse than a visible 403.

@@ -141,3 +141,19 @@ func TestRestoreRemovesAnUndeletedKeyOnlyAfterALaterDeletion(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueListOfARolledBackBucketRepeatsASuspension(t *testing.T) {
+	runWithList(t, version.Binary, func(t *testing.T, f *listFixture) {
+		ctx, owner := t.Context(), &Tenant{Name: "acme"}
+		f.createTenantWithKey(t, owner.Name, false)
+		requireCode(t, f.local.SetSuspended(ctx, owner, true), errcode.OK)
+		earlierList, err := f.store.GetObject(ctx, RevocationListKey)
+		requireCode(t, err, errcode.OK)
+		requireCode(t, f.local.SetSuspended(ctx, owner, false), errcode.OK)
+		requireCode(t, f.store.PutObject(ctx, RevocationListKey, earlierList), errcode.OK)
+		f.restartMajority(f.cluster.CopyDisks())
+		if !f.readCheckedTenant(owner.Name).IsSuspended {
+			t.Error("the tenant is active, expected its suspension while K59 is open")
+		}
+	})
+}
