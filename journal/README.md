@@ -55,6 +55,8 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K20: `verify --backup` passed backups that could not be restored](bugs/k20-verify-omits-steps-of-the-restore.md)
 - Bug: [`accept-loss` voided the evidence of the shards that it omitted](bugs/accept-loss-voids-other-shards.md)
 - Bug: [K39: a resumption hid a rolled-back majority](bugs/k39-resumption-hides-rolled-back-majority.md)
+- Bug: [K55: one full or stalled disk blocked a resumption](bugs/k55-faulty-disk-blocks-resumption.md)
+- Bug: [K56: an unreadable commit record stopped shards before 16 restarts](bugs/k56-unreadable-record-stops-shards-early.md)
 - Bug: [K45: `accept-loss` voided a commit record that it could not read](bugs/k45-unreadable-record-voids-omitted-shard.md)
 - Bug: [K48: the receipt of a shard whose creation was lost stopped its successor](bugs/k48-receipt-of-lost-shard-stops-successor.md)
 - Bug: [K49: a shard without a replica or a commit record blocks the recovery](bugs/k49-unrecorded-shard-blocks-recovery.md)

@@ -44,6 +44,7 @@ On real processes, the finder's script passed 3 of 3 runs. With 24 further resum
 
 **Cost.** Such a restart takes two more rounds of the poll and one checkpoint on each member, and each member reads the records once more. Members can describe one restart differently, so it adds up to one poll per member.
 A record that stays unreadable therefore stops a shard of three replicas after 6 to 16 restarts of a majority, with the reason `store`.
+[K56](k56-unreadable-record-stops-shards-early.md) has since raised that limit. The wait for every member's checkpoint caused [K55](k55-faulty-disk-blocks-resumption.md), so a majority now suffices.
 A voter that holds its `SyncedEntry` back still records `Entry`, so a second rollback of its disk in that time is found as before the rule for a rolled-back majority.
 A restart counts once it is stored, so a return to the latest disks just after that needs `accept-loss`, even if no replica was confirmed.
 

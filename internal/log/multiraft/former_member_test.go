@@ -123,3 +123,32 @@ func TestRollbackOfAMovedOnlyReplicaIsReported(t *testing.T) {
 		time.Sleep(10 * time.Second)
 	})
 }
+
+// The only replica crashes before it has stored its first restart. The disk of the new member is full at first.
+func TestRollbackOfAMovedOnlyReplicaIsReportedAfterACrashBeforeItsCheckpoint(t *testing.T) {
+	runCluster(t, 2, 1, 1, func(_ *testing.T, c *testCluster) {
+		c.restoreDiskSpace()
+		restoreEarlierDisk := copyDisks(c.nodes[0])
+		c.writeToAllGroups(1, 64)
+		time.Sleep(3 * rollback.UploadInterval)
+		c.isStoreDown.Store(true)
+		c.cutPowerOfNodes(c.nodes[0])
+		restoreEarlierDisk()
+		delete(c.acknowledgedIDs, 0)
+		c.startNodes(c.nodes[0])
+		c.nodes[0].blockCheckpoints()
+		c.resumeWithoutRecords(c.nodes[0])
+		c.writeToAllGroups(1, 64)
+		c.cutPowerOfNodes(c.nodes[0])
+		c.startNodesWithoutRecords(c.nodes[0])
+		fillDisks(0, c.nodes[1])
+		time.Sleep(time.Second)
+		time.AfterFunc(3*time.Second, func() { c.nodes[1].disk.ForeignBytes.Store(0) })
+		c.moveGroup(1)
+		c.cutPowerOfNodes(c.nodes[0])
+		c.isStoreDown.Store(false)
+		c.checkRollbackFailure(c.nodes[1])
+		c.writeToAllGroups(1, 64)
+		time.Sleep(10 * time.Second)
+	})
+}

@@ -86,15 +86,15 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 		return nil, err
 	}
 	reply := pollReply{Name: s.config.Node.Name, Replicas: map[statemachine.ShardID]replicaSummary{}, UncheckedRestarts: uncheckedRestarts{}}
-	isEvidenceStored := true
+	areSkipRecordsStored := true
 	s.runLocked(func() {
 		for group, records := range request.SkipRecords {
 			poller.addSkipRecords(group, records)
-			isEvidenceStored = isEvidenceStored && poller.hasStoredSkipRecords(group, records)
+			areSkipRecordsStored = areSkipRecordsStored && poller.hasStoredSkipRecords(group, records)
 		}
 		s.adoptHistory(request.History)
 		for group, restarts := range request.UncheckedRestarts {
-			isEvidenceStored = poller.addUncheckedRestarts(group, restarts...) && isEvidenceStored
+			poller.addUncheckedRestarts(group, restarts...)
 		}
 		for group, restarts := range poller.uncheckedRestarts {
 			if _, isUnconfirmed := request.LastEntries[group]; isUnconfirmed {
@@ -133,7 +133,8 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 					NewestConfig: poller.learnedConfigs[group], StoredConfigVersion: r.checkpoint.Config.GetVersion(),
 					Release: r.checkpoint.getReleasePoint(), Receipt: r.captureReceipt(), IsUnconfirmed: r.restart.IsUnconfirmed(),
 					LacksLeader: !r.hasLiveLeader(), Gap: r.describeLog().FindGap(request.LastEntries[group]),
-					IsBelowVoteFloor: r.getLastEntry().CompareTo(r.restart.GetVoteFloor()) < 0,
+					IsBelowVoteFloor:    r.getLastEntry().CompareTo(r.restart.GetVoteFloor()) < 0,
+					HasUnstoredRestarts: !poller.hasStoredRestarts(group, request.UncheckedRestarts[group]...),
 				}
 				if summary.Gap != (rollback.Gap{}) {
 					summary.SkipRecords = poller.skipRecords[group]
@@ -142,8 +143,8 @@ func (poller *poller) handlePoll(body []byte) ([]byte, error) {
 			}
 		}
 	})
-	if !isEvidenceStored { // An answer would let the sender discard its log, or catch up.
-		return nil, errcode.Errorf(errcode.Unavailable, "node=%s has not stored the skip records or unchecked restarts of the poll yet", reply.Name)
+	if !areSkipRecordsStored { // An answer would let the sender discard its log.
+		return nil, errcode.Errorf(errcode.Unavailable, "node=%s has not stored the skip records of the poll yet", reply.Name)
 	}
 	return wire.Marshal(reply), context.Cause(s.ctx)
 }

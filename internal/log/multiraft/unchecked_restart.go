@@ -10,9 +10,10 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// A rollback.UncheckedRestart belongs to its group, as skip records do. Every member stores it before the polling replica
-// is confirmed, and snapshots and poll replies pass it on. Each node keeps it until it has compared it with commit records
-// that it read after the restart.
+// A rollback.UncheckedRestart belongs to its group, as skip records do. Before the polling replica is confirmed, every
+// member has it in memory, and a majority of the voters has stored it. A member that loses it polls all others at its start,
+// and their replies return it. So any leader has it, and its snapshots pass it on. Each node keeps it until it has compared
+// it with commit records that it read after the restart.
 
 // uncheckedRestarts has each group's restarts of a majority that still await commit records, or that those have shown
 // to be rollbacks. It outlasts a replica and a history. Its slices are immutable.
@@ -36,40 +37,70 @@ func (u uncheckedRestarts) removeRestart(group statemachine.ShardID, unchecked r
 	}
 }
 
-// addUncheckedRestarts keeps those of restarts that the node has not checked, and reports whether a checkpoint has captured them.
-func (poller *poller) addUncheckedRestarts(group statemachine.ShardID, restarts ...rollback.UncheckedRestart) (areStored bool) {
+// addUncheckedRestarts keeps those of restarts that the node has not checked, and starts a checkpoint if one is new.
+func (poller *poller) addUncheckedRestarts(group statemachine.ShardID, restarts ...rollback.UncheckedRestart) {
 	s := poller.session
-	guard, areStored := s.guard.Load(), true
+	guard := s.guard.Load()
 	for _, unchecked := range restarts {
-		if guard.checkedRestarts.hasRestart(group, unchecked) {
-			continue
-		}
-		if poller.uncheckedRestarts.addRestart(group, unchecked) {
+		if !guard.checkedRestarts.hasRestart(group, unchecked) && poller.uncheckedRestarts.addRestart(group, unchecked) {
 			s.checkpointer.wakeSignal.send()
 			guard.restartSignal.send()
 		}
-		areStored = areStored && poller.capturedRestarts.hasRestart(group, unchecked)
 	}
-	return areStored
+}
+
+// hasStoredRestarts reports whether a checkpoint has captured each of restarts that the node has not checked.
+func (poller *poller) hasStoredRestarts(group statemachine.ShardID, restarts ...rollback.UncheckedRestart) bool {
+	checked := poller.session.guard.Load().checkedRestarts
+	return !slices.ContainsFunc(restarts, func(unchecked rollback.UncheckedRestart) bool {
+		return !checked.hasRestart(group, unchecked) && !poller.capturedRestarts.hasRestart(group, unchecked)
+	})
 }
 
 // storeUncheckedRestart takes the restart of a majority whose current round would confirm the replica. It returns true if the
-// node has read the commit records, or once all members have stored that restart.
-func (r *Replica) storeUncheckedRestart() (isStored bool) {
+// node has read the commit records, or once enough members have stored that restart.
+func (r *Replica) storeUncheckedRestart() (mayConfirm bool) {
 	s, state, config, lastEntry := r.session, &r.restart, r.getNewestConfig(), r.getLastEntry()
 	if s.getDetector().HasReadRecords(config) {
 		return true
 	}
-	current := rollback.UncheckedRestart{Config: config, Logs: map[string]rollback.PolledLog{
-		s.config.Node.Name: {ReplicaID: r.id, LastEntry: lastEntry, RecordLimit: lastEntry},
-	}}
-	if !config.IsOnlyMember(r.id) {
-		current = state.GetRound().DescribeRestart(lastEntry)
+	if config.IsOnlyMember(r.id) {
+		// Its term changes show the rollback beside its record. The restart only makes a later member read that record,
+		// and each start without the records adds another, so the confirmation needs no checkpoint.
+		s.poller.addUncheckedRestarts(r.group, rollback.UncheckedRestart{Config: config, Logs: map[string]rollback.PolledLog{
+			s.config.Node.Name: {ReplicaID: r.id, LastEntry: lastEntry, RecordLimit: lastEntry},
+		}})
+		return true
 	}
-	if !state.uncheckedRestart.IsContinuedBy(current) {
-		state.uncheckedRestart, state.needsNewRound = current, !config.IsOnlyMember(r.id)
+	if current := state.GetRound().DescribeRestart(lastEntry); !state.uncheckedRestart.IsContinuedBy(current) {
+		state.uncheckedRestart, state.needsNewRound = current, true
 	}
-	return s.poller.addUncheckedRestarts(r.group, state.uncheckedRestart) && !state.needsNewRound
+	s.poller.addUncheckedRestarts(r.group, state.uncheckedRestart)
+	return !state.needsNewRound && len(r.listAwaitedDisks()) == 0
+}
+
+// listAwaitedDisks returns the voters that have not stored the restart which the replica has described, unless a majority
+// has. The current round must be complete. A node without its replica counts for neither, because it may not know the
+// cluster version.
+func (r *Replica) listAwaitedDisks() (nodes []Node) {
+	s, round := r.session, r.restart.GetRound()
+	if !r.restart.IsUnconfirmed() || r.restart.uncheckedRestart.Logs == nil {
+		return nil
+	}
+	answers := maps.Clone(round.Answers)
+	answers[s.config.Node.Name] = replicaSummary{
+		ReplicaID: r.id, HasUnstoredRestarts: !s.poller.hasStoredRestarts(r.group, r.restart.uncheckedRestart),
+	}
+	hasReplica := func(m member) bool { return answers[m.Name].ReplicaID == m.ReplicaID }
+	if round.Config.HasMajority(func(m member) bool { return hasReplica(m) && !answers[m.Name].HasUnstoredRestarts }) {
+		return nil
+	}
+	for _, m := range round.Config.Members {
+		if !m.IsLearner && hasReplica(m) && answers[m.Name].HasUnstoredRestarts {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	return nodes
 }
 
 // runRestartChecks reads the commit records again for each new restart, because the node's first listing may precede that.
@@ -126,6 +157,7 @@ func (g *rollbackGuard) checkRestarts(pending uncheckedRestarts, listing *rollba
 			case detector.HasReadRecords(unchecked.Config):
 				g.checkedRestarts.addRestart(group, unchecked)
 				s.poller.uncheckedRestarts.removeRestart(group, unchecked)
+				s.checkpointer.wakeSignal.send() // A crash would restore it, and the polls would pass it to all members.
 			default: // The read repeats, and must not add the latest entries each time.
 				entries = unchecked.SelectPossiblyLostEntries(slices.Concat(entries, g.detector.GetRecordedEntries(group)))
 			}

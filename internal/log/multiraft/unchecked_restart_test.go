@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -169,14 +170,16 @@ func TestLateRecordsStopNoGroupWithAnIntactMajority(t *testing.T) {
 	}
 }
 
-// countStoredUncheckedRestarts first writes a checkpoint.
-func (n *testNode) countStoredUncheckedRestarts() int {
+func (n *testNode) countStoredUncheckedRestarts() int { return len(n.listStoredUncheckedRestarts()) }
+
+// listStoredUncheckedRestarts first writes a checkpoint.
+func (n *testNode) listStoredUncheckedRestarts() []rollback.UncheckedRestart {
 	c := &n.host.session.Load().checkpointer
 	c.wakeSignal.send()
 	time.Sleep(time.Second)
 	c.storageLock.acquire()
 	defer c.storageLock.release()
-	return len(c.state.UncheckedRestarts[0])
+	return c.state.UncheckedRestarts[0]
 }
 
 func TestNodeStoresAnUncheckedRestartOnlyFromStateValidation(t *testing.T) {
@@ -189,7 +192,13 @@ func TestNodeStoresAnUncheckedRestartOnlyFromStateValidation(t *testing.T) {
 			c.rollBackDuringOutage(0)
 			c.startNodesWithoutRecords(c.nodes...)
 			for _, n := range c.nodes {
-				storedCount := n.countStoredUncheckedRestarts()
+				stored := n.listStoredUncheckedRestarts()
+				for index, unchecked := range stored {
+					if slices.ContainsFunc(stored[:index], unchecked.IsEqual) {
+						t.Errorf("node=%s stores a duplicate at index=%d of %+v", n.Name, index, stored)
+					}
+				}
+				storedCount := len(stored)
 				if minCount := min(1, maxCount); storedCount < minCount || storedCount > maxCount {
 					t.Errorf("is_active=%t: node=%s stores %d unchecked restarts, expected %d to %d", isActive, n.Name, storedCount, minCount, maxCount)
 				}
@@ -281,9 +290,7 @@ func TestCrashBeforeACheckpointHidesNoRolledBackMajority(t *testing.T) {
 		c.startNodes(c.nodes...)
 		time.Sleep(5 * time.Second)
 		for _, n := range c.nodes {
-			s := n.host.session.Load()
-			s.checkpointer.storageLock.acquire()
-			context.AfterFunc(s.ctx, s.checkpointer.storageLock.release)
+			n.blockCheckpoints()
 			if isResumed, err := ResumeWithoutRecords(t.Context(), n.host.client, n.Address); !isResumed {
 				t.Fatalf("node=%s has not resumed: error=%v", n.Name, err)
 			}
@@ -328,9 +335,10 @@ func TestUnreadableRecordNeedsTheOperatorAfterManyRestarts(t *testing.T) {
 	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
 		time.Sleep(3 * rollback.UploadInterval)
 		c.hideRecords(rollback.RecordKeyPrefix+c.nodes[1].Name, c.nodes...)
-		for restartCount := 0; c.nodes[0].countStoredUncheckedRestarts() < rollback.MaxUncheckedRestartCount; restartCount++ {
-			if restartCount > rollback.MaxUncheckedRestartCount {
-				t.Fatalf("restart_count=%d has not reached the limit", restartCount)
+		limit := rollback.MaxUncheckedRestartCount * len(c.nodes)
+		for restartCount := 0; c.nodes[0].countStoredUncheckedRestarts() <= limit; restartCount++ {
+			if restartCount > limit {
+				t.Fatalf("restart_count=%d has not exceeded limit=%d", restartCount, limit)
 			}
 			c.writeToAllGroups(1, 64)
 			c.cutPowerOfNodes(c.nodes...)
@@ -343,4 +351,167 @@ func TestUnreadableRecordNeedsTheOperatorAfterManyRestarts(t *testing.T) {
 		c.checkWaitReason(c.nodes[0], WaitForStore)
 		c.resumeWithoutRecords(c.nodes...)
 	})
+}
+
+func TestCheckedRestartIsNotRestoredByACrash(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		time.Sleep(3 * rollback.UploadInterval)
+		c.cutPowerOfNodes(c.nodes...)
+		isUnreadable := c.hideRecords(rollback.RecordKeyPrefix+c.nodes[2].Name, c.nodes...)
+		hideRecord := c.adjustConfig
+		c.adjustConfig = func(config *Config) {
+			hideRecord(config)
+			config.CheckpointInterval = time.Hour
+		}
+		c.startNodes(c.nodes...)
+		c.writeToAllGroups(1, 64)
+		time.Sleep(5 * time.Second)
+		isUnreadable.Store(false)
+		time.Sleep(5 * time.Second)
+		c.isStoreDown.Store(true)
+		c.cutPowerOfNodes(c.nodes...)
+		c.startNodes(c.nodes...)
+		for _, n := range c.nodes {
+			if count := n.countStoredUncheckedRestarts(); count != 0 {
+				t.Errorf("node=%s has restored %d checked restarts, expected 0", n.Name, count)
+			}
+		}
+		c.isStoreDown.Store(false)
+	})
+}
+
+// blockCheckpoints lasts until unblock is called or the node stops. The node's WAL still works.
+func (n *testNode) blockCheckpoints() (unblock func()) {
+	s := n.host.session.Load()
+	s.checkpointer.storageLock.acquire()
+	ctx, cancel := context.WithCancel(s.ctx)
+	context.AfterFunc(ctx, s.checkpointer.storageLock.release)
+	return cancel
+}
+
+// keepDiskFull acts as another program that also takes the space which the WAL's reserve releases, so no checkpoint completes.
+func (n *testNode) keepDiskFull() (stopFilling func()) {
+	unblock := n.blockCheckpoints()
+	fillDisks(0, n)
+	return func() {
+		n.disk.ForeignBytes.Store(0)
+		unblock()
+	}
+}
+
+// stallDisk also blocks the checkpoints, because SyncDelay affects only the WAL.
+func (n *testNode) stallDisk() (stopStalling func()) {
+	unblock := n.blockCheckpoints()
+	n.disk.SyncDelay.Store(int64(20 * time.Second))
+	return func() {
+		n.disk.SyncDelay.Store(0)
+		unblock()
+	}
+}
+
+func TestMinorityOfFaultyDisksBlocksNoRestartWithoutRecords(t *testing.T) {
+	for name, injectFault := range map[string]func(*testNode) func(){"full": (*testNode).keepDiskFull, "stalled": (*testNode).stallDisk} {
+		for _, isStoreDown := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ",is_store_down=", isStoreDown), func(t *testing.T) {
+				runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+					c.restoreDiskSpace()
+					isUnreadable := c.hideRecords(rollback.RecordKeyPrefix+c.nodes[0].Name, c.nodes...)
+					c.cutPowerOfNodes(c.nodes...)
+					c.startNodes(c.nodes...)
+					c.writeToAllGroups(1, 64)
+					time.Sleep(3 * rollback.UploadInterval)
+					leader, _ := c.waitForLeader(0)
+					follower := c.getOtherNodes(leader)[0]
+					majority := c.getOtherNodes(follower)
+					c.isStoreDown.Store(isStoreDown)
+					removeFault := injectFault(follower)
+					defer removeFault()
+					c.cutPowerOfNodes(majority...)
+					c.startNodes(majority...)
+					if isStoreDown {
+						c.resumeWithoutRecords(majority...)
+					}
+					c.waitUntil("a write succeeds", 10*time.Second, func() bool { return c.tryWrite(0, 64) == nil })
+					removeFault()
+					isUnreadable.Store(false)
+					c.isStoreDown.Store(false)
+					time.Sleep(20 * time.Second)
+				})
+			})
+		}
+	}
+}
+
+// restartDuringOutage leaves all nodes waiting for the object store, on disks with a limited capacity.
+func (c *testCluster) restartDuringOutage() {
+	c.restoreDiskSpace()
+	c.isStoreDown.Store(true)
+	c.cutPowerOfNodes(c.nodes...)
+	c.startNodes(c.nodes...)
+	time.Sleep(5 * time.Second)
+}
+
+func TestReplicaOnAFullDiskResumesReadsWithoutRecords(t *testing.T) {
+	for _, replicaCount := range []int{1, 3} {
+		t.Run(fmt.Sprint("replica_count=", replicaCount), func(t *testing.T) {
+			runCluster(t, replicaCount, replicaCount, 1, func(_ *testing.T, c *testCluster) {
+				c.restartDuringOutage()
+				defer c.nodes[0].keepDiskFull()()
+				c.resumeWithoutRecords(c.nodes...)
+				c.waitForRead()
+				c.isStoreDown.Store(false)
+			})
+		})
+	}
+}
+
+func TestKnownIssueResumptionWaitsForAMajorityOfFullDisks(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		c.restartDuringOutage()
+		defer c.nodes[0].keepDiskFull()()
+		stopFilling := c.nodes[1].keepDiskFull()
+		defer stopFilling()
+		for _, n := range c.nodes {
+			if isResumed, err := ResumeWithoutRecords(t.Context(), n.host.client, n.Address); !isResumed {
+				t.Fatalf("node=%s has not resumed: error=%v", n.Name, err)
+			}
+		}
+		time.Sleep(5 * time.Second)
+		if leader, _ := c.findLeader(0); leader != nil {
+			t.Fatalf("node=%s leads; remove K55 from README.md", leader.Name)
+		}
+		for _, n := range c.nodes {
+			c.checkWaitReason(n, WaitForDisks)
+			for _, w := range *n.host.waitingReplicas.Load() {
+				if expected := c.nodes[0].Name + "," + c.nodes[1].Name; w.FormatAwaitedNames() != expected {
+					t.Errorf("node=%s has awaited_nodes=%s, expected %s", n.Name, w.FormatAwaitedNames(), expected)
+				}
+			}
+		}
+		stopFilling()
+		c.waitForRead()
+		c.isStoreDown.Store(false)
+	})
+}
+
+// One member never stores the restart, and crashes. It then is the only node that reads the commit records.
+func TestMemberThatHasNotStoredARestartReportsTheRollback(t *testing.T) {
+	for nodeIndex := range 3 {
+		runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+			member := c.nodes[nodeIndex]
+			c.rollBackDuringOutage(2)
+			isUnreadable := c.hideRecords(rollback.RecordKeyPrefix, c.getOtherNodes(member)...)
+			c.startNodes(c.nodes...)
+			member.blockCheckpoints()
+			c.resumeWithoutRecords(c.nodes...)
+			c.writeToAllGroups(1, 64)
+			c.cutPowerOfNodes(member)
+			c.startNodesWithoutRecords(member)
+			c.writeToAllGroups(1, 64)
+			c.isStoreDown.Store(false)
+			c.waitUntil("the member fails", 10*time.Second, func() bool { return hasFatalError(member) })
+			isUnreadable.Store(false)
+			c.checkLateRollbackReport()
+		})
+	}
 }

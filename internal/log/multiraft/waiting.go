@@ -29,6 +29,8 @@ const (
 	WaitForLostEntries WaitReason = "rollback"
 	// WaitForStore means that the node has not read the commit records (rollback.AwaitStore).
 	WaitForStore WaitReason = "store"
+	// WaitForDisks means that no majority of the voters has stored a rollback.UncheckedRestart.
+	WaitForDisks WaitReason = "disk"
 	// WaitForCheckpoint means that the replica has lost its keys, and no other one has sent them.
 	WaitForCheckpoint WaitReason = "checkpoint"
 	// WaitWithSupersededDisk means that the node has had a later disk, and that the shard has no majority without this one.
@@ -95,6 +97,9 @@ func (w WaitingReplica) FormatRemedy() string {
 			"or follow docs/internals/log.md, The quarantine, or restore the cluster from a backup", w.Node)
 	case WaitForLostEntries:
 		return rollbackRemedy
+	case WaitForDisks:
+		return fmt.Sprintf("the disks of %s are full or stalled, and a majority must store a restart without the commit records; "+
+			"free or repair them, or restore the access of %s to all commit records", awaited, w.Node)
 	case WaitForCheckpoint:
 		return fmt.Sprintf("the checkpoint of %s was damaged, and no other replica has sent one that its log continues; "+
 			"start all nodes of the shard, and restore the cluster from a backup if that does not help", w.Node)
@@ -132,12 +137,13 @@ func (poller *poller) listWaitingReplicas() (replicas []WaitingReplica) {
 		if round == nil || s.tickCount-round.StartTick < waitReportTicks || !r.restart.NeedsRounds() || r.hasLiveLeader() {
 			continue
 		}
-		if round.IsComplete() {
-			continue // Another replica of the node still polls.
-		}
 		waiting := WaitingReplica{Node: s.config.Node.Name, Shard: r.group, Reason: WaitForMembers}
 		nodes := round.ListSilentNodes()
-		if len(nodes) == 0 {
+		if round.IsComplete() {
+			if waiting.Reason, nodes = WaitForDisks, r.listAwaitedDisks(); len(nodes) == 0 {
+				continue // Another replica of the node still polls.
+			}
+		} else if len(nodes) == 0 {
 			waiting.Reason, nodes = WaitForData, round.ListPolledNodes()
 			waiting.Loss = r.describeLostMove(round)
 		}

@@ -27,6 +27,8 @@ type Answer struct {
 	Gap rollback.Gap `cbor:",omitzero"`
 	// SkipRecords accompanies Gap.
 	SkipRecords rollback.SkipRecords `cbor:",omitempty"`
+	// HasUnstoredRestarts is set while the replica's node has some of pollRequest.UncheckedRestarts only in memory.
+	HasUnstoredRestarts bool `cbor:",omitempty"`
 }
 
 // GetNewestConfig returns the zero Config for an empty disk.

@@ -133,6 +133,11 @@ type Restart struct {
 	UncheckedRestartCount int
 }
 
+// exceedsLimit allows one UncheckedRestart per member for each restart, because their polls can get different answers.
+func (r Restart) exceedsLimit() bool {
+	return r.UncheckedRestartCount > MaxUncheckedRestartCount*len(r.Config.Members)
+}
+
 // GateDecision says whether a restarted replica may be confirmed, as far as the presence of the records decides that.
 type GateDecision uint8
 
@@ -156,7 +161,7 @@ func (d *Detector) CheckRestart(restart Restart) GateDecision {
 		return GateOpen
 	case !d.hasReadFailed || restart.HasEmptyVoter || restart.IsMajority && d.lacksRecords(restart.Config):
 		return AwaitStore
-	case restart.IsMajority && restart.UncheckedRestartCount >= MaxUncheckedRestartCount && !d.HasReadRecords(restart.Config):
+	case restart.IsMajority && restart.exceedsLimit() && !d.HasReadRecords(restart.Config):
 		return AwaitStore
 	}
 	return GateOpen

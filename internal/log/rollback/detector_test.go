@@ -114,3 +114,37 @@ func TestEntryOfAReceiptIsNoEvidenceAgainstItsRecorder(t *testing.T) {
 		}
 	}
 }
+
+// The last of 16 restarts has been described by all members, each of which has done the same for the earlier ones.
+func TestStartGateAllowsOneUncheckedRestartPerMemberAndRestart(t *testing.T) {
+	detector := Detector{NodeName: "log1"}
+	detector.ObserveListing(makeListing("log2"))
+	detector.ObserveReadFailure()
+	for count, expected := range map[int]GateDecision{16 * 3: GateOpen, 16*3 + 1: AwaitStore} {
+		if decision := detector.CheckRestart(Restart{Config: makeConfig(), IsMajority: true, UncheckedRestartCount: count}); decision != expected {
+			t.Errorf("unchecked_restart_count=%d: decision=%d, expected %d", count, decision, expected)
+		}
+	}
+}
+
+// Two rolled-back nodes have replaced their records after the restart, so their SyncedEntry exceeds the RecordLimit.
+func TestPreviousSyncedEntryShowsARolledBackMajority(t *testing.T) {
+	polledEntry, laterEntry := makePosition(5, 10), makePosition(5+2*MinRestartTermIncrease, 30)
+	for previousEntry, isLossExpected := range map[raftgroup.Position]bool{makePosition(5, 20): true, polledEntry: false} {
+		restart, listing := UncheckedRestart{Config: makeConfig(), Logs: map[string]PolledLog{}}, &Listing{}
+		for index, m := range restart.Config.Members {
+			log := PolledLog{ReplicaID: m.ReplicaID, LastEntry: polledEntry, RecordLimit: makePosition(5, 20)}
+			if index == 2 {
+				log.LastEntry = log.RecordLimit
+			}
+			restart.Logs[m.Name] = log
+			point := Point{Entry: laterEntry, SyncedEntry: laterEntry, PreviousSyncedEntry: previousEntry}
+			listing.Records = append(listing.Records, Record{NodeName: m.Name, Points: Points{0: point}})
+		}
+		var detector Detector
+		detector.ObserveListing(listing)
+		if entry, isLost := detector.FindLostEntry(0, restart); isLost != isLossExpected || isLost && entry != makePosition(5, EndOfTermIndex) {
+			t.Errorf("previous_synced_entry=%+v: lost_entry=%+v is_lost=%t, expected is_lost=%t in term 5", previousEntry, entry, isLost, isLossExpected)
+		}
+	}
+}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// MaxUncheckedRestartCount bounds the restarts that a node keeps per shard, while a record stays unreadable.
+	// MaxUncheckedRestartCount bounds the restarts that a node keeps per shard and member, while a record stays unreadable.
 	// Each further one needs Detector.ObserveOverride, because none may be dropped.
 	MaxUncheckedRestartCount = 16
 	// EndOfTermIndex stands for any entries of a term after the last one that a log has. Every log that continues in a
