@@ -160,3 +160,18 @@ func TestFlushBeyondTheDiskCacheReservesItsBuffers(t *testing.T) {
 		}
 	}
 }
+
+// An upsert that has its own vector can still inherit a document or metadata. The fixture has 0 bytes of both log and vectors.
+func TestFlushThatInheritsNoVectorsReservesItsBuffers(t *testing.T) {
+	const cacheBytes, budgetBytes = 1 << 30, 1 << 30
+	var input shardclient.Input
+	input.Offsets, input.Manifest.CompactedOffset = collection.OffsetRange{Start: 100, End: 6000}, 100
+	input.Manifest.Segments = []collection.Segment{{Kind: collection.SegmentIndexed, Offsets: collection.OffsetRange{End: 100}, Length: cacheBytes + 1}}
+	run := jobRun{
+		Compactor: &Compactor{config: Config{FlushMemoryBytes: budgetBytes}, flushMemory: semaphore.NewWeighted(budgetBytes), mergeSpaceBytes: cacheBytes},
+		job:       &shardclient.Job{Inputs: []shardclient.Input{input}},
+	}
+	if err := run.reserveFlushMemory(t.Context()); err != nil || run.reservedBytes != uncachedBuildBytes {
+		t.Errorf("reserved_bytes=%d error=%v, expected %d", run.reservedBytes, err, uncachedBuildBytes)
+	}
+}

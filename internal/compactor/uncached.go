@@ -30,13 +30,14 @@ const (
 )
 
 // estimateUncachedBytes returns the memory that a drain needs if it inherits values of segments that exceed the disk cache.
+// The reservation precedes the read of the log, so it assumes that every drain does.
 func (r *jobRun) estimateUncachedBytes() int64 {
 	manifest := &r.job.Inputs[0].Manifest
 	var segmentBytes int64
 	for _, entry := range manifest.Segments {
 		segmentBytes += int64(entry.Length)
 	}
-	if segmentBytes <= r.mergeSpaceBytes || r.estimateOutputVectorBytes() <= r.job.GetLogBytes() {
+	if segmentBytes <= r.mergeSpaceBytes {
 		return 0
 	}
 	return uncachedBuildBytes * min(1<<manifest.PartitionBits, int64(maxUncachedBuildCount))

@@ -60,7 +60,12 @@ A job whose inputs exceed the disk cache also uploads two parts at a time instea
 So the script still fails on a busy machine. In the passing runs the heap stayed below 95 MiB; the rest includes 32 MiB of the cache's overflow memory.
 
 **The buffers.** A flush that has fewer bytes in the log than it indexes vectors, and whose collection exceeds the disk cache, now also reserves 200 MiB for each of up to two builds. That bounds how many run at once, and does not
-shrink one: the script peaked at 171 and 170 MiB. A flush of mostly inserts and a few updates still reserves nothing for them.
+shrink one: the script peaked at 171 and 170 MiB.
+
+**Mixed flushes.** That condition exempted a flush of mostly inserts, and one of upserts that have new vectors and inherit their documents. It is removed, so every drain of a collection beyond the disk cache reserves the buffers
+(`TestFlushThatInheritsNoVectorsReservesItsBuffers` failed before). No run on real processes has shown such flushes above the budget.
+The cost is fewer concurrent flushes in the bulk load of such a collection: with 4 processors and 768 dimensions, about two instead of four, by arithmetic. In three alternating runs on four cores, with S3's latency and a disk cache of 256 MiB,
+800,000 upserts took 22.5 to 23.6 s before and 19.6 to 22.6 s after. The compactor peaked at 923 to 1,043 MiB and at 933 to 1,005 MiB. A larger or faster load was not measured.
 
 **The script's size.** It updated 12,000 records at `7af6b8b`, and now 8,000. Its limit is the size of the vectors, so the smaller one is stricter. In three alternating runs each, 12,000 records peaked at 160 to 164 MiB, below their 187 MiB,
 and 8,000 at 145 to 153 MiB, above their 125 MiB. Only the buffers remain, and only 8,000 records show them, so that size stays. `TestStreamedFlushDoesNotRetainInheritedVectors` covers the original bug.
