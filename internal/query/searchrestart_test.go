@@ -78,7 +78,7 @@ func (s slowSearchTest) queryPartitions() {
 	requireNoError(s.t, err)
 }
 
-// evictPartitions removes the views as a full disk cache does, or the memory budget after maxStepGap.
+// evictPartitions removes the views as a read that fails on a full disk cache does, or the memory budget after maxStepGap.
 func (s slowSearchTest) evictPartitions() {
 	for _, node := range s.nodes {
 		for prefix := range uint32(1 << slowSearchPartitionBits) {
@@ -153,6 +153,25 @@ func TestSlowSearchKeepsItsViewsBetweenItsSteps(t *testing.T) {
 				t.Errorf("usage=%+v after the search, expected at most memory_bytes=%d", usage, memoryBytes)
 			}
 		}
+	}, func(restartCount int, err error) {
+		if err != nil || restartCount > 0 {
+			t.Errorf("error=%v, restart_count=%d, expected one successful attempt", err, restartCount)
+		}
+	})
+}
+
+func TestSlowSearchKeepsItsViewsBesideReadsThatBypassTheDiskCache(t *testing.T) {
+	runSlowSearchTest(t, 0, func(s slowSearchTest) {
+		time.Sleep(2 * slowSearchStepDuration) // The second step has leased the offset.
+		s.upsertAndFlush(8000)
+		for _, node := range s.nodes {
+			for range 1 << slowSearchPartitionBits { // Each call evicts one view, because the open files fit the disk cache.
+				other := node.views.AcquireView(view.Key{Collection: collection.Reference{ID: collection.ID{1}}})
+				other.FreeCacheSpace()
+				other.Release()
+			}
+		}
+		s.queryPartitions()
 	}, func(restartCount int, err error) {
 		if err != nil || restartCount > 0 {
 			t.Errorf("error=%v, restart_count=%d, expected one successful attempt", err, restartCount)

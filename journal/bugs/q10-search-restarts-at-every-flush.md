@@ -24,9 +24,17 @@ Before, each run had one failed request and 2 to 5 restarts. After, none had eit
 
 The cost: such partitions can exceed the budget for 1 s after their last step, and each step starts one timer per partition.
 
+## A full disk cache
+
+A read that had bypassed the full disk cache evicted idle views afterwards, also those between two steps of a search. That read has its result already, so it now skips them, as it skips pinned views.
+`TestSlowSearchKeepsItsViewsBesideReadsThatBypassTheDiskCache` fails without the fix. The cost: other reads can bypass the cache until 1 s after the search's last step.
+
+Real processes did not show this case. With disk caches of 40 to 128 MiB, and scans of 4 to 10 other collections that caused 27 to 53 evictions, none of 18 requests restarted before the fix, and none of 6 after it.
+
 ## What remains
 
-A full disk cache still evicts such a view, and so does the budget if a node waits over 1 s for the next step. `TestKnownIssueSlowSearchFailsIfItsViewsAreEvictedBesideFlushes` removes the views itself.
+A read that fails on a full disk cache still evicts such a view, because its retry needs the space. A view that must reopen its files drops the versions that it keeps for leases.
+The disk cache can thus still restart a search, and so can the budget if a node waits over 1 s for the next step. `TestKnownIssueSlowSearchFailsIfItsViewsAreEvictedBesideFlushes` removes the views itself.
 Whether evictions also explain 2 of 11 failures beside updates, with 512 MiB, is unconfirmed.
 
 A split also restarts a search, and so does a flush during a slow first step, which takes no lease: `TestKnownIssueSlowSearchRestartsAfterASplitOrAnEarlyFlush`.

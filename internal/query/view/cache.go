@@ -235,7 +235,7 @@ func (c *Cache) pinLocked(key Key, now time.Time) *View {
 // Release removes one pin.
 func (v *View) Release() { v.updateCharge(-1) }
 
-// RetainFor keeps the memory budget from evicting the view for duration. Unlike a pin, it yields to a full disk cache.
+// RetainFor keeps the view in memory for duration. Unlike a pin, it yields to a read that has failed on a full disk cache.
 func (v *View) RetainFor(duration time.Duration) {
 	cache := v.cache
 	cache.mutex.Lock()
@@ -247,6 +247,8 @@ func (v *View) RetainFor(duration time.Duration) {
 		cache.evictLocked()
 	})
 }
+
+func (v *View) isRetainedLocked() bool { return time.Now().Before(v.retentionEndTime) }
 
 // updateCharge charges the view's present size to the budget, and evicts views that no longer fit.
 func (v *View) updateCharge(pinCountChange int) {
@@ -291,7 +293,7 @@ func (c *Cache) evictLocked() {
 			view.useCount--
 			queue.removeView(view)
 			c.protected.pushView(view)
-		case view.pinCount > 0 || time.Now().Before(view.retentionEndTime):
+		case view.pinCount > 0 || view.isRetainedLocked():
 			*pinnedCount++
 			queue.removeView(view)
 			queue.pushView(view)
@@ -332,12 +334,13 @@ func (c *Cache) GetResidentOffset(id collection.ID) collection.Offset {
 }
 
 // evictMappedView evicts the least recently used idle view with open files, and reports whether there was one.
-func (c *Cache) evictMappedView() bool {
+// It skips the views within RetainFor unless includesRetained is set.
+func (c *Cache) evictMappedView(includesRetained bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var oldest *View
 	for view := range c.mappedViews {
-		if view.pinCount == 0 && (oldest == nil || view.lastUseTime.Before(oldest.lastUseTime)) {
+		if view.pinCount == 0 && (includesRetained || !view.isRetainedLocked()) && (oldest == nil || view.lastUseTime.Before(oldest.lastUseTime)) {
 			oldest = view
 		}
 	}
@@ -349,9 +352,9 @@ func (c *Cache) evictMappedView() bool {
 }
 
 // freeDiskCache evicts idle views until all open files fit the disk cache whole, and reports whether there was one.
-func (c *Cache) freeDiskCache() (hasEvicted bool) {
+func (c *Cache) freeDiskCache(includesRetained bool) (hasEvicted bool) {
 	_, capacityBytes := c.config.Blobs.GetUsage()
-	for (!hasEvicted || c.config.Blobs.GetOpenBytes() > capacityBytes) && c.evictMappedView() {
+	for (!hasEvicted || c.config.Blobs.GetOpenBytes() > capacityBytes) && c.evictMappedView(includesRetained) {
 		hasEvicted = true
 	}
 	return hasEvicted

@@ -318,10 +318,10 @@ func (v *View) wakeWaitersLocked() {
 }
 
 // FreeCacheSpace follows a read that has bypassed the full disk cache. It retires no file while reads still use retired
-// ones, because a second reopening would wait for those reads.
+// ones, because a second reopening would wait for those reads. That read has succeeded, so no view is evicted during RetainFor.
 func (v *View) FreeCacheSpace() {
 	switch {
-	case v.cache.freeDiskCache():
+	case v.cache.freeDiskCache(false):
 	case v.cache.config.Blobs.HasRetiredFiles():
 		v.requestReopening()
 	default:
@@ -364,7 +364,7 @@ func (v *View) ConvertTableError(err error) error {
 	switch code := errcode.GetCode(err); {
 	case code == errcode.NotFound || code == errcode.Corruption:
 		v.isManifestStale.Store(true)
-	case errors.Is(err, blobcache.ErrFull) && v.cache.freeDiskCache(), code == errcode.Overloaded && v.cache.evictMappedView():
+	case errors.Is(err, blobcache.ErrFull) && v.cache.freeDiskCache(true), code == errcode.Overloaded && v.cache.evictMappedView(true):
 	case errors.Is(err, pagefault.ErrUnreadable), errors.Is(err, table.ErrClosed) && v.hasClosedTable():
 		v.cache.discardView(v)
 	case errors.Is(err, blobcache.ErrFull) && v.retireFiles():
