@@ -21,6 +21,12 @@ These are the peaks of `RssAnon` in MiB, in three alternating runs on three core
 
 **Cost.** A result visits the fields of a patched row once more. A parser keeps at most 1 MiB of scratch space between requests.
 
+## Bodies of short IDs
+
+The known issue also named these, from a measurement that preceded [their reservation](../decisions/large-writes.md#decoded-requests). 100,000 short IDs retain 3.5 MB in a `get` or a `delete` and 18 MB in an `update`,
+and reserve 26 MB (`TestShortIDsRetainAtMostTheirDecodedBytes`). In one run with 400 concurrent bodies of that size, the query node peaked at 445 MiB for `get`, 585 for `delete`, 966 for `update` and 1,091 for `upsert`.
+That is below the script's limit, and every status was 200 or 429. No code changed.
+
 ## What remains
 
 One of those three runs exceeded the script's limit of 1,400 MiB, and so did a fourth, with 1,671 MiB. Its profile showed two checks that each read a record of 243 MiB, with a window and a result of that size.

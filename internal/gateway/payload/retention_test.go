@@ -32,3 +32,22 @@ func TestLargeMetadataRetainsAboutItsDecodedBytes(t *testing.T) {
 	}
 	runtime.KeepAlive(body) // initialBytes includes body, so its release would hide a retained copy of that size.
 }
+
+func TestShortIDsRetainAtMostTheirDecodedBytes(t *testing.T) {
+	ids := make([]string, maxRecordCount)
+	for index := range ids {
+		ids[index] = fmt.Sprintf(`"%x"`, index)
+	}
+	body := []byte(`{"ids":[` + strings.Join(ids, ",") + `]}`)
+	for _, routeName := range []string{"update", "get", "delete"} {
+		var parser Parser
+		initialBytes := measureLiveHeapBytes()
+		if err := parseByRoute(&parser, routeName, string(body)); err != nil {
+			t.Fatal(err)
+		}
+		if retainedBytes := measureLiveHeapBytes() - initialBytes; retainedBytes > len(body)+parser.GetDecodedBytes() {
+			t.Errorf("route=%s: retained_bytes=%d exceeds body_bytes=%d plus decoded_bytes=%d", routeName, retainedBytes, len(body), parser.GetDecodedBytes())
+		}
+		runtime.KeepAlive(body)
+	}
+}
