@@ -1,6 +1,6 @@
 # B65: a failed creation stopped the listings of its database while disks were full
 
-It is fixed for creations and for deletions of collections, and open for forks, undeletes and deletions of databases.
+It is fixed for creations, and open for deletions, forks and undeletes.
 
 **Found by** an independent test of histories (`failed_creation_stops_listings.py`).
 
@@ -19,28 +19,30 @@ Omitting the collection was rejected: counts, offsets and name conflicts would t
 **Cost.** A 404 for a collection ID takes one more read, and becomes 503 while the tenant's catalog has no leader. Requests for existing collections are unchanged.
 During a rolling upgrade, a query node of an earlier release answers 404 for such a listed ID until the creation is finished.
 
-## Deletions
+## What remains
 
-A deletion whose disks became full between its lock and its last step also stopped the listings. `interrupted_deletion_stops_listings.py` showed that in 4 of 4 runs.
+A deletion whose disks become full between its lock and its last step still stops the listings. `interrupted_deletion_stops_listings.py` showed that in 4 of 4 runs.
 A deletion that starts on full disks takes no lock, and is harmless. The catalog has dropped the collection's metadata, so it cannot list it.
 Omitting it would contradict reads by ID, which ignore locks and still return its records.
 
-Two ways to omit it were rejected. If reads refused every locked collection, a live one whose deletion had failed would be unreadable on full disks, and each deletion would delay reads.
+Two ways to omit it were considered, and not built. If reads refused every locked collection, a live one whose deletion had failed would be unreadable on full disks, and each deletion would delay reads.
 If they refused only an expired lock, an election would undo that, because it loses the shard time since the last entry. A read would have to ask the catalog whenever it meets a lock.
 
 A third way, also only considered, lists the collection while its data shard still has it. Only a deletion to the recycle bin keeps the metadata for that. The page would have to merge bin entries into its order and offsets,
 after a read of each one's data shard, and start again whenever one of those deletions had finished.
 
-**Fix.** A listing or a count tries to execute the deletion for 1 s. It then fences the collection's reads in the memory of its shard's leader, which needs no commit, and omits it.
-A new leader, or a slot's new owner, cannot know earlier fences. So it delays the reads of a collection whose lock it has inherited until the catalog has said whether that still exists. No stored format changes.
-The fence needs the cluster version `RecoveryEvidence`, because a leader of an earlier release would ignore it.
+An interrupted fork or undelete also stops the listings of its database, and an interrupted deletion of a database those of the tenant's databases. `TestKnownIssueInterruptedForkOrDatabaseDeletionStopsListings` shows it.
+No fix was tried for those. A listed fork would need the dimension of its source.
 
-**Tests.** `TestListingOmitsACollectionWhoseDeletionItsShardCannotCommit` fails without the fix. `TestCollectionWithAnUncommittedDeletionStaysReadableOnFullDisks`, `TestLateConfirmationDoesNotEndAFence` and
-`TestListingWaitsForADeletionWhileALeaderMayIgnoreFences` cover its limits. The script failed in its run without the fix, and in none of three with it.
+## A failed attempt: fences of reads
 
-**Cost.** If an election or a move interrupts a collection's deletion, its reads wait for up to 0.5 s, or get 503 while its catalog is unavailable.
+In `a662e63f`, a listing tried to execute a collection's deletion for 1 s. It then fenced the collection's reads in the memory of its shard's leader, which needs no commit, and omitted it. The script passed in three of three runs.
+A new leader, or a slot's new owner, cannot know earlier fences. So it refused the reads of a collection whose lock it had inherited, until the catalog had said whether that still existed.
 
-## What remains
+**The regression,** found by an independent test of that fix, by a model. One of two cells was killed during deletions, and the nodes of the other were restarted one at a time.
+In two runs, 15 of 16 and 3 of 8 readable collections then got 503 until their catalog returned, against 0 of 15 before the fix. Seven of them were live, because their deletions had never been committed.
+The code had two more cases, which were not run: a stalled slot move refused the confirmation of an inherited lock, and one unconfirmed lock failed a whole batch of descriptions.
 
-An interrupted fork or undelete still stops the listings of its database, and an interrupted deletion of a database those of the tenant's databases. `TestKnownIssueInterruptedForkOrDatabaseDeletionStopsListings` shows it.
-No fix was tried. A listed fork would need the dimension of its source, and a database a fence in every slot.
+**Why it was reverted.** Refused reads of a live collection are worse than refused listings, and no small change avoids them. Without the catalog, a new leader cannot tell a fenced lock from that of a failed deletion.
+If it serves both, a read finds a collection that a listing has omitted. A stored fence would tell them apart, but needs the commit that full disks prevent.
+`TestCollectionWithAFailedDeletionStaysReadableWithoutItsCatalog` fails with the fences.

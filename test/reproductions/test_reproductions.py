@@ -18,6 +18,7 @@ KNOWN_ISSUES = {
     "A37": "operations/latest_disks_lose_last_write.py",
     "F46": "writes/stalled_cache_disk_blocks_shutdown.py",
     "B17": "writes/lagging_full_disk_stops_election.py",
+    "B65": "writes/interrupted_deletion_stops_listings.py",
     "R10": "search/many_query_vectors_always_get_429.py",
     "Q17": "writes/grown_record_exceeds_memory_budget.py",
     "E22": "search/large_scans_exceed_half_of_processors.py",

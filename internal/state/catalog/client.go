@@ -310,7 +310,7 @@ func (c *Client) sendRead(ctx context.Context, kind statemachine.Kind, arguments
 	if err != nil {
 		return reply{}, err
 	}
-	return c.completeReply(ctx, kind, arguments, result)
+	return c.completeReply(ctx, arguments.Tenant, result)
 }
 
 // readReply is the part of sendRead that waits only for the catalog.
@@ -332,11 +332,8 @@ func (c *Client) readReply(ctx context.Context, kind statemachine.Kind, argument
 }
 
 // completeReply is the part of sendRead that waits for data shards.
-func (c *Client) completeReply(ctx context.Context, kind statemachine.Kind, arguments *request, result reply) (reply, error) {
-	if (kind == readCollectionPage || kind == readCollectionCount) && c.concealDeletions(ctx, arguments, result.Intents) {
-		return result, result.getError()
-	}
-	if err := c.completeIntents(ctx, c.selectShard(arguments.Tenant), result.Intents); err != nil {
+func (c *Client) completeReply(ctx context.Context, tenantName string, result reply) (reply, error) {
+	if err := c.completeIntents(ctx, c.selectShard(tenantName), result.Intents); err != nil {
 		return reply{}, newIncompleteError(false, err)
 	}
 	return result, result.getError()

@@ -94,7 +94,7 @@ func NewService(recycleAge time.Duration) statemachine.Service {
 			defer resolvers.Wait()
 			for _, service := range []statemachine.ServiceID{statemachine.ServiceCollections, statemachine.ServiceCatalog} {
 				resolvers.Go(func() {
-					deletelock.RunResolver(ctx, log, deletelock.Participant{Shard: shardID, Service: service}, client.abortDeletion, client.findLockTarget)
+					deletelock.RunResolver(ctx, log, deletelock.Participant{Shard: shardID, Service: service}, client.abortDeletion)
 				})
 			}
 			resolvers.Go(func() { client.runTTLRepair(ctx, shardID) })

@@ -229,7 +229,7 @@ func (c *Client) sendLargeRead(ctx context.Context, kind statemachine.Kind, argu
 		return reply{}, err
 	}
 	admitted.ReleaseMemory(replyCopyCount * max(0, arguments.MaxReplyBytes-maxPageBytesPerEncodedByte*result.encodedBytes))
-	return c.completeReply(ctx, kind, arguments, result)
+	return c.completeReply(ctx, arguments.Tenant, result)
 }
 
 // limitRequest calls send with capacity of the tenant's shard, unless cost is 0. send must wait for no other shard,

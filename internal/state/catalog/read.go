@@ -15,7 +15,7 @@ import (
 // Read implements statemachine.Machine.
 func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	if query.Kind == deletelock.ReadExpired {
-		return m.locks.ReadExpiredLocks(query), nil
+		return m.locks.ReadExpiredLocks(query.Time), nil
 	}
 	var arguments request
 	if err := wire.Unmarshal(query.Body, &arguments); err != nil {

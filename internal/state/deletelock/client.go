@@ -69,17 +69,13 @@ func ReleaseLock(ctx context.Context, log statemachine.Client, participant Parti
 // target is unfinished. It is idempotent, and safe at any later time.
 type AbortFunc func(ctx context.Context, lock Lock) error
 
-// FindFunc reports whether the coordinator has the collection lock.Target.ID, by a linearizable read.
-type FindFunc func(ctx context.Context, lock Lock) (bool, error)
-
-// RunResolver confirms the inherited locks of participant, and resolves its expired ones, until ctx ends.
-// The next poll repeats whatever fails.
-func RunResolver(ctx context.Context, log statemachine.Client, participant Participant, abort AbortFunc, find FindFunc) {
+// RunResolver resolves the expired locks of participant until ctx ends. The next poll repeats whatever fails.
+func RunResolver(ctx context.Context, log statemachine.Client, participant Participant, abort AbortFunc) {
 	var runningTargets sync.Map
 	var resolutions errgroup.Group
 	resolutions.SetLimit(resolveConcurrency)
 	for clock.SleepUntilNextPoll(ctx, resolveInterval) {
-		var locks []dueLock
+		var locks []Lock
 		if body, err := log.ReadHint(ctx, participant.getAddress(ReadExpired), nil); err != nil || wire.Unmarshal(body, &locks) != nil {
 			continue
 		}
@@ -89,14 +85,8 @@ func RunResolver(ctx context.Context, log statemachine.Client, participant Parti
 			}
 			resolutions.Go(func() error {
 				defer runningTargets.Delete(lock.Target)
-				if lock.Token != 0 {
-					if exists, err := find(ctx, lock.Lock); err == nil {
-						change := ReadStateChange{ID: lock.Target.ID, IsDeleted: !exists, Token: lock.Token}
-						_, _ = log.Read(ctx, participant.getAddress(ReadChangeState), wire.Marshal(change))
-					}
-				}
-				if !lock.IsActive && abort(ctx, lock.Lock) == nil {
-					_ = ReleaseLock(ctx, log, participant, lock.Lock)
+				if abort(ctx, lock) == nil {
+					_ = ReleaseLock(ctx, log, participant, lock)
 				}
 				return nil
 			})

@@ -23,11 +23,9 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -38,10 +36,8 @@ const (
 	CommandLock statemachine.Kind = 0xf0 + iota
 	// CommandUnlock takes a Lock, and removes its target's lock unless that has a higher epoch.
 	CommandUnlock
-	// ReadExpired returns the locks that have outlasted their timeouts, and those that await a confirmation.
+	// ReadExpired returns the locks that have outlasted their timeouts.
 	ReadExpired
-	// ReadChangeState takes a ReadStateChange. It needs version.RecoveryEvidence.
-	ReadChangeState
 )
 
 const (
@@ -86,9 +82,7 @@ type Table struct {
 	locks map[Target]Lock
 	// forksBySource has the targets of the locks with each ForkSource.
 	forksBySource map[[16]byte][]Target
-	// readStates has the ReadState of each lock of a deletion with a Target.ID.
-	readStates map[Target]*atomic.Uint64
-	isDirty    bool
+	isDirty       bool
 }
 
 // IsEmpty lets a participant skip the work of finding a write's targets.
@@ -109,9 +103,6 @@ func (t *Table) ApplyCommand(command *statemachine.Command) error {
 	default:
 		lock.ExpiryTime = command.Time + statemachine.Time(lock.Timeout)
 		t.MergeLock(lock)
-		if state := t.readStates[lock.Target]; state != nil && !exists {
-			state.Store(uint64(Readable)) // No deletion is committed without a lock.
-		}
 	}
 	return nil
 }
@@ -127,9 +118,7 @@ func (t *Table) MergeLock(lock Lock) {
 func (t *Table) insertLock(lock Lock) {
 	if t.locks == nil {
 		t.locks, t.forksBySource = map[Target]Lock{}, map[[16]byte][]Target{}
-		t.readStates = map[Target]*atomic.Uint64{}
 	}
-	t.inheritLock(lock)
 	t.removeForkSource(lock.Target)
 	t.locks[lock.Target] = lock
 	if lock.ForkSource != ([16]byte{}) {
@@ -160,7 +149,6 @@ func (t *Table) RemoveLock(target Target) {
 	if _, exists := t.locks[target]; exists {
 		t.removeForkSource(target)
 		delete(t.locks, target)
-		delete(t.readStates, target)
 		t.isDirty = true
 	}
 }
@@ -200,27 +188,10 @@ func (t *Table) IterateForkSources(yield func(source [16]byte, lockCount int) bo
 	}
 }
 
-// dueLock is an element of the reply to ReadExpired.
-type dueLock struct {
-	Lock
-	// Token is set if the lock awaits a confirmation, and IsActive if it has not expired. Both need version.RecoveryEvidence.
-	Token    ReadState `cbor:"20,keyasint,omitempty"`
-	IsActive bool      `cbor:"21,keyasint,omitempty"`
-}
-
 // ReadExpiredLocks answers ReadExpired.
-func (t *Table) ReadExpiredLocks(query *statemachine.Query) statemachine.Reply {
-	var due []dueLock
-	for _, lock := range t.ListLocks() {
-		listed := dueLock{Lock: lock, IsActive: lock.ExpiryTime > query.Time}
-		if state := t.GetReadState(lock.Target.ID); state > Deleted && query.Version >= version.RecoveryEvidence {
-			listed.Token = state
-		}
-		if !listed.IsActive || listed.Token != 0 {
-			due = append(due, listed)
-		}
-	}
-	return statemachine.Reply{Body: wire.Marshal(due)}
+func (t *Table) ReadExpiredLocks(now statemachine.Time) statemachine.Reply {
+	expired := slices.DeleteFunc(t.ListLocks(), func(lock Lock) bool { return lock.ExpiryTime > now })
+	return statemachine.Reply{Body: wire.Marshal(expired)}
 }
 
 // ListLocks returns all locks, sorted by target.

@@ -44,7 +44,7 @@ func (m *Machine) readTail(query *statemachine.Query) (statemachine.Reply, error
 			len(query.Body),
 		)
 	}
-	c, err := m.registry.ResolveReadable(&reference, query)
+	c, err := m.registry.ResolveReference(&reference)
 	if err != nil {
 		return statemachine.Reply{}, err
 	}

@@ -172,7 +172,6 @@ func (m *Machine) SetFoundingShardCount(shardCount int) { m.slots.SetFoundingSha
 func (m *Machine) ResetLeaderTimes() {
 	m.admitter.ResetLeaderTimes()
 	m.expiries.ResetLeaderTimes()
-	m.registry.Locks.InheritLocks()
 	m.moveOrder.cancelOrder()
 }
 

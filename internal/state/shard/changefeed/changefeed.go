@@ -113,9 +113,9 @@ func findCurrentPeriod(feed *shardproto.FeedState, now statemachine.Time) *shard
 }
 
 func (t *Table) readHold(hold shardproto.CursorHold, query *statemachine.Query) (shardproto.FeedStatus, error) {
-	c, err := t.registry.ResolveReadable(&shardproto.EncodedReference{
+	c, err := t.registry.ResolveReference(&shardproto.EncodedReference{
 		ID: hold.Reference.ID, Tenant: []byte(hold.Reference.Tenant), Database: []byte(hold.Reference.Database),
-	}, query)
+	})
 	if err == nil {
 		err = t.checkHold(c, &hold)
 	}

@@ -34,9 +34,8 @@ func (r *Registry) Register(table *dispatch.Table) {
 		return statemachine.Reply{}, nil
 	})
 	table.AddRawRead(deletelock.ReadExpired, func(query *statemachine.Query) (statemachine.Reply, error) {
-		return r.Locks.ReadExpiredLocks(query), nil
+		return r.Locks.ReadExpiredLocks(query.Time), nil
 	})
-	dispatch.AddRead(table, deletelock.ReadChangeState, r.changeReadState)
 	table.AddLoader(checkpoint.KeyTenant, version.Base, dispatch.AnyLength, r.loadTenant)
 	table.AddLoader(checkpoint.KeyDatabaseTombstone, version.Base, 16, r.loadDatabaseTombstone)
 	table.AddLoader(checkpoint.KeyDatabase, version.Base, 16, r.loadDatabase)

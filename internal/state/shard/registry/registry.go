@@ -276,13 +276,12 @@ func (r *Registry) describeCollections(
 	descriptions := make([]shardproto.Description, len(references))
 	historyKey, historyID := r.GetHistoryKey(query), r.GetHistoryID()
 	for index, reference := range references {
-		c, err := r.ResolveReadable(
+		c, err := r.ResolveReference(
 			&shardproto.EncodedReference{
 				ID:       reference.ID,
 				Tenant:   []byte(reference.Tenant),
 				Database: []byte(reference.Database),
 			},
-			query,
 		)
 		if errcode.GetCode(err) == errcode.Moved {
 			return nil, err
