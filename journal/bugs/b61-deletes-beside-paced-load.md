@@ -75,6 +75,7 @@ The cycle remained for a holder whose own batch had an expired record: it waited
 
 **Tests.** `TestReservedAppendWithAnExpiredRecordPrecedesAPacedAppend`, `TestPacedAppendFollowsTheExpiryOfAnAppendThatOvertookIt` and `TestPacedAppendsWithAShortLifetimeDoNotWaitForEachOther` fail without the fix.
 Four earlier tests used pacing to keep an append in flight. They now spend the same delay after the last check (`MovePacingAfterProposal`), with the same assertions.
+An independent test of the fix, by a model, noticed that those no longer covered appends without pacing. `TestAppendWaitsForAnUnpacedAppendWhoseRecordsHaveExpired` and `TestExpiredRecordDoesNotOvertakeAnUnpacedAppend` do.
 
 **Cost.** A paced append can wait for one expiry after its delay.
 

@@ -20,6 +20,7 @@ import (
 // Cluster is a statemachine.Client whose shards are in this process.
 type Cluster struct {
 	isPacingAfterProposal atomic.Bool
+	nextCommitDelay       atomic.Int64
 
 	services   []statemachine.Service
 	shards     []*shardState
@@ -219,6 +220,9 @@ func (c *Cluster) GetEntryCount() int {
 // whose commit is slow.
 func (c *Cluster) MovePacingAfterProposal() { c.isPacingAfterProposal.Store(true) }
 
+// DelayNextCommit makes the next admitted command wait for delay before its Apply.
+func (c *Cluster) DelayNextCommit(delay time.Duration) { c.nextCommitDelay.Store(int64(delay)) }
+
 // SetInterceptor installs interceptor, or removes it if nil.
 func (c *Cluster) SetInterceptor(interceptor Interceptor) {
 	c.mutex.Lock()
@@ -226,13 +230,18 @@ func (c *Cluster) SetInterceptor(interceptor Interceptor) {
 	c.interceptor = interceptor
 }
 
+// GetInterceptor returns the installed interceptor, or nil.
+func (c *Cluster) GetInterceptor() Interceptor {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.interceptor
+}
+
 func (c *Cluster) interceptRequest(ctx context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, errcode.Errorf(errcode.Unavailable, "shard=%d: %v", address.Shard, err)
 	}
-	c.mutex.Lock()
-	interceptor := c.interceptor
-	c.mutex.Unlock()
+	interceptor := c.GetInterceptor()
 	if interceptor == nil {
 		return execute()
 	}
@@ -262,6 +271,7 @@ func (c *Cluster) Propose(ctx context.Context, address statemachine.Address, bod
 		if err != nil {
 			return nil, err
 		}
+		time.Sleep(time.Duration(c.nextCommitDelay.Swap(0)))
 		shard := c.shards[address.Shard]
 		shard.mutex.Lock()
 		defer shard.mutex.Unlock()
