@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -112,6 +113,47 @@ func TestListingHasTheDimensionOfACollectionThatLivesWithinIt(t *testing.T) {
 			s.requireResponse(owner.key, "GET", owner.databasePath+"/collections?offset=1", "", 200, `"replaced"`, `"dimension":1`)
 		})
 	}
+}
+
+// listBesideDeletionsOnPreviousRelease lists while "replaced" is replaced before each description, of which the leaders
+// return only the fields of 7af6b8b. It returns the body and the number of descriptions.
+func listBesideDeletionsOnPreviousRelease(s *testServer) (body string, descriptionCount int32) {
+	owner := s.createTenant("acme")
+	s.requireResponse(owner.key, "GET", owner.databasePath+"/collections", "", 200) // Only "replaced" needs a description.
+	replacementCount := replaceCollectionBeforeEachDescription(s, owner, true, false)
+	replaceCollection := s.log.GetInterceptor()
+	s.log.SetInterceptor(func(ctx context.Context, address statemachine.Address, isCommand bool, execute func() ([]byte, error)) ([]byte, error) {
+		reply, err := replaceCollection(ctx, address, isCommand, execute)
+		if err != nil || isCommand || address != shardproto.GetAddress(address.Shard, shardproto.ReadDescriptions) {
+			return reply, err
+		}
+		var descriptions []shardproto.Description
+		err = wire.Unmarshal(reply, &descriptions)
+		for index := range descriptions {
+			if !descriptions[index].Exists {
+				descriptions[index] = shardproto.Description{}
+			}
+		}
+		return wire.Marshal(descriptions), err
+	})
+	return s.requireResponse(owner.key, "GET", owner.databasePath+"/collections", "", 200, `"replaced"`).body, replacementCount.Load()
+}
+
+func TestListingRepeatsAPageOnceBesideDeletionsOnThePreviousRelease(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		if _, descriptionCount := listBesideDeletionsOnPreviousRelease(s); descriptionCount != 2 {
+			t.Errorf("description_count=%d, expected 2", descriptionCount)
+		}
+	})
+}
+
+// This asserts the known issue J25. The expected dimension is 1.
+func TestKnownIssueListingOmitsTheDimensionOfADeletionOnThePreviousRelease(t *testing.T) {
+	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		if body, _ := listBesideDeletionsOnPreviousRelease(s); !strings.Contains(body, `"dimension":null`) {
+			t.Errorf("body=%s has no null dimension, so J25 is fixed", body)
+		}
+	})
 }
 
 // listPageAfterDeletions lists with limit=1 and an empty cache of dimensions. The first collection is permanently deleted

@@ -38,4 +38,16 @@ Only otherwise is the page read again, as often as necessary. `get_or_create` re
 **Tests.** `TestListingOmitsACollectionWhoseDimensionARestartHasDiscarded`, its variant with a limit, `TestGetOrCreateDoesNotReturnACollectionWhoseDimensionARestartHasDiscarded` and
 `TestForkHasADimensionThatItsSourceGetsBeforeTheLock` fail without the fix. `TestListingRepeatsAPageOnceBesideCollectionsWithoutADimension` guards against the earlier starvation.
 
-**Cost.** One small catalog read per unfinished creation in a repeated page. While a leader runs `7af6b8b`, a listing beside continual deletions can repeat pages until its deadline, and get 503.
+**Cost.** One small catalog read per unfinished creation in a repeated page.
+
+## Beside a leader of the previous release
+
+**A regression,** found by an independent test of that fix, by a model. The shard's flag said that it knew the ID, and a leader of `7af6b8b` never sets it. So each deletion made a listing repeat its page.
+With one of three servers upgraded and 128 clients that created and deleted collections, the median listing took 7.7 s instead of 0.21 s. With 192 clients, 2 of 3 got 503.
+
+**Fix.** The flag now says that the ID is unknown, so beside such a leader a page is repeated only once. `TestListingRepeatsAPageOnceBesideDeletionsOnThePreviousRelease` fails without that.
+With 192 clients, all 453 listings of three runs in mixed clusters then got 200, with medians of 0.13 s.
+Requiring the cluster version instead would have kept the null dimension until the finalization.
+
+**What remains.** While a leader runs `7af6b8b`, a collection that enters a repeated page and is deleted before its description has a null dimension, as in that release.
+That leader cannot return the dimension, and further repetitions fail requests. `TestKnownIssueListingOmitsTheDimensionOfADeletionOnThePreviousRelease` shows it.

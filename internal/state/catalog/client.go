@@ -249,7 +249,7 @@ func (c *Client) describeCollections(ctx context.Context, arguments *request, re
 		c.dimensions.storeDimension(described.ID, result.History, description.Dimension)
 		if !description.Exists {
 			missing = append(missing, described.ID)
-			if !description.HasLastDimension {
+			if description.IsUnknown {
 				unknown = append(unknown, described.ID)
 			}
 		}

@@ -297,7 +297,8 @@ func (r *Registry) describeCollections(
 				ExpiryCount:        c.Stored.ExpiryCount,
 			}
 		} else {
-			descriptions[index].LastDimension, descriptions[index].HasLastDimension = r.findLastDimension(reference.ID)
+			dimension, isKnown := r.findLastDimension(reference.ID)
+			descriptions[index] = shardproto.Description{LastDimension: dimension, IsUnknown: !isKnown}
 		}
 	}
 	return descriptions, nil

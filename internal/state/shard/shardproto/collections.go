@@ -32,9 +32,10 @@ type Description struct {
 	// StoredBytes is the size of the tail and the segments.
 	StoredBytes uint64
 	// LastDimension is set only without Exists, for a hidden or recently deleted collection of any tenant with that ID.
-	// HasLastDimension distinguishes such a collection without a dimension from an unknown one.
-	LastDimension    int  `cbor:",omitempty"`
-	HasLastDimension bool `cbor:",omitempty"`
+	LastDimension int `cbor:",omitempty"`
+	// IsUnknown says that the shard has no such collection either. A leader of 7af6b8b remembers no deletion and never
+	// sets it: otherwise each deletion would make a listing repeat its page.
+	IsUnknown bool `cbor:",omitempty"`
 	// CanRequestIndexing is true if RequestIndexing would have an effect.
 	CanRequestIndexing bool `cbor:",omitempty"`
 	// HistoryKey is zero below version.StateValidation.
