@@ -19,3 +19,4 @@ A test of the fix, by a model, found that an index was still dropped if pyarrow 
 A review of the fix, by a model, found three more indexes that were dropped with exit status 0: one whose name is no string, and a range or a stored index with the name of a column.
 The first is now a field. The others are still omitted while they equal that column, as after `set_index(drop=False)`, and otherwise stop the import at the first difference (`TestPandasIndexWithAnUnusualNameIsNotDropped`).
 Thirteen files from pandas 3 gave the expected result. A range index of another length than its single file stays omitted, because pandas cannot read it either.
+An independent test of that change, by a model, found that it refused a file that pyarrow had sorted, because the range keeps its order. A column may now have any value of its range.

@@ -227,6 +227,7 @@ func TestPandasIndexWithAnUnusualNameIsNotDropped(t *testing.T) {
 		{fmt.Sprintf(rangeFormat, `7`, 5, 2), 2, `"metadata":{"7":3,"page":2}`},
 		{fmt.Sprintf(rangeFormat, `"page"`, 3, 1), 9, lastRecord},
 		{fmt.Sprintf(rangeFormat, `"page"`, 5, 2), 2, refusal},
+		{`{"index_columns":[{"kind":"range","name":"page","start":2,"stop":0,"step":-1}]}`, 2, lastRecord},
 		{fmt.Sprintf(columnFormat, `"page"`), 2, lastRecord},
 		{fmt.Sprintf(columnFormat, `"page"`), 9, refusal},
 		{fmt.Sprintf(columnFormat, `null`), 9, lastRecord},

@@ -58,6 +58,18 @@ func (i rangeIndex) hasLength(rowCount int64) bool {
 	return i.Step != 0 && (i.Stop-i.Start+i.Step-int64(cmp.Compare(i.Step, 0)))/i.Step == rowCount
 }
 
+// hasValue also accepts an integer in the notation of a float.
+func (i rangeIndex) hasValue(text string) bool {
+	value, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		number, err := strconv.ParseFloat(text, 64)
+		if value = int64(number); err != nil || float64(value) != number {
+			return false
+		}
+	}
+	return (value-i.Start)%i.Step == 0 && (i.Start <= value && value < i.Stop || i.Stop < value && value <= i.Start)
+}
+
 // readNamedRangeIndex returns the zero value if the file has none.
 func readNamedRangeIndex(file *parquet.File) rangeIndex {
 	var described struct {
@@ -95,8 +107,8 @@ func listShadowedIndexes(file *parquet.File) (indexes []shadowedIndex) {
 	return slices.DeleteFunc(indexes, func(index shadowedIndex) bool { return index.column == nil })
 }
 
-// checkRow takes the values of each leaf in the row at rowIndex.
-func (i shadowedIndex) checkRow(values [][]parquet.Value, rowIndex int64) error {
+// checkRow takes the values of each leaf in one row. A tool that reorders the rows keeps their range, so any of its values is accepted.
+func (i shadowedIndex) checkRow(values [][]parquet.Value) error {
 	formatColumn := func(column *parquet.Column) (texts []string) {
 		for _, leaf := range listLeaves(column) {
 			for _, value := range values[leaf.Index()] {
@@ -105,11 +117,8 @@ func (i shadowedIndex) checkRow(values [][]parquet.Value, rowIndex int64) error 
 		}
 		return texts
 	}
-	indexTexts := []string{i.rangeIndex.formatValue(rowIndex)}
-	if i.indexColumn != nil {
-		indexTexts = formatColumn(i.indexColumn)
-	}
-	if !slices.Equal(indexTexts, formatColumn(i.column)) {
+	texts := formatColumn(i.column)
+	if i.indexColumn == nil && !i.rangeIndex.hasValue(strings.Join(texts, ",")) || i.indexColumn != nil && !slices.Equal(formatColumn(i.indexColumn), texts) {
 		return fmt.Errorf("the pandas index %q differs from the column with that name; rename it, or set --other-fields to ignore", i.column.Name())
 	}
 	return nil

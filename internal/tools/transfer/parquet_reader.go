@@ -138,7 +138,7 @@ func (r *parquetReader) appendLine(destination []byte) (_ []byte, err error) {
 	r.pending = r.pending[1:]
 	r.rowCount++
 	for _, index := range r.shadowedIndexes {
-		if err := index.checkRow(r.columns, r.rowCount-1); err != nil {
+		if err := index.checkRow(r.columns); err != nil {
 			return destination, err
 		}
 	}
