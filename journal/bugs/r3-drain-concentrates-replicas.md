@@ -30,4 +30,4 @@ The command checks the status, so it works with log nodes of any release. Two dr
 ## A dead node in another zone skipped the check
 
 **Found by** a review of that fix, by a model. While the only node of zone c was dead, no placement could survive the loss of a zone, so the drain of a's only node passed, and the majorities outlasted c's return.
-The check now also counts the dead nodes. `TestDrainIsRefusedIfOneZoneWouldKeepAMajorityAfterTheReturnOfADeadNode` fails without that. It was not run on real processes.
+The check now also counts the dead nodes. `TestDrainIsRefusedIfOneZoneWouldKeepAMajorityAfterTheReturnOfADeadNode` fails without that. An independent test saw the refusal on real processes.

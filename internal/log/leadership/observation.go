@@ -74,11 +74,10 @@ type Follower struct {
 	AcceptsAppends bool
 	// IsSlow is Faults.IsSlow of its node.
 	IsSlow bool
-	// IsModeratelySlow is set if that node also reports that it is not severely slow.
-	IsModeratelySlow bool
+	// IsResponsive is set if that node reports that it is not severely slow. Releases up to 7af6b8b never do, and
+	// would return a group to a severely slow node that has yielded it.
+	IsResponsive bool
 }
-
-func (f Follower) mayBeSeverelySlow() bool { return f.IsSlow && !f.IsModeratelySlow }
 
 func (f Follower) isCaughtUp() bool { return f.IsNearCommitIndex && f.AcceptsAppends }
 
@@ -131,18 +130,18 @@ func (o *Observation) hasHealthyMajority() bool {
 
 // hasResponsiveMajority is hasHealthyMajority with the moderately slow voters, whose delay is far below a severe one.
 func (o *Observation) hasResponsiveMajority() bool {
-	isResponsive := func(f Follower) bool { return o.acceptsLeadership(f) && !f.mayBeSeverelySlow() }
+	isResponsive := func(f Follower) bool { return o.acceptsLeadership(f) && f.IsResponsive }
 	return o.hasMajority(!o.Leader.Faults.IsSeverelySlow, isResponsive)
 }
 
 // hasFasterMajority reports whether a quorum is faster than f, so that f should not lead.
 func (o *Observation) hasFasterMajority(f Follower) bool {
-	return f.IsSlow && o.hasHealthyMajority() || f.mayBeSeverelySlow() && o.hasResponsiveMajority()
+	return f.IsSlow && (o.hasHealthyMajority() || !f.IsResponsive && o.hasResponsiveMajority())
 }
 
 // mustYield reports whether a slow leader hands over without the planner, which it may be unable to reach.
 func (o *Observation) mustYield() bool {
-	return o.Leader.Faults.IsSeverelySlow && o.hasResponsiveMajority()
+	return o.Leader.Faults.IsSeverelySlow && (o.hasHealthyMajority() || o.hasResponsiveMajority())
 }
 
 // mustTransfer reports whether any follower is a better leader.

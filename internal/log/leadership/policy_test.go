@@ -73,16 +73,19 @@ func TestSuccessor(t *testing.T) {
 			g.getFollower(2).IsSlow = true
 		}, 0},
 		"starved beside a moderately slow follower": {Faults{IsSlow: true, IsSeverelySlow: true}, func(g *testGroup) {
-			g.getFollower(2).IsSlow, g.getFollower(2).IsModeratelySlow = true, true
+			g.getFollower(2).IsSlow, g.getFollower(2).IsResponsive, g.getFollower(3).IsResponsive = true, true, true
 		}, 3},
+		"starved beside a moderately slow follower and an earlier release": {Faults{IsSlow: true, IsSeverelySlow: true}, func(g *testGroup) {
+			g.getFollower(2).IsSlow, g.getFollower(2).IsResponsive = true, true
+		}, 0},
 		"preferred and severely slow, beside a moderately slow follower": {Faults{}, func(g *testGroup) {
-			g.preferFollower(2).IsSlow, g.getFollower(3).IsSlow, g.getFollower(3).IsModeratelySlow = true, true, true
+			g.preferFollower(2).IsSlow, g.getFollower(3).IsSlow, g.getFollower(3).IsResponsive = true, true, true
 		}, 0},
 		"preferred and severely slow, beside a moderately slow leader": {Faults{IsSlow: true}, func(g *testGroup) {
-			g.preferFollower(2).IsSlow = true
+			g.preferFollower(2).IsSlow, g.getFollower(3).IsResponsive = true, true
 		}, 0},
 		"preferred and moderately slow, beside a severely slow follower": {Faults{}, func(g *testGroup) {
-			g.preferFollower(2).IsSlow, g.getFollower(2).IsModeratelySlow, g.getFollower(3).IsSlow = true, true, true
+			g.preferFollower(2).IsSlow, g.getFollower(2).IsResponsive, g.getFollower(3).IsSlow = true, true, true
 		}, 2},
 		"draining beside slow followers": {Faults{IsDraining: true}, func(g *testGroup) {
 			g.getFollower(2).IsSlow, g.getFollower(3).IsSlow = true, true

@@ -54,7 +54,7 @@ func (r *Replica) observeGroup(desired []Node) *leadership.Observation {
 				DiskUsage: remote.peer.diskUsage, LastVoteRefusalTick: remote.peer.lastVoteRefusalTick,
 			},
 			ReplicaID: m.ReplicaID, IsLive: s.isRecent(remote.lastHeardTick), IsLost: r.isLost(m),
-			IsSlow: remote.peer.latency.isSlow, IsModeratelySlow: remote.peer.latency.isModeratelySlow,
+			IsSlow: remote.peer.latency.isSlow, IsResponsive: remote.peer.latency.isResponsive,
 			LastRefusalTick: remote.peer.lastRefusalTick, AcceptsAppends: progress.State == tracker.StateReplicate,
 			IsNearCommitIndex: appliedIndex >= r.configChangeIndex && appliedIndex+maxCaughtUpLag >= r.commitIndex,
 		}

@@ -149,12 +149,12 @@ func TestLeadershipDoesNotKeepReturningToANodeWithASaturatedLink(t *testing.T) {
 	})
 }
 
-// The entry occupies the link for 0.8 s, which exceeds the election timeout and is below minOverdueAge plus a probeInterval.
-func TestNodeThatLosesALeadershipToItsLinkReportsThat(t *testing.T) {
-	for expectedCause, injectFault := range map[leadership.SlowCause]func(*testCluster, *testNode){
+// The entry occupies the link for 0.7 s, which exceeds the election timeout and is below minOverdueAge.
+func TestNodeThatLosesALeadershipToItsLinkTwiceReportsThat(t *testing.T) {
+	for secondCause, injectFault := range map[leadership.SlowCause]func(*testCluster, *testNode){
 		leadership.CauseLink: func(c *testCluster, node *testNode) {
 			c.network.SetBandwidth(node.Address, 100_000)
-			node.getApplication(0).submitCommand(c.lastCommandID.Add(1), 80_000)
+			node.getApplication(0).submitCommand(c.lastCommandID.Add(1), 70_000)
 		},
 		"": func(_ *testCluster, node *testNode) {
 			node.host.session.Load().runLocked(func() { time.Sleep(800 * time.Millisecond) })
@@ -163,15 +163,17 @@ func TestNodeThatLosesALeadershipToItsLinkReportsThat(t *testing.T) {
 		for phase := range 5 {
 			runBalancedCluster(t, 3, func(t *testing.T, c *testCluster) {
 				node := c.nodes[0]
-				time.Sleep(time.Duration(phase) * tickInterval)
-				injectFault(c, node)
-				c.waitUntilLeaderIs(false, node, 2*time.Second)
-				time.Sleep(10 * time.Second)
-				leader, _ := c.waitForLeader(0)
-				if cause := node.host.GetHealth().SlowCause; cause != expectedCause || (leader == node) != (expectedCause == "") {
-					t.Errorf("phase=%d: slow_cause=%q and leader=%s, expected slow_cause=%q", phase, cause, leader.Name, expectedCause)
+				for index, expectedCause := range []leadership.SlowCause{"", secondCause} {
+					time.Sleep(time.Duration(phase) * tickInterval)
+					injectFault(c, node)
+					c.waitUntilLeaderIs(false, node, 2*time.Second)
+					time.Sleep(10 * time.Second)
+					leader, _ := c.waitForLeader(0)
+					if cause := node.host.GetHealth().SlowCause; cause != expectedCause || (leader == node) != (expectedCause == "") {
+						t.Fatalf("phase=%d index=%d: slow_cause=%q and leader=%s, expected slow_cause=%q", phase, index, cause, leader.Name, expectedCause)
+					}
+					c.network.SetBandwidth(node.Address, 0)
 				}
-				c.network.SetBandwidth(node.Address, 0)
 			})
 		}
 	}

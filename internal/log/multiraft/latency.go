@@ -29,7 +29,10 @@ const (
 	// minDeposingDelay is the lowest age of the last answered probe when a follower times out. That probe can follow
 	// the last heartbeat, and the follower counts whole ticks.
 	minDeposingDelay = (electionTicks - raftgroup.HeartbeatTicks - 1) * tickInterval
-	unknownLatency   = time.Duration(math.MaxInt64)
+	// A brief loss of packets can depose a node too, so only a second deposition counts. One delay ends several
+	// leaderships within minRedepositionAge.
+	minRedepositionAge, maxRedepositionAge = 2 * electionTicks * tickInterval, 15 * time.Second
+	unknownLatency                         = time.Duration(math.MaxInt64)
 	// syncDivisor discounts the leader's syncs, because an entry commits without them until the WAL's queue is full.
 	syncDivisor = 4
 )
@@ -81,9 +84,9 @@ type peerLatency struct {
 	lastProbeTime   time.Time
 	// answeredTime is when the last answered probe was sent. A silence of the peer or a pause of this node advances it.
 	answeredTime time.Time
-	// delay, isSlow and isModeratelySlow are the peer's Health. hasDelay is false until it has sent one.
-	delay                              time.Duration
-	hasDelay, isSlow, isModeratelySlow bool
+	// delay, isSlow and isResponsive are the peer's Health. hasDelay is false until it has sent one.
+	delay                          time.Duration
+	hasDelay, isSlow, isResponsive bool
 	// commonDelay is the part of delay that is the round trip to this node, if that is the peer's only live link.
 	commonDelay time.Duration
 }
@@ -117,8 +120,9 @@ type latencyMonitor struct {
 	health        leadership.Health
 	// onlyLinkDelay is the last Sample.LinkDelay while only one peer is live, and otherwise 0.
 	onlyLinkDelay time.Duration
-	// isDeposedByLinks is set if a delay of the links has ended a leadership since lastProbeTime.
-	isDeposedByLinks bool
+	// depositionTime is when a delay of the links last ended a leadership. isDeposedAgain is set from a repetition until the next probe.
+	depositionTime time.Time
+	isDeposedAgain bool
 }
 
 func (l *latencyMonitor) recordSyncSeconds(seconds float64) {
@@ -163,8 +167,8 @@ func (l *latencyMonitor) measureLatencies() {
 	}
 	sample.LinkDelay = getKnownLatency(roundTrip)
 	s.batcher.roundTrip = sample.LinkDelay
-	if l.isDeposedByLinks {
-		sample.LinkDelay, l.isDeposedByLinks = max(sample.LinkDelay, electionTicks*tickInterval), false
+	if l.isDeposedAgain {
+		sample.LinkDelay, l.isDeposedAgain = max(sample.LinkDelay, electionTicks*tickInterval), false
 	}
 	sample.PeerDelays, l.onlyLinkDelay = listPeerDelays(livePeers), 0
 	if len(livePeers) == 1 {
@@ -183,8 +187,8 @@ func (l *latencyMonitor) recordLeadershipLoss(r *Replica) {
 		}
 		return now.Sub(p.latency.answeredTime)
 	})
-	if delay >= minDeposingDelay && !r.policy.HasRecentTransfer(s.tickCount) {
-		l.isDeposedByLinks = true
+	if age := now.Sub(l.depositionTime); delay >= minDeposingDelay && !r.policy.HasRecentTransfer(s.tickCount) && age >= minRedepositionAge {
+		l.depositionTime, l.isDeposedAgain = now, age <= maxRedepositionAge
 	}
 }
 

@@ -28,8 +28,8 @@ const (
 	flagIsSlow = 1 << 4
 	// flagIsNotRecording marks a node that has uploaded no commit record since its start. Releases up to 7af6b8b ignore it.
 	flagIsNotRecording = 1 << 5
-	// flagIsModeratelySlow accompanies flagIsSlow unless the node is severely slow. Releases up to 7af6b8b ignore it.
-	flagIsModeratelySlow = 1 << 6
+	// flagIsResponsive is set unless the node is severely slow. Releases up to 7af6b8b neither set nor read it.
+	flagIsResponsive = 1 << 6
 
 	diskUsageScale = 255
 

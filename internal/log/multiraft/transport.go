@@ -152,9 +152,9 @@ func (t *transport) sendFrames() {
 	}
 	if faults.IsSlow {
 		flags |= flagIsSlow
-		if !faults.IsSeverelySlow {
-			flags |= flagIsModeratelySlow
-		}
+	}
+	if !faults.IsSeverelySlow {
+		flags |= flagIsResponsive
 	}
 	if !s.guard.Load().recorder.IsRecording() {
 		flags |= flagIsNotRecording
@@ -235,7 +235,7 @@ func (t *transport) processFrame(frame []byte) {
 	}
 	p.silence.ObserveFrame(s.tickCount)
 	p.latency.isSlow, p.isRecording = header.flags&flagIsSlow != 0, header.flags&flagIsNotRecording == 0
-	p.latency.isModeratelySlow = header.flags&flagIsModeratelySlow != 0
+	p.latency.isResponsive = header.flags&flagIsResponsive != 0
 	p.lastHeardTick, p.diskUsage = s.tickCount, float64(header.diskUsage)/diskUsageScale
 	if header.flags&flagReplyRequested != 0 {
 		t.queuePeer(p, 0)
