@@ -14,6 +14,7 @@ KNOWN_ISSUES = {
     "A24": "operations/rollback_without_receipt_is_undetected.py",
     "B12": "search/large_write_on_slow_link_fails_reads.py",
     "F16": "writes/logged_filter_blocks_writes.py",
+    "M33": "clients/stopping_haproxy_routes_to_paused_node.py",
     "E17": "clients/handshakes_delay_clients_of_same_address.py",
     "A37": "operations/latest_disks_lose_last_write.py",
     "F46": "writes/stalled_cache_disk_blocks_shutdown.py",
