@@ -62,6 +62,9 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K49: a shard without a replica or a commit record blocks the recovery](bugs/k49-unrecorded-shard-blocks-recovery.md)
 - Bug: [K50: the marker keeps the receipts of a shard that never had a slot](bugs/k50-marker-keeps-receipt-of-unused-shard.md)
 - Bug: [K51: receipts are void until a history has a commit record](bugs/k51-receipts-void-until-first-record.md)
+- Bug: [K52: accept-loss creates a shard again whose replicas are on absent disks](bugs/k52-accept-loss-recreates-shard-of-absent-disks.md)
+- Bug: [K53: accept-loss declares a shard lost that has moved to an unrecorded cell](bugs/k53-accept-loss-declares-moved-shard-lost.md)
+- Bug: [K54: the system shard creates a forgotten shard again whose replicas are on absent disks](bugs/k54-system-shard-recreates-forgotten-shard.md)
 - Bug: [K46: replica moves after a resumption hid a rolled-back majority](bugs/k46-moves-hide-rolled-back-majority.md)
 - Bug: [K23: `accept-loss` omitted the cells without a seed](bugs/k23-accept-loss-omits-cells.md)
 - Bug: [K24: a backup beside a swap restored a state that never existed](bugs/k24-backup-beside-swap.md)

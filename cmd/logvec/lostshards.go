@@ -2,26 +2,17 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/nerola/logvec/internal/log/multiraft"
-	"github.com/nerola/logvec/internal/log/raftgroup"
 	"github.com/nerola/logvec/internal/log/rollback"
-	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/clock"
-	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/state/reshard"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
-
-// unknownBootID stands for an earlier process, so that a founder creates its replica as unconfirmed.
-const unknownBootID = 1
 
 // addRecordedAddresses adds the members in the commit records. Without the system shard, a client knows no other cell
 // than those of its seeds.
@@ -49,51 +40,6 @@ func addFounderAddresses(addresses []string, lostShards membership.ShardFounders
 func sortDistinct(addresses []string) []string {
 	slices.Sort(addresses)
 	return slices.Compact(addresses)
-}
-
-// findLostShards returns the shards of which a rollback has left no replica. It is empty unless every node answers.
-func findLostShards(ctx context.Context, network rpc.Network, addresses []string, points rollback.Points) membership.ShardFounders {
-	disks, callErrors := callLogNodes(ctx, network, addresses, multiraft.FetchDiskContent)
-	if errors.Join(callErrors...) != nil {
-		return nil
-	}
-	return selectLostShards(points, addresses, disks)
-}
-
-// indexIncarnations returns the incarnation of the disk at each of addresses.
-func indexIncarnations(addresses []string, disks []multiraft.DiskContent) map[string]raftgroup.Incarnation {
-	incarnationsByAddress := map[string]raftgroup.Incarnation{}
-	for index, disk := range disks {
-		incarnationsByAddress[addresses[index]] = raftgroup.Incarnation(disk.Incarnation)
-	}
-	return incarnationsByAddress
-}
-
-// selectLostShards makes the last recorded voters the founders. It omits a shard if the disk of a member was replaced,
-// because that may still have the replica. disks has the answer of each of addresses.
-func selectLostShards(points rollback.Points, addresses []string, disks []multiraft.DiskContent) membership.ShardFounders {
-	// The first disks of all nodes have the same incarnation.
-	points, incarnationsByAddress := maps.Clone(points), indexIncarnations(addresses, disks)
-	delete(points, statemachine.SystemShard)
-	for _, disk := range disks {
-		for _, shard := range disk.Groups {
-			delete(points, shard)
-		}
-	}
-	lostShards := membership.ShardFounders{}
-	for shard, point := range points {
-		for _, member := range point.GetLastConfig().Members {
-			process := placement.Process{Incarnation: uint64(member.Incarnation), BootID: unknownBootID}
-			if current, exists := incarnationsByAddress[member.Address]; !exists || !current.IsSameDisk(member.Incarnation) {
-				delete(lostShards, shard)
-				break
-			}
-			if !member.IsLearner {
-				lostShards[shard] = append(lostShards[shard], placement.Founder{Name: member.Name, Address: member.Address, Process: process})
-			}
-		}
-	}
-	return lostShards
 }
 
 // listUsedShards returns the system shard, and each shard that may ever have had a slot. Any other one has no client's

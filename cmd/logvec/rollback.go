@@ -201,25 +201,65 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 		replies, _ := callLogNodes(ctx, cluster.Network, addresses, multiraft.FetchWaitingReplicas)
 		return slices.Concat(replies...)
 	})
-	lostShards, hasMap := findUnrecordedLostShards(ctx, cluster, addresses, points)
-	maps.Copy(lostShards, findLostShards(ctx, cluster.Network, addresses, points))
-	if len(lostShards) > 0 && errors.Is(err, errNoRollback) {
-		err = nil // A shard without a replica cannot report its loss.
+	survey, surveyErr := surveyDisks(ctx, cluster, addresses, points)
+	if surveyErr != nil {
+		return surveyErr
+	}
+	lostShards, withheldShards := survey.selectLostShards()
+	// A shard without a replica cannot report its loss. Without the map, it may run in a cell that the survey lacks.
+	if errors.Is(err, errNoRollback) && survey.state != nil {
+		if len(lostShards) > 0 {
+			err = nil
+		} else {
+			a.printWithheldShards(withheldShards)
+		}
 	}
 	if err = cmp.Or(err, readErr); err != nil {
 		return err
 	}
-	if err := a.acceptLosses(ctx, cluster, addresses, foundLosses{reported, undecided, lostShards}); err != nil {
-		return err
-	}
-	if !hasMap { // The system shard has waited for the history.
-		if lostShards, _ = findUnrecordedLostShards(ctx, cluster, addresses, points); len(lostShards) > 0 {
-			if err := a.acceptLosses(ctx, cluster, addresses, foundLosses{lostShards: lostShards}); err != nil {
-				return err
-			}
+	if reported[statemachine.SystemShard] != nil && len(survey.silentAddresses) == 0 {
+		if err := a.requireDisksOfAddedShards(ctx, cluster, withheldShards); err != nil {
+			return err
 		}
 	}
+	if err := a.acceptLosses(ctx, cluster, addresses, foundLosses{reported, undecided, lostShards}); err != nil {
+		a.printWithheldShards(withheldShards)
+		return err
+	}
+	if survey.state == nil { // The system shard has waited for the history.
+		if survey, err = surveyDisks(ctx, cluster, addresses, points); err != nil {
+			return describeUnfinishedRecovery(err)
+		}
+		var furtherShards membership.ShardFounders
+		furtherShards, withheldShards = survey.selectLostShards()
+		for shard := range lostShards {
+			delete(furtherShards, shard)
+			delete(withheldShards, shard)
+		}
+		if len(furtherShards) > 0 && survey.state != nil {
+			err = a.acceptLosses(ctx, cluster, addresses, foundLosses{lostShards: furtherShards})
+		}
+	}
+	if a.printWithheldShards(withheldShards); err != nil {
+		return err
+	}
 	return describeUnfinishedRecovery(a.verifyRecovery(ctx, cluster))
+}
+
+// requireDisksOfAddedShards precedes a loss of the system shard, which creates each added shard with slots that it has forgotten.
+func (a lossAcceptance) requireDisksOfAddedShards(ctx context.Context, cluster backup.Cluster, withheldShards absentDisksByShard) error {
+	foundingShardCount := cluster.Log.GetShardCount()
+	usedShards, err := listUsedShards(ctx, cluster.Store, foundingShardCount)
+	if err != nil {
+		return err
+	}
+	for _, shard := range usedShards[foundingShardCount+1:] {
+		if withheldShards[shard] != nil {
+			a.printWithheldShards(withheldShards)
+			return fmt.Errorf("no loss was accepted, because the system shard may then create shard=%d again, empty", shard)
+		}
+	}
+	return nil
 }
 
 // acceptLosses starts a history, and waits until the system shard serves.
@@ -269,6 +309,15 @@ func (a lossAcceptance) printLosses(losses foundLosses) {
 		a.printLine("Shard %s is not included: it waits for %s, which may have its writes. "+
 			"If it reports a rollback after their start, repeat this command.",
 			formatShard(shard), losses.undecided[shard].FormatAwaitedNames())
+	}
+}
+
+func (a lossAcceptance) printWithheldShards(withheldShards absentDisksByShard) {
+	for _, shard := range slices.Sorted(maps.Keys(withheldShards)) {
+		a.printLine("Shard %s is not included: no answering node has a replica, but an absent disk of %s may have one. "+
+			"Stop those nodes, start them on their latest disks, and repeat this command if the shard still waits. "+
+			"If those disks are lost, restore the cluster from a backup.",
+			formatShard(shard), strings.Join(withheldShards[shard], ","))
 	}
 }
 

@@ -35,6 +35,13 @@ type twoCellCluster struct {
 }
 
 func startTwoCellCluster(t *testing.T) *twoCellCluster {
+	c := newTwoCellCluster(t)
+	c.StartNodes(c.Names...)
+	c.waitForSecondCell()
+	return c
+}
+
+func newTwoCellCluster(t *testing.T) *twoCellCluster {
 	c := &twoCellCluster{t: t, disks: map[string]*vfs.MemFS{}}
 	c.Cluster = nodetest.New(t, nodetest.Options{LogNodeCount: 6, ShardCount: twoCellShardCount, ConfigureLog: func(config *node.LogConfig) {
 		config.FS, config.Seeds = c.disks[config.Name], config.Seeds[:3]
@@ -46,8 +53,11 @@ func startTwoCellCluster(t *testing.T) *twoCellCluster {
 	for _, name := range c.logNames {
 		c.disks[name] = vfs.NewCrashableMem()
 	}
-	c.StartNodes(c.Names...)
-	log := c.connectToFounders()
+	return c
+}
+
+func (c *twoCellCluster) waitForSecondCell() {
+	t, log := c.t, c.connectToFounders()
 	defer log.Close()
 	nodetest.WaitUntil(t, "a shard is in the second cell", func() bool {
 		status, err := membership.NewClient(log).GetStatus(t.Context())
@@ -57,7 +67,6 @@ func startTwoCellCluster(t *testing.T) *twoCellCluster {
 	})
 	c.WaitUntilReady()
 	time.Sleep(6 * time.Second)
-	return c
 }
 
 func (c *twoCellCluster) cloneDisks() map[string]*vfs.MemFS {

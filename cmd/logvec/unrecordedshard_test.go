@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/node/nodetest"
@@ -31,7 +33,11 @@ type secondCellRollback struct {
 // rollBackSecondCell adds shards while all requests to the store block, so no slot moves. After outageDuration, only the
 // disks of the second cell return to earlier copies.
 func rollBackSecondCell(t *testing.T, outageDuration time.Duration) *secondCellRollback {
-	c := &secondCellRollback{twoCellCluster: startTwoCellCluster(t)}
+	return rollBackSecondCellOf(startTwoCellCluster(t), outageDuration)
+}
+
+func rollBackSecondCellOf(cluster *twoCellCluster, outageDuration time.Duration) *secondCellRollback {
+	t, c := cluster.t, &secondCellRollback{twoCellCluster: cluster}
 	c.log = c.connectToFounders()
 	t.Cleanup(c.log.Close)
 	earlierDisks := c.cloneDisks()
@@ -136,4 +142,19 @@ func TestAcceptLossCreatesAnUnrecordedShardOfAWaitingSystemShard(t *testing.T) {
 // The system shard still has the shard's founders, so they create it again.
 func TestAcceptLossIncludesAShardThatItsFoundersHaveCreatedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { rollBackSecondCell(t, 4*time.Second).requireRecovery() })
+}
+
+// The replaced disks have rejoined before the shard was added, so their predecessors cannot have it.
+func TestAcceptLossCreatesAnUnrecordedShardOnLaterDisks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTwoCellCluster(t)
+		for _, name := range c.logNames[3:] {
+			c.CrashNode(name)
+			c.disks[name] = vfs.NewCrashableMem()
+			c.StartNode(name)
+			c.WaitUntilReady()
+			time.Sleep(10 * time.Second)
+		}
+		rollBackSecondCellOf(c, 25*time.Second).requireRecovery()
+	})
 }

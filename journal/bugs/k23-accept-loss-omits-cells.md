@@ -12,6 +12,6 @@
 and could create a shard again, empty, although the former disks had it. It now compares the disk at each member's address.
 
 **Tests.** `TestAcceptLossIncludesCellsWithoutASeed` and `TestResumeIncludesCellsWithoutASeed` fail without the added addresses. They did not while both cells were founders, which know each other.
-`TestShardIsLostOnlyIfAllItsDisksLackIt` has the equal incarnations.
+`TestShardIsLostOnlyIfNoDiskMayHaveAReplica` has the equal incarnations.
 
 **Cost.** `resume` waits up to 10 s for a system shard that does not serve.

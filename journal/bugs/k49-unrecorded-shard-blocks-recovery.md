@@ -18,9 +18,9 @@ It then takes the path of a recorded one: the command names it, voids its receip
 | The system shard waits for the history too | The command repeats the search once that serves, and starts a second history for the shards that it finds |
 | The shard still has founders | It is omitted, because a group must not get two sets of founders ([K50](k50-marker-keeps-receipt-of-unused-shard.md)) |
 | A registered log node does not answer | It is omitted, because that node may have a replica |
-| A record of any shard has another disk at the address of a desired replica | It is omitted, because the former disk may have a replica |
+| A log node may have another disk | It is omitted, because that disk may have a replica. The first check of this relied on the records, which caused [K52](k52-accept-loss-recreates-shard-of-absent-disks.md) |
 
 **Tests.** `TestAcceptLossCreatesAShardWithoutAReplicaOrARecord` and `TestAcceptLossCreatesAnUnrecordedShardOfAWaitingSystemShard` fail without the fix.
-`TestUnrecordedShardIsLostOnlyWithoutAReplicaFoundersOrAReplacedDisk` has the omissions. On real processes, no collection served before the fix, and the resharding ended in three of three runs with it.
+`TestShardIsLostOnlyIfNoDiskMayHaveAReplica` has the omissions. On real processes, no collection served before the fix, and the resharding ended in three of three runs with it.
 
 **Cost.** `accept-loss` asks every log node once more, and takes 2 s longer while the system shard waits.

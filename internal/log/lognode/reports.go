@@ -46,6 +46,7 @@ func (n *Node) collectLogReport() membership.LogReport {
 	health := n.host.GetHealth()
 	logReport := membership.LogReport{Delay: health.Delay, CPUUsage: health.CPUUsage, SlowCause: string(health.SlowCause)}
 	logReport.Process = placement.Process(n.host.GetProcess())
+	logReport.AwaitsEarlierDisk = !n.host.HasReplacedEarlierDisks()
 	for shard, replica := range n.getReplicas() {
 		if int64(shard) > n.shardCount.Load() {
 			logReport.AddedShards = append(logReport.AddedShards, shard)

@@ -106,6 +106,21 @@ func (s *session) loadInitialReplica(group statemachine.ShardID, state replicaSt
 type DiskContent struct {
 	Incarnation uint64
 	Groups      []statemachine.ShardID
+	// DestroyedReplicas has the highest destroyed replica ID of each group. Earlier releases omit it.
+	DestroyedReplicas map[statemachine.ShardID]uint64 `cbor:",omitempty"`
+	// HasRejoined is the negation of Host.MayHaveLostDisk. Earlier releases omit it.
+	HasRejoined bool `cbor:",omitempty"`
+}
+
+// HasReplacedEarlierDisks reports whether no group needs a replica on an earlier disk of the node. A first disk has no
+// predecessor, although a rollback may have made it rejoin.
+func (c DiskContent) HasReplacedEarlierDisks() bool {
+	return c.HasRejoined || incarnation(c.Incarnation) == initialIncarnation
+}
+
+// HasReplacedEarlierDisks is the method of DiskContent for this node's disk.
+func (h *Host) HasReplacedEarlierDisks() bool {
+	return DiskContent{Incarnation: h.GetProcess().Incarnation, HasRejoined: !h.MayHaveLostDisk()}.HasReplacedEarlierDisks()
 }
 
 // FetchDiskContent needs no quorum. It fails until the node at address has loaded its replicas.
@@ -120,7 +135,10 @@ func FetchDiskContent(ctx context.Context, client *rpc.Client, address string) (
 func (s *session) handleDiskContentRequest([]byte) (reply []byte, _ error) {
 	if s.isRunning.Load() {
 		s.runLocked(func() {
-			reply = wire.Marshal(DiskContent{Incarnation: s.incarnation.Load(), Groups: slices.Collect(maps.Keys(s.replicas))})
+			reply = wire.Marshal(DiskContent{
+				Incarnation: s.incarnation.Load(), Groups: slices.Collect(maps.Keys(s.replicas)),
+				DestroyedReplicas: s.destroyedReplicas, HasRejoined: !s.host.MayHaveLostDisk(),
+			})
 		})
 	}
 	if reply == nil {

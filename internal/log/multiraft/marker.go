@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nerola/logvec/internal/log/raftgroup"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -42,6 +43,12 @@ func RetireNode(ctx context.Context, store objectstore.Store, name string) error
 func IsNodeRetired(ctx context.Context, store objectstore.Store, name string) (bool, error) {
 	stored, _, err := readMarker(ctx, store, markerKeyPrefix+name)
 	return stored.IsRetired, err
+}
+
+// ReadLatestIncarnation returns the incarnation in the marker of the named node, or 0 without a marker.
+func ReadLatestIncarnation(ctx context.Context, store objectstore.Store, name string) (raftgroup.Incarnation, error) {
+	stored, _, err := readMarker(ctx, store, markerKeyPrefix+name)
+	return stored.Incarnation, err
 }
 
 // retryStoreRequest calls request with the marker's key until it succeeds or the session ends.

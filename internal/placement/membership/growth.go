@@ -322,16 +322,17 @@ func (m *machine) planShardsLocked(
 	if missingCount <= 0 {
 		return nil
 	}
-	nodes, silentCount := m.buildObservationLocked(reports, now).Nodes, 0
+	nodes, absentDiskCount := m.buildObservationLocked(reports, now).Nodes, 0
 	for index := range nodes {
 		node := &nodes[index]
-		if node.IsLive = node.IsLive && o.heartbeats[node.Name].Process != (placement.Process{}); !node.IsLive &&
-			s.Nodes[node.Name].State != StateDraining {
-			silentCount++
+		received := o.heartbeats[node.Name]
+		node.IsLive = node.IsLive && received.Process != (placement.Process{})
+		if (!node.IsLive || received.AwaitsEarlierDisk) && s.Nodes[node.Name].State != StateDraining {
+			absentDiskCount++
 		}
 	}
-	if nextShard <= int(lastUsedShard) && silentCount >= s.ReplicationFactor {
-		return nil // Those nodes may have all of its replicas.
+	if nextShard <= int(lastUsedShard) && absentDiskCount >= s.ReplicationFactor {
+		return nil // Those disks may have all of its replicas.
 	}
 	added := placement.PlanNewShards(&s.Layout, nodes, missingCount)
 	for index := range added {

@@ -83,6 +83,8 @@ type LogReport struct {
 	// Process lets the node found a shard. AddedShards are those of its replicas that the cluster was not founded with.
 	Process     placement.Process      `cbor:",omitzero"`
 	AddedShards []statemachine.ShardID `cbor:",omitempty"`
+	// AwaitsEarlierDisk is set while an earlier disk of the node may have a needed replica. Earlier releases omit it.
+	AwaitsEarlierDisk bool `cbor:",omitempty"`
 	// Delay and CPUUsage are those of placement.NodeObservation.
 	Delay    time.Duration `cbor:",omitempty"`
 	CPUUsage float64       `cbor:",omitempty"`
