@@ -24,6 +24,7 @@ import (
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -44,8 +45,8 @@ func createCollectionInShard(t *testing.T, api nodetest.API, log *logclient.Clie
 	}
 }
 
-// refusingCluster has three log nodes, and a store that can refuse the uploads of commit records. Its only query node
-// runs throughout, so each read shows the receipt of the last write.
+// refusingCluster has three log nodes, and a store that can refuse the uploads of commit records. Its two query nodes
+// run throughout, and the first one has the receipt of the last write.
 type refusingCluster struct {
 	*nodetest.Cluster
 	t              *testing.T
@@ -56,9 +57,13 @@ type refusingCluster struct {
 }
 
 func startRefusingCluster(t *testing.T, refusesRecords bool) *refusingCluster {
+	return startRefusingClusterAtVersion(t, refusesRecords, version.Binary)
+}
+
+func startRefusingClusterAtVersion(t *testing.T, refusesRecords bool, clusterVersion version.Version) *refusingCluster {
 	c := &refusingCluster{t: t, disks: map[string]*vfs.MemFS{}}
-	c.Cluster = nodetest.New(t, nodetest.Options{LogNodeCount: 3, QueryNodeCount: 1, ShardCount: 1, ConfigureLog: func(config *node.LogConfig) {
-		config.FS = c.disks[config.Name]
+	c.Cluster = nodetest.New(t, nodetest.Options{LogNodeCount: 3, QueryNodeCount: 2, ShardCount: 1, ConfigureLog: func(config *node.LogConfig) {
+		config.FS, config.Build = c.disks[config.Name], version.Build{Release: "test", BinaryVersion: clusterVersion}
 	}})
 	c.logNames = c.Names[:3]
 	for _, name := range c.logNames {

@@ -92,6 +92,8 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	settings.Address, settings.GetMap, settings.Server, settings.Peers = config.Address, member.GetMap, server, peers
 	settings.Shards, settings.Blobs, settings.Logger, settings.Registerer = shards, cache, config.Logger, config.Registerer
 	settings.Scheduling.Controller, settings.IsUsageActive = config.controller, isUsageActive
+	settings.Receipts = client
+	settings.IsReceiptForwardingActive = func() bool { return tenants.IsVersionActive(version.RecoveryEvidence) }
 	settings.BulkPeers = rpc.NewClient(config.Network, rpc.ClientOptions{IsPaced: true, Fallback: peers})
 	node.addClose(settings.BulkPeers.Close)
 	service := query.NewService(settings)

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/query/accounting"
+	"github.com/nerola/logvec/internal/query/attempt"
 	"github.com/nerola/logvec/internal/query/poolagent"
 	"github.com/nerola/logvec/internal/query/prefetch"
 	"github.com/nerola/logvec/internal/query/routing"
@@ -173,12 +175,14 @@ func (e *executor) takeBarrier(ctx context.Context, root *view.View, op *operati
 // handleExecute runs another node's operation here, whether or not this node is its owner.
 func (e *executor) handleExecute(ctx context.Context, method rpc.Method, body []byte) (_ []byte, err error) {
 	defer panics.Recover(&err)
-	op, err := decodeOperation(body)
+	op, forwarded, err := decodeForwardedOperation(method, body)
 	if err != nil {
 		return nil, err
 	}
-	op.isHedge = method == methodHedge
 	answered, err := e.admitAndExecuteOperation(ctx, &op)
+	if attempt.IsAnswer(err) {
+		err = cmp.Or(e.config.verifyForwardedReceipt(ctx, forwarded, op.key.Collection.ID), err)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,7 @@ var errNoOtherNode = errcode.Errorf(errcode.Unavailable, "no other query node is
 
 // forwarder runs operations on the nodes of a route, with hedges and failover.
 type forwarder struct {
+	config           *Config
 	peers, bulkPeers *rpc.Client
 	executeLocally   func(context.Context, *operation) (answer, error)
 	isLocallyStalled func(context.Context, collection.Reference) bool
@@ -91,8 +92,10 @@ func (f *forwarder) sendOperation(ctx context.Context, node *routing.Node, metho
 		local.isHedge, local.isLimitShared, local.expectedBytes = method == methodHedge, false, 0
 		return f.executeLocally(ctx, &local)
 	}
-	body := encodePooledOperation(op)
+	body := bodyPool.Get().(*[]byte)
 	defer releaseBody(body)
+	*body, method = f.config.appendForwardedReceipt((*body)[:0], method, op.key.Collection.ID)
+	*body = appendOperation(*body, op)
 	return f.callNode(ctx, node, method, op, *body)
 }
 

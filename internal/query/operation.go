@@ -23,6 +23,9 @@ const (
 	methodHedge rpc.Method = 0x0403
 	methodPush  rpc.Method = 0x0404
 	methodProbe rpc.Method = 0x0405
+	// These two need version.RecoveryEvidence. A forwardedReceipt precedes their operation.
+	methodExecuteWithReceipt rpc.Method = 0x0406
+	methodHedgeWithReceipt   rpc.Method = 0x0407
 )
 
 // operation is a read of a collection or of some of its partitions. It has no effect, so it may be repeated on any node.

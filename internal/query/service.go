@@ -55,6 +55,10 @@ type Config struct {
 	BulkPeers *rpc.Client
 	// IsUsageActive, if not nil, reports whether the cluster has version.Usage.
 	IsUsageActive func() bool
+	// IsReceiptForwardingActive, if not nil, reports whether the cluster has version.RecoveryEvidence. It needs Receipts,
+	// which is the log client of Shards.
+	IsReceiptForwardingActive func() bool
+	Receipts                  ReceiptClient
 	// MemoryBytes is the budget of all views. The default is 1 GiB.
 	MemoryBytes int64
 	// WatchHeap, if not nil, registers a function for the size of the process's heap after each garbage collection.
@@ -141,7 +145,7 @@ func NewService(config Config) *Service {
 	})
 	s.prefetcher = &prefetcher{router: s.router, views: s.views, poolAgent: s.poolAgent, peers: config.Peers, metrics: s.metrics}
 	s.forwarder = &forwarder{
-		peers: config.Peers, bulkPeers: cmp.Or(config.BulkPeers, config.Peers), metrics: s.metrics,
+		config: &s.config, peers: config.Peers, bulkPeers: cmp.Or(config.BulkPeers, config.Peers), metrics: s.metrics,
 		policy: attempt.Policy{HedgeDelay: config.HedgeDelay},
 	}
 	s.executor = &executor{
@@ -162,7 +166,7 @@ func NewService(config Config) *Service {
 	}
 	s.views.StartTask(func(ctx context.Context) { cachesync.RunSynchronization(ctx, synchronization) })
 	if config.Server != nil {
-		for _, method := range []rpc.Method{methodExecute, methodHedge} {
+		for _, method := range []rpc.Method{methodExecute, methodHedge, methodExecuteWithReceipt, methodHedgeWithReceipt} {
 			config.Server.HandleBlocking(method, func(ctx context.Context, body []byte) ([]byte, error) {
 				return s.executor.handleExecute(ctx, method, body)
 			})

@@ -31,7 +31,7 @@ So was the first with a query node of `7af6b8b`, and with log nodes of that rele
 In ten further runs of mixed clusters, all four with an upgraded leader reported the loss. Four of the six whose leader ran `7af6b8b` did not, so a shard has the fix once its log nodes are upgraded.
 
 **A wrong guess.** The tests first had two query nodes, and failed in some runs. The read was forwarded to the node without the receipt, and the holder used the shard only later.
-That is the [known limit of receipts](a24-rolled-back-majority.md), and independent of their IDs.
+That was taken for the [known limit of receipts](a24-rolled-back-majority.md), and the tests got one query node. It was the bug [K64](k64-forwarded-read-lacks-receipt.md), and they have two again.
 
 **Cost.** A history object keeps two more IDs per omitted shard and history. A log node of `7af6b8b` still issues the ID 0, and takes the third kind for void.
 If the bucket returns to a copy and repeats a history's number, a remaining receipt of the third kind reports its accepted loss again, which needs another `accept-loss`.

@@ -1,6 +1,8 @@
 package logclient
 
 import (
+	"context"
+
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -50,6 +52,46 @@ func (c *Client) updateReceipt(shard statemachine.ShardID, receipt logproto.Rece
 // GetReceipt returns the latest receipt of shard.
 func (c *Client) GetReceipt(shard statemachine.ShardID) logproto.Receipt {
 	return c.shards[shard].getReceipt()
+}
+
+// VerifyReceipt returns nil once the leader of shard has accepted receipt, which belongs to another node. A receipt of the
+// leader's term needs no request, and any other needs one per route. A refused one has errcode.Unavailable at the deadline.
+func (c *Client) VerifyReceipt(ctx context.Context, shard statemachine.ShardID, receipt logproto.Receipt) error {
+	if err := c.checkShard(shard); err != nil {
+		return err
+	}
+	routing := &c.shards[shard]
+	if leader := routing.leader.Load(); leader != nil && leader.acceptsReceipt(receipt) {
+		return nil
+	}
+	ctx, cancel := statemachine.LimitDeadline(ctx)
+	defer cancel()
+	for attemptIndex := 0; ; attemptIndex++ {
+		leader := c.prepareAttempt(ctx, shard, attemptIndex)
+		if leader == nil {
+			return createUnavailableError(ctx, shard)
+		}
+		if leader.acceptsReceipt(receipt) {
+			return nil
+		}
+		probe := c.probeWithReceipt(ctx, leader.path, shard, routing, receipt)
+		if stamp := probe.route.Stamp; probe.err == nil && stamp.Term == leader.stamp.Term && stamp.RestoreID == leader.stamp.RestoreID {
+			leader.verifiedReceipts.Store(receipt, nil)
+			return nil
+		}
+		if ctx.Err() == nil {
+			c.invalidateLeader(shard, leader) // A refusal has the same reply as the end of the leader's term.
+		}
+	}
+}
+
+// acceptsReceipt reports whether the leader has issued receipt, or has accepted it in VerifyReceipt.
+func (l *leaderRoute) acceptsReceipt(receipt logproto.Receipt) bool {
+	if receipt.Term == l.raftTerm {
+		return true
+	}
+	_, isVerified := l.verifiedReceipts.Load(receipt)
+	return isVerified
 }
 
 // RestoreReceipts takes the receipts of an earlier process, indexed by shard. It must precede all requests, so that each leader checks

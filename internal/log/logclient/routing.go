@@ -28,7 +28,7 @@ const (
 	discoveryTimeout = time.Second
 )
 
-// leaderRoute is the presumed leader of a shard and a reading of its clock. Only latestTime changes.
+// leaderRoute is the presumed leader of a shard and a reading of its clock. Only latestTime and the content of verifiedReceipts change.
 type leaderRoute struct {
 	path
 	stamp logproto.Stamp
@@ -36,6 +36,11 @@ type leaderRoute struct {
 	receiveTime time.Time
 	// latestTime is the statemachine.Time of the latest reply in stamp.Term, or zero.
 	latestTime atomic.Int64
+	// raftTerm is stamp.Term without the version.
+	raftTerm uint64
+	// verifiedReceipts has a key for each logproto.Receipt of another term that the leader has accepted in VerifyReceipt.
+	// A node's receipt changes only within the current term, so each node adds about one.
+	verifiedReceipts *sync.Map
 }
 
 func (l *leaderRoute) advanceLatestTime(replyTime statemachine.Time) {
@@ -113,7 +118,7 @@ type probeResult struct {
 }
 
 func (p *probeResult) createLeaderRoute() *leaderRoute {
-	return &leaderRoute{path: p.path, stamp: p.route.Stamp, receiveTime: time.Now()}
+	return &leaderRoute{path: p.path, stamp: p.route.Stamp, receiveTime: time.Now(), raftTerm: p.route.Receipt.Term, verifiedReceipts: &sync.Map{}}
 }
 
 // probeUntil asks for the route of shard until a reply satisfies isAccepted or ctx ends. Each round
@@ -188,9 +193,15 @@ func (c *Client) probeUntil(ctx context.Context, shard statemachine.ShardID, rou
 }
 
 func (c *Client) probeNode(ctx context.Context, target path, shard statemachine.ShardID, routing *shardRouting) probeResult {
+	return c.probeWithReceipt(ctx, target, shard, routing, routing.getReceipt())
+}
+
+func (c *Client) probeWithReceipt(
+	ctx context.Context, target path, shard statemachine.ShardID, routing *shardRouting, receipt logproto.Receipt,
+) probeResult {
 	result := probeResult{path: target}
 	header := logproto.AppendRequestHeader(nil, statemachine.Address{Shard: shard})
-	body := wire.AppendUvarint(logproto.AppendReceipt(nil, routing.getReceipt()), uint64(version.Binary))
+	body := wire.AppendUvarint(logproto.AppendReceipt(nil, receipt), uint64(version.Binary))
 	body = wire.AppendUvarint(body, uint64(routing.knownVersion.Load()))
 	reply, err := target.sendCall(ctx, c.transport, logproto.MethodGetRoute, nil, header, body)
 	if result.err = err; err == nil {
@@ -240,7 +251,9 @@ func (c *Client) decodeReply(shard statemachine.ShardID, leader *leaderRoute, re
 			header.Status = logproto.StatusAmbiguous // The next route has a receipt that covers the command.
 		}
 	case header.Status == logproto.StatusStaleEnvelope || time.Duration(header.Stamp.Time-leader.stamp.Time) > stampRefreshAge:
-		refreshed := &leaderRoute{path: leader.path, stamp: header.Stamp, receiveTime: time.Now()}
+		refreshed := &leaderRoute{
+			path: leader.path, stamp: header.Stamp, receiveTime: time.Now(), raftTerm: leader.raftTerm, verifiedReceipts: leader.verifiedReceipts,
+		}
 		if leader.relayAddress != "" && c.transport.IsReachable(leader.address) {
 			refreshed.relayAddress = ""
 		}
