@@ -220,6 +220,7 @@ func TestByDefaultReplicasMoveAfterSecondsAndCellsChangeAfterMinutes(t *testing.
 	runModelClusterWithDelay(t, 9, 18, 0, func(c *modelCluster) {
 		initialCells := c.listCells()
 		c.stopNode(4)
+		c.checkDeadNodes(LivenessTimeout) // The last heartbeat can still be in a batch of the uplink, and would lower the age.
 		c.checkDeadNodes(14*time.Second - c.getStatus().Nodes[4].HeartbeatAge)
 		c.checkDeadNodes(2*time.Second, 4)
 		for range 4 {
