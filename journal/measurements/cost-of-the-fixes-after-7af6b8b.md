@@ -41,3 +41,15 @@ That shows no cost in plain use. Both became faster from run to run, so it shows
 | Wrong answers in over 740,000 audited keys | 0 | 0 |
 
 In the second run of `690c5cb9`, the generator was full and dropped a sixth of the queries. Only the first pair is comparable, and it shows no cost. J27's wider margins apply above 512 dimensions, which this load does not have.
+
+`8b2099ae` and `c03c8cf2` then ran it on an undisturbed machine. Between them are the fixes of J28, J33, K39, K51, Q28 and about 15 others, but not that of K64.
+
+| | `8b2099ae` | `c03c8cf2` |
+|---|---|---|
+| Queries per second per used server core | 761, 825, 845 | 836, 847, 839 |
+| Query p99, ms | 10.4, 7.3, 7.3 | 6.7, 7.9, 7.1 |
+| Peak memory of a query node, MiB | 1,387, 1,349, 1,354 | 1,423, 1,440, 1,423 |
+| Peak memory of a compactor, MiB | 612, 660, 680 | 716, 771, 829 |
+| Wrong answers in 785,000 audited keys | 0 | 0 |
+
+That shows no cost in CPU. The peaks are 5% and 17% higher by their medians, and the cause was not sought.
