@@ -10,12 +10,15 @@ A data shard learns a client's binary only in `MethodGetRoute`, and a route stay
 
 ## Fix
 
-From `StateValidation`, the term in a leader's stamp includes the shard's version (`logproto.ComputeStampTerm`). To a client, an activation is then an election
+From `RecoveryEvidence`, the term in a leader's stamp includes the shard's version (`logproto.ComputeStampTerm`). To a client, an activation is then an election
 of the same node. Every release from `52382ff` discards its route and a read's result at a reply of another term, and the leader refuses an envelope of another term.
 The next route is refused to an older binary, so that node gets 503 for all reads and writes of the shard. The same holds for compactors, and for later versions.
 `Apply`, the log and the receipts keep the Raft term. A route's version check now follows its stamp, so no activation fits between them.
 
 A command that the leader had accepted before the activation is still applied. Its versions precede the activation too, because the data shard's version selects the encoding.
+
+The first attempt started at `StateValidation`, at which earlier builds send the Raft term. An independent test of mixed leaders, by a model, showed that a stamp's term then
+decreased at an election, so a rejection was never final: 7 to 9 of 18 writes to deleted collections got 504 after 10 s instead of 404. `TestStampHasTheRaftTermBelowRecoveryEvidence` covers that.
 
 | Option, not built | Why not |
 |---|---|

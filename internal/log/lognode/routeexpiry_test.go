@@ -88,6 +88,16 @@ func TestFinalizationInvalidatesTheCachedRouteOfAnOlderClient(t *testing.T) {
 	}
 }
 
+// Binaries of version.StateValidation send the Raft term, and a stamp's term must not decrease when one of them is elected.
+func TestStampHasTheRaftTermBelowRecoveryEvidence(t *testing.T) {
+	const raftTerm = 7
+	for shardVersion := range version.RecoveryEvidence {
+		if term := logproto.ComputeStampTerm(raftTerm, shardVersion); term != raftTerm {
+			t.Errorf("shard_version=%d: term=%d, expected %d", shardVersion, term, raftTerm)
+		}
+	}
+}
+
 func TestFinalizationUnderLoadAppliesEachCommandOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startUnfinalizedCluster(t, version.CreationFences)

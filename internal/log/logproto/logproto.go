@@ -114,11 +114,11 @@ type Stamp struct {
 // stampVersionShift puts the version above every Raft term, which can be a time in Unix milliseconds, and below needsReceiptFlag.
 const stampVersionShift = 48
 
-// ComputeStampTerm returns a term that increases at each election, and at each activation from version.StateValidation on.
+// ComputeStampTerm returns a term that increases at each election, and at each activation from version.RecoveryEvidence on.
 // At a reply of another term, a client of any release discards its route and the result of a read. It then needs
 // MethodGetRoute, which refuses a binary below shardVersion. Lower versions have leaders that send the Raft term.
 func ComputeStampTerm(raftTerm uint64, shardVersion version.Version) uint64 {
-	if shardVersion < version.StateValidation {
+	if shardVersion < version.RecoveryEvidence {
 		return raftTerm
 	}
 	return raftTerm + uint64(shardVersion)<<stampVersionShift
