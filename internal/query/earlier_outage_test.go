@@ -68,6 +68,18 @@ func TestFeedOfUnflushedDeletionsNeedsNoStore(t *testing.T) {
 	})
 }
 
+func TestFeedFromBeforeAFlushedUpsertNeedsNoStore(t *testing.T) {
+	runClusterTest(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		consumer := cluster.createFlushedCollection("tenant")
+		consumer.model.writeRows(record.OperationUpsert, []string{"flushed"})
+		consumer.model.checkCount(cluster.nodes[0])
+		cluster.truncateLog()
+		cluster.stallStore()
+		consumer.model.writeRows(record.OperationDelete, formatLongIDs(30))
+		consumer.readAllPages(cluster.nodes[0], 7)
+	})
+}
+
 func TestCommitBesideADeletionByFilterNeedsNoStore(t *testing.T) {
 	runClusterTest(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
 		model := cluster.createFlushedCollection("tenant").model

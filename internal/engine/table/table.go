@@ -76,7 +76,7 @@ type Table struct {
 	offset atomic.Uint64
 	// hiddenEndOffset is the argument of HideVersionsBefore.
 	hiddenEndOffset atomic.Uint64
-	// keptDeletionOffset is the offset from which a table without segments keeps every deletion.
+	// keptDeletionOffset is the argument of KeepDeletionsFrom.
 	keptDeletionOffset atomic.Uint64
 	// leases is nil until LeaseOffset.
 	leases atomic.Pointer[leaseSet]
@@ -90,9 +90,7 @@ type Table struct {
 func New(config Config) *Table {
 	t := &Table{config: config, writerSlot: make(chan struct{}, 1)}
 	t.current.Store(&version{dimension: config.Dimension})
-	if !config.KeepsDeletions {
-		t.KeepDeletionsFrom(math.MaxUint64)
-	}
+	t.KeepDeletionsFrom(math.MaxUint64)
 	return t
 }
 
@@ -109,8 +107,7 @@ func Load(ctx context.Context, config Config, manifest *collection.Manifest) (*T
 // GetOffset returns the next offset to apply.
 func (t *Table) GetOffset() collection.Offset { return collection.Offset(t.offset.Load()) }
 
-// KeepDeletionsFrom stops a small table from dropping the deletions at or after offset. The caller bounds their memory
-// by advancing offset.
+// KeepDeletionsFrom stops a small table from dropping the deletions at or after offset, up to maxKeptDeletionBytes.
 func (t *Table) KeepDeletionsFrom(offset collection.Offset) {
 	t.keptDeletionOffset.Store(uint64(offset))
 }
@@ -215,7 +212,9 @@ func (t *Table) publishVersion(previous, next *version) error {
 	next.expireHistory(t.config.HistoryDuration)
 	next.reclaimLargeRows(t.config.Space)
 	next.reclaimRows(t.config.Space)
-	next.limitDeletionLog(collection.Offset(t.keptDeletionOffset.Load()))
+	if !t.config.KeepsDeletions {
+		next.limitDeletionLog(collection.Offset(t.keptDeletionOffset.Load()))
+	}
 	if !t.current.CompareAndSwap(previous, next) {
 		return ErrClosed
 	}

@@ -166,14 +166,27 @@ func (v *version) iterateDeletions(startOffset collection.Offset) iter.Seq2[coll
 	}
 }
 
+// maxKeptDeletionBytes bounds the deletions from the offset of KeepDeletionsFrom on. It holds about 26,000 UUIDs.
+const maxKeptDeletionBytes = 1 << 20
+
 // limitDeletionLog drops the deletions before keptOffset from a table without segments, if the log exceeds 1/64 of its
-// memory. Such a table may never see another manifest; if it does, it skips those that end before deletionLogOffset. With
-// segments, each manifest shortens the log.
+// memory, and all of them if the rest exceeds maxKeptDeletionBytes. Such a table may never see another manifest; if it
+// does, it skips those that end before deletionLogOffset. With segments, each manifest shortens the log.
 func (v *version) limitDeletionLog(keptOffset collection.Offset) {
-	keptOffset = min(keptOffset, v.offset)
-	if v.segmentCount == 0 && keptOffset > v.deletionLogOffset && len(v.deletionLog) > 0 && int64(len(v.deletionLog)) > v.getMemoryBytes()/64 {
-		v.deletionLog, v.deletionLogOffset = slices.Clone(v.getDeletionLogFrom(keptOffset)), keptOffset
+	if v.segmentCount > 0 || len(v.deletionLog) == 0 || int64(len(v.deletionLog)) <= v.getMemoryBytes()/64 {
+		return
 	}
+	keptLog := v.getDeletionLogFrom(keptOffset)
+	if len(keptLog) > maxKeptDeletionBytes {
+		keptLog = nil
+	}
+	if len(keptLog) == len(v.deletionLog) {
+		return
+	}
+	for reader := wire.NewReader(v.deletionLog); reader.Len() > len(keptLog); reader.ReadBytes() {
+		v.deletionLogOffset = max(v.deletionLogOffset, collection.Offset(reader.ReadUvarint())+1)
+	}
+	v.deletionLog = slices.Clone(keptLog)
 }
 
 // isAbsentSince reports whether a table without segments can show that none of ids has had a row since offset.

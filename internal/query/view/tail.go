@@ -109,7 +109,7 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 			state.Tier, isStale = max(state.Tier, tier), false
 		}
 		if v.key.Hashes.Bits == 0 {
-			// Commits and feeds then need no segment for the unflushed deletions, which the backlog limit bounds.
+			// Commits and feeds then need no segment for the unflushed deletions.
 			rows.KeepDeletionsFrom(tail.CompactedOffset)
 		}
 		cursor := max(rows.GetOffset(), tail.Offsets.End)
