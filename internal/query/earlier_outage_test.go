@@ -162,3 +162,23 @@ func TestKnownIssueEarlierRowsOfACollectionInMemoryNeedTheStore(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownIssueFeedAboveTheDeletionLimitNeedsTheStore(t *testing.T) {
+	runClusterTest(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		consumer := cluster.createFlushedCollection("tenant")
+		var ids []string
+		for index := range 300 {
+			ids = append(ids, fmt.Sprintf("%04000d", index))
+		}
+		consumer.model.writeRows(record.OperationUpsert, ids)
+		consumer.model.writeRows(record.OperationDelete, ids)
+		cluster.interceptFetch.Store(new(interceptor(func(context.Context) error {
+			return errcode.Errorf(errcode.Unavailable, "the object store is down")
+		})))
+		if _, err := consumer.readPage(cluster.nodes[0], 100); errcode.GetCode(err) != errcode.Unavailable {
+			t.Errorf("error=%v; if the feed succeeds, remove that case of Q29 from README.md", err)
+		}
+		cluster.interceptFetch.Store(nil)
+		consumer.readAllPages(cluster.nodes[0], 100)
+	})
+}

@@ -35,5 +35,5 @@ would cost a GET per flush and owner ([the fill](../decisions/cache-fill.md)), a
 ## Tests
 
 In `query`, `TestFeedOfUnflushedDeletionsNeedsNoStore`, `TestCommitBesideADeletionByFilterNeedsNoStore` and `TestEarlierTablesThatWaitForTheStoreLeaveSlotsForOtherTenants`
-fail without their fixes. `TestKnownIssueEarlierRowsOfACollectionInMemoryNeedTheStore` shows the first and the third open case.
+fail without their fixes. `TestKnownIssueEarlierRowsOfACollectionInMemoryNeedTheStore` shows the first and the third open case, and `TestKnownIssueFeedAboveTheDeletionLimitNeedsTheStore` the limit.
 The finder's script got 200 for the feed and for the commit on real processes, in three runs each.
