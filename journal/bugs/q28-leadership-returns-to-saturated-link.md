@@ -23,3 +23,5 @@ With those fixed, and more load on the cores, 4 of 128 runs failed by a third.
 
 **Cost.** Two depositions by a node's links within 15 s start a hold-down. Beside a severely and a moderately slow node, the planner still prefers the former for some shards, so the two others can carry uneven shares.
 As before, one delay of 0.75 s can start a hold-down, during which a second, moderately slow node keeps its shards (1 of 18 runs with a delay of 0.8 s before, and 4 of 19 after; the three with logs were detected by a probe).
+
+**The test of two depositions** failed in about 2% of its runs at first, because a probe from the very start of the delay became overdue. The delay now starts between two probes, and 985 of 985 runs passed.

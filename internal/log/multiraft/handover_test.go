@@ -149,22 +149,34 @@ func TestLeadershipDoesNotKeepReturningToANodeWithASaturatedLink(t *testing.T) {
 	})
 }
 
-// The entry occupies the link for 0.7 s, which exceeds the election timeout and is below minOverdueAge.
+// The node's messages wait for 0.69 s, which exceeds the election timeout and is below minOverdueAge.
 func TestNodeThatLosesALeadershipToItsLinkTwiceReportsThat(t *testing.T) {
 	for secondCause, injectFault := range map[leadership.SlowCause]func(*testCluster, *testNode){
 		leadership.CauseLink: func(c *testCluster, node *testNode) {
-			c.network.SetBandwidth(node.Address, 100_000)
-			node.getApplication(0).submitCommand(c.lastCommandID.Add(1), 70_000)
+			endTime := time.Now().Add(690 * time.Millisecond)
+			c.network.SetDelay(func(from, _ string) time.Duration {
+				if from == node.Name {
+					return max(0, time.Until(endTime))
+				}
+				return 0
+			})
 		},
 		"": func(_ *testCluster, node *testNode) {
 			node.host.session.Load().runLocked(func() { time.Sleep(800 * time.Millisecond) })
 		},
 	} {
-		for phase := range 5 {
+		for phase := range 4 {
 			runBalancedCluster(t, 3, func(t *testing.T, c *testCluster) {
 				node := c.nodes[0]
-				for index, expectedCause := range []leadership.SlowCause{"", secondCause} {
-					time.Sleep(time.Duration(phase) * tickInterval)
+				c.setPlacement(1, c.nodes...) // One delay then ends two leaderships.
+				for index, expectedCause := range []leadership.SlowCause{"", "", secondCause} {
+					if index < 2 {
+						time.Sleep(maxRedepositionAge)
+					}
+					// A probe from the very start of the delay could become overdue, which is a verdict of its own.
+					s, probeTime := node.host.session.Load(), time.Time{}
+					s.runLocked(func() { probeTime = s.latency.lastProbeTime })
+					time.Sleep(time.Until(probeTime.Add(probeInterval + tickInterval/2 + time.Duration(phase)*tickInterval)))
 					injectFault(c, node)
 					c.waitUntilLeaderIs(false, node, 2*time.Second)
 					time.Sleep(10 * time.Second)
@@ -172,7 +184,6 @@ func TestNodeThatLosesALeadershipToItsLinkTwiceReportsThat(t *testing.T) {
 					if cause := node.host.GetHealth().SlowCause; cause != expectedCause || (leader == node) != (expectedCause == "") {
 						t.Fatalf("phase=%d index=%d: slow_cause=%q and leader=%s, expected slow_cause=%q", phase, index, cause, leader.Name, expectedCause)
 					}
-					c.network.SetBandwidth(node.Address, 0)
 				}
 			})
 		}
