@@ -156,6 +156,37 @@ func TestAcceptLossRefusesASystemShardThatForgetsAShardOfEmptiedDisks(t *testing
 	})
 }
 
+func TestAcceptLossRefusesASystemShardThatForgetsAShardOfSilentNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, earlierDisks := startBeforeSecondCell(t)
+		log, shard, _ := c.forgetAddedShard(earlierDisks, false)
+		for index, name := range c.logNames[3:] {
+			c.CrashNode(name)
+			output, err := c.acceptLosses(log, log.GetLogNodeAddresses())
+			if err == nil || !strings.HasPrefix(err.Error(), "no loss was accepted") {
+				t.Fatalf("silent_node_count=%d error=%v output=%q, expected a refusal for shard=%d", index+1, err, output, shard)
+			}
+		}
+	})
+}
+
+func TestAcceptLossRecoversAForgottenShardWithOneEmptiedDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTwoCellCluster(t)
+		earlierDisks := c.cloneDisks()
+		c.addShards()
+		delete(earlierDisks, c.logNames[5])
+		c.restartOnDisks(c.logNames, earlierDisks)
+		log := c.connectToFounders()
+		defer log.Close()
+		if output, err := c.acceptLosses(log, log.GetLogNodeAddresses()); err != nil {
+			t.Fatalf("error=%v output=%q, expected an acceptance", err, output)
+		}
+		time.Sleep(15 * time.Second)
+		c.requireDoubledShardsServe(log)
+	})
+}
+
 func TestSystemShardCreatesNoForgottenShardOfEmptiedDisks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTwoCellCluster(t)

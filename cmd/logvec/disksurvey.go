@@ -181,6 +181,20 @@ func (s *diskSurvey) listAbsentDisks(shard statemachine.ShardID) (names []string
 	return sortDistinct(names)
 }
 
+// hasVoterMajority reports whether names include a majority of the recorded voters of shard.
+func (s *diskSurvey) hasVoterMajority(shard statemachine.ShardID, names []string) bool {
+	voterCount, namedVoterCount := 0, 0
+	for _, member := range s.listRecordedMembers(shard) {
+		if !member.IsLearner {
+			voterCount++
+			if slices.Contains(names, member.Name) {
+				namedVoterCount++
+			}
+		}
+	}
+	return namedVoterCount > voterCount/2
+}
+
 // isRunningOn reports whether node has answered from the disk with incarnation. The first disks of all nodes have the same one.
 func (s *diskSurvey) isRunningOn(node raftgroup.Node, incarnation raftgroup.Incarnation) bool {
 	disk, hasAnswered := s.disks[node.Address]

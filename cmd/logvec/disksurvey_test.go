@@ -52,12 +52,14 @@ func TestShardIsLostOnlyIfNoDiskMayHaveAReplica(t *testing.T) {
 	stopNode := func(s *diskSurvey) { delete(s.disks, "c"); s.silentAddresses = []string{"c"} }
 	removeMap := func(s *diskSurvey) { s.state = nil }
 	holdReplica := setDisk("c", multiraft.DiskContent{Incarnation: firstDisk, Groups: []statemachine.ShardID{1}}, firstDisk)
+	holdOtherReplica := setDisk("a", multiraft.DiskContent{Incarnation: firstDisk, Groups: []statemachine.ShardID{2}}, firstDisk)
 	returnToFirstDisk := setDisk("a", multiraft.DiskContent{Incarnation: firstDisk, HasRejoined: true}, laterDisk)
 	removeMarker := setDisk("a", multiraft.DiskContent{Incarnation: firstDisk}, 0)
 	learner := newMember("b", firstDisk)
 	learner.IsLearner = true
 	recordA, recordC := setRecord(1, newMember("a", firstDisk), learner), setRecord(1, newMember("c", firstDisk))
-	a, ab, c := []string{"a"}, []string{"a", "b"}, []string{"c"}
+	recordAB := setRecord(1, newMember("a", firstDisk), newMember("b", firstDisk))
+	a, b, ab, c := []string{"a"}, []string{"b"}, []string{"a", "b"}, []string{"c"}
 	for name, test := range map[string]struct {
 		changes                               []change
 		expectedFounders, expectedAbsentDisks []string
@@ -65,6 +67,7 @@ func TestShardIsLostOnlyIfNoDiskMayHaveAReplica(t *testing.T) {
 		"unrecorded, first disks":          {nil, ab, nil},
 		"unrecorded, founders":             {[]change{setFounders}, nil, nil},
 		"unrecorded, replica":              {[]change{holdReplica}, nil, nil},
+		"unrecorded, other replica":        {[]change{holdOtherReplica}, ab, nil},
 		"unrecorded, silent node":          {[]change{stopNode}, nil, c},
 		"unrecorded, emptied disk":         {[]change{emptyDisk("a")}, nil, a},
 		"unrecorded, other emptied disk":   {[]change{emptyDisk("c")}, nil, c},
@@ -78,6 +81,8 @@ func TestShardIsLostOnlyIfNoDiskMayHaveAReplica(t *testing.T) {
 		"recorded, no map":                 {[]change{recordA, removeMap}, a, nil},
 		"recorded, no marker":              {[]change{recordA, removeMarker}, a, nil},
 		"recorded, replica":                {[]change{recordA, holdReplica}, nil, nil},
+		"recorded, other replica":          {[]change{recordA, holdOtherReplica}, a, nil},
+		"recorded, emptied second disk":    {[]change{recordAB, emptyDisk("b")}, nil, b},
 		"recorded, silent node":            {[]change{recordA, stopNode}, nil, c},
 		"recorded, emptied disk":           {[]change{recordA, emptyDisk("a")}, nil, a},
 		"recorded, other emptied disk":     {[]change{recordA, emptyDisk("c")}, a, nil},
@@ -103,5 +108,18 @@ func TestShardIsLostOnlyIfNoDiskMayHaveAReplica(t *testing.T) {
 					lostShards, withheldShards, test.expectedFounders, test.expectedAbsentDisks)
 			}
 		})
+	}
+}
+
+func TestVoterMajorityOmitsLearnersAndOtherNodes(t *testing.T) {
+	survey, learner := newSurvey(), newMember("learner", firstDisk)
+	learner.IsLearner = true
+	members := []raftgroup.Member{newMember("a", firstDisk), newMember("b", firstDisk), newMember("c", firstDisk), learner}
+	survey.points[1] = rollback.Point{Config: raftgroup.Config{Members: members}}
+	if names := []string{"a", "learner", "other"}; survey.hasVoterMajority(1, names) {
+		t.Errorf("names=%q have a majority, expected a minority", names)
+	}
+	if names := []string{"b", "c"}; !survey.hasVoterMajority(1, names) {
+		t.Errorf("names=%q have a minority, expected a majority", names)
 	}
 }

@@ -217,8 +217,8 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 	if err = cmp.Or(err, readErr); err != nil {
 		return err
 	}
-	if reported[statemachine.SystemShard] != nil && len(survey.silentAddresses) == 0 {
-		if err := a.requireDisksOfAddedShards(ctx, cluster, withheldShards); err != nil {
+	if reported[statemachine.SystemShard] != nil {
+		if err := a.requireDisksOfAddedShards(ctx, cluster, survey, withheldShards); err != nil {
 			return err
 		}
 	}
@@ -247,16 +247,20 @@ func (a lossAcceptance) acceptReportedLosses(ctx context.Context, cluster backup
 }
 
 // requireDisksOfAddedShards precedes a loss of the system shard, which creates each added shard with slots that it has forgotten.
-func (a lossAcceptance) requireDisksOfAddedShards(ctx context.Context, cluster backup.Cluster, withheldShards absentDisksByShard) error {
+// If only a minority of a shard's voters is absent, the others were rolled back, which is the loss to accept.
+func (a lossAcceptance) requireDisksOfAddedShards(
+	ctx context.Context, cluster backup.Cluster, survey *diskSurvey, withheldShards absentDisksByShard,
+) error {
 	foundingShardCount := cluster.Log.GetShardCount()
 	usedShards, err := listUsedShards(ctx, cluster.Store, foundingShardCount)
 	if err != nil {
 		return err
 	}
 	for _, shard := range usedShards[foundingShardCount+1:] {
-		if withheldShards[shard] != nil {
+		if survey.hasVoterMajority(shard, withheldShards[shard]) {
 			a.printWithheldShards(withheldShards)
-			return fmt.Errorf("no loss was accepted, because the system shard may then create shard=%d again, empty", shard)
+			return fmt.Errorf("no loss was accepted, because the system shard may then create shard=%d again, empty; "+
+				"--offline omits this check, and is safe only if those disks never return", shard)
 		}
 	}
 	return nil
