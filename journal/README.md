@@ -57,6 +57,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K39: a resumption hid a rolled-back majority](bugs/k39-resumption-hides-rolled-back-majority.md)
 - Bug: [K55: one full or stalled disk blocked a resumption](bugs/k55-faulty-disk-blocks-resumption.md)
 - Bug: [K56: an unreadable commit record stopped shards before 16 restarts](bugs/k56-unreadable-record-stops-shards-early.md)
+- Bug: [K57: a stalled leader's unsynced entries block a restarted majority](bugs/k57-stalled-leader-blocks-restarted-majority.md)
 - Bug: [K45: `accept-loss` voided a commit record that it could not read](bugs/k45-unreadable-record-voids-omitted-shard.md)
 - Bug: [K48: the receipt of a shard whose creation was lost stopped its successor](bugs/k48-receipt-of-lost-shard-stops-successor.md)
 - Bug: [K49: a shard without a replica or a commit record blocks the recovery](bugs/k49-unrecorded-shard-blocks-recovery.md)
@@ -133,6 +134,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [B64: a saturated link stopped medium flushes](bugs/b64-saturated-link-stops-medium-flushes.md)
 - Bug: [A panic in a job ended each compactor in turn](bugs/compactor-job-panics.md)
 - Bug: [E16: a flush without the disk cache held all updated rows in memory](bugs/e16-uncached-inherited-values.md)
+- Bug: [Q30: uncached updates give another tenant's writes 429](bugs/q30-uncached-updates-block-other-tenants.md)
 - Bug: [F1: a damaged segment kept its pack's deleted data](bugs/f1-damaged-segment-pins-pack.md)
 - Bug: [F28: a few large deleted records stayed in the storage quota](bugs/f28-large-deleted-records.md)
 
