@@ -219,9 +219,15 @@ func (c *modelCluster) listCells() (cells []placement.CellID) {
 func TestByDefaultReplicasMoveAfterSecondsAndCellsChangeAfterMinutes(t *testing.T) {
 	runModelClusterWithDelay(t, 9, 18, 0, func(c *modelCluster) {
 		initialCells := c.listCells()
+		stopTime := time.Now()
 		c.stopNode(4)
 		c.checkDeadNodes(LivenessTimeout) // The last heartbeat can still be in a batch of the uplink, and would lower the age.
-		c.checkDeadNodes(14*time.Second - c.getStatus().Nodes[4].HeartbeatAge)
+		minAge := time.Since(stopTime) - HeartbeatInterval
+		age := c.getStatus().Nodes[4].HeartbeatAge
+		if age < minAge {
+			c.t.Fatalf("heartbeat_age=%v, expected at least %v", age, minAge)
+		}
+		c.checkDeadNodes(14*time.Second - age)
 		c.checkDeadNodes(2*time.Second, 4)
 		for range 4 {
 			if shards, cells := c.listShards(4), c.listCells(); len(shards) > 0 || !slices.Equal(cells, initialCells) {
