@@ -37,3 +37,10 @@ would cost a GET per flush and owner ([the fill](../decisions/cache-fill.md)), a
 In `query`, `TestFeedOfUnflushedDeletionsNeedsNoStore`, `TestCommitBesideADeletionByFilterNeedsNoStore` and `TestEarlierTablesThatWaitForTheStoreLeaveSlotsForOtherTenants`
 fail without their fixes. `TestKnownIssueEarlierRowsOfACollectionInMemoryNeedTheStore` shows the first and the third open case, and `TestKnownIssueFeedAboveTheDeletionLimitNeedsTheStore` the limit.
 The finder's script got 200 for the feed and for the commit on real processes, in three runs each.
+
+## Feeds of many long deleted IDs exceed the cache (Q17)
+
+**Open. Found by** an independent test of the limit, by a model. Release `7af6b8b` has it too. No fix was tried, and no test shows it.
+
+With the compactor paused, 55,000 to 120,000 IDs of 4,000 bytes were deleted, and four feeds ran at once. A node with a cache of 256 MiB reached 1,302 to 1,916 MiB, and all four got 503, in 3 of 3 runs. With short IDs it had 248 MiB, and they succeeded.
+By reading, each feed rebuilds a table that keeps every deletion and reserves nothing for them (`view/earlier.go`).
