@@ -206,7 +206,7 @@ func TestKnownIssueSystemShardCreatesAForgottenShardOfAForgottenCell(t *testing.
 		c, earlierDisks := startBeforeSecondCell(t)
 		_, shard, _ := c.forgetAddedShard(earlierDisks, true)
 		if time.Sleep(15 * time.Second); !c.hasReplica(shard) {
-			t.Errorf("shard=%d has no replica, so K54 is fixed; remove its row from README.md", shard)
+			t.Errorf("shard=%d has no replica, so K54 is fixed; remove its row from docs/known-issues.md", shard)
 		}
 	})
 }

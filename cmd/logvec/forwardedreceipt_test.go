@@ -87,7 +87,7 @@ func TestReceiptIsAcceptedAfterARestartWhileItsHolderCannotReachTheLog(t *testin
 	})
 }
 
-// K64 in the known issues of README.md.
+// K64 in the known issues of docs/known-issues.md.
 func TestKnownIssueForwardedReadLacksTheReceiptBeforeTheFinalization(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startRefusingClusterAtVersion(t, false, version.RecoveryEvidence-1)
@@ -97,7 +97,7 @@ func TestKnownIssueForwardedReadLacksTheReceiptBeforeTheFinalization(t *testing.
 	})
 }
 
-// K64 in the known issues of README.md.
+// K64 in the known issues of docs/known-issues.md.
 func TestKnownIssueOtherQueryNodeReadsWithoutTheWriteOfARefusedReceipt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startRefusingCluster(t, false)

@@ -30,7 +30,7 @@ func TestKnownIssueAcceptedLossKeepsDeletedDataThatNoBackupNeeds(t *testing.T) {
 			requireNoError(t, c.backups.DeleteBackup(t.Context(), manifest.ID))
 			time.Sleep(2 * purgeAge)
 			if keys := c.listKeys("segments/"); (len(keys) > 0) != acceptsLoss {
-				t.Errorf("keys=%v with accepts_loss=%t; if the loss keeps none, remove that case of R11 from README.md", keys, acceptsLoss)
+				t.Errorf("keys=%v with accepts_loss=%t; if the loss keeps none, remove that case of R11 from docs/known-issues.md", keys, acceptsLoss)
 			}
 		})
 	}
@@ -45,7 +45,7 @@ func TestKnownIssueScheduleDeletesBackupsBeforeTheirRetentionEnds(t *testing.T) 
 		time.Sleep(6 * time.Second)
 		laterIDs := c.listBackupIDs()
 		if !slices.ContainsFunc(earlierIDs, func(id backup.ID) bool { return !slices.Contains(laterIDs, id) }) {
-			t.Errorf("later_ids=%v has all of earlier_ids=%v; remove that case of R11 from README.md", laterIDs, earlierIDs)
+			t.Errorf("later_ids=%v has all of earlier_ids=%v; remove that case of R11 from docs/known-issues.md", laterIDs, earlierIDs)
 		}
 	})
 }

@@ -69,7 +69,7 @@ func TestKnownIssueFlushesThatWaitForAnUncachedBuildBlockAnotherTenantsFlush(t *
 				f.appendBatch(inserter, makeBatch(record.OperationUpsert, 0, recordCount, ""))
 				time.Sleep(observationDuration)
 				if backlog := int(f.describeCollection(inserter).BacklogRecords); backlog != expectedBacklog {
-					f.Errorf("backlog_records=%d after duration=%v, expected %d; if it is 0, remove Q30 from README.md", backlog, observationDuration, expectedBacklog)
+					f.Errorf("backlog_records=%d after duration=%v, expected %d; if it is 0, remove Q30 from docs/known-issues.md", backlog, observationDuration, expectedBacklog)
 				}
 				buildCount := 0
 				for range store.readKeys.Range { // Each updater has one segment.

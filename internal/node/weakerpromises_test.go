@@ -39,7 +39,7 @@ func TestKnownIssueTextSearchOfAReadOnlyKeyRaisesTheStoredBytes(t *testing.T) {
 		search := map[string]any{"rank": map[string]any{"$bm25": map[string]string{"query": "7"}}}
 		reader.RequireSuccess(t, http.MethodPost, path+"/search", map[string]any{"searches": []any{search}}, nil)
 		if laterBytes := readStoredBytes(); laterBytes <= earlierBytes {
-			t.Errorf("stored_bytes=%d after %d; remove that case of R11 from README.md", laterBytes, earlierBytes)
+			t.Errorf("stored_bytes=%d after %d; remove that case of R11 from docs/known-issues.md", laterBytes, earlierBytes)
 		}
 	})
 }

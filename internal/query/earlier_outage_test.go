@@ -155,10 +155,10 @@ func TestKnownIssueEarlierRowsOfACollectionInMemoryNeedTheStore(t *testing.T) {
 			return errcode.Errorf(errcode.Unavailable, "the object store is down")
 		})))
 		if _, err := consumer.readPage(cluster.nodes[0], 100); errcode.GetCode(err) != errcode.Unavailable {
-			t.Errorf("feed of flushed deletions: error=%v; if it succeeds, remove that case of Q29 from README.md", err)
+			t.Errorf("feed of flushed deletions: error=%v; if it succeeds, remove that case of Q29 from docs/known-issues.md", err)
 		}
 		if _, err := cluster.getAtToken(model, token); errcode.GetCode(err) != errcode.Unavailable {
-			t.Errorf("read at an earlier token: error=%v; if it succeeds, remove that case of Q29 from README.md", err)
+			t.Errorf("read at an earlier token: error=%v; if it succeeds, remove that case of Q29 from docs/known-issues.md", err)
 		}
 	})
 }
@@ -176,7 +176,7 @@ func TestKnownIssueFeedAboveTheDeletionLimitNeedsTheStore(t *testing.T) {
 			return errcode.Errorf(errcode.Unavailable, "the object store is down")
 		})))
 		if _, err := consumer.readPage(cluster.nodes[0], 100); errcode.GetCode(err) != errcode.Unavailable {
-			t.Errorf("error=%v; if the feed succeeds, remove that case of Q29 from README.md", err)
+			t.Errorf("error=%v; if the feed succeeds, remove that case of Q29 from docs/known-issues.md", err)
 		}
 		cluster.interceptFetch.Store(nil)
 		consumer.readAllPages(cluster.nodes[0], 100)

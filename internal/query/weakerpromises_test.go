@@ -22,7 +22,7 @@ func TestKnownIssueCollectionWhoseCodesExceedTheDiskCacheIsNotServed(t *testing.
 		request := &SearchRequest{Collection: model.reference, Vectors: [][]float32{model.createVector()}, ResultCount: 10}
 		err := cluster.nodes[0].Search(t.Context(), request, &Result{})
 		if err == nil || !strings.Contains(err.Error(), "disk cache is too small") {
-			t.Errorf("error=%v; if the search succeeds, remove that case of R11 from README.md", err)
+			t.Errorf("error=%v; if the search succeeds, remove that case of R11 from docs/known-issues.md", err)
 		}
 	})
 }
@@ -40,7 +40,7 @@ func TestKnownIssueReadThatFetchesBlocksReportsTheWarmTier(t *testing.T) {
 		request.Include = IncludeDocument
 		requireNoError(t, cluster.nodes[0].Get(t.Context(), request, result))
 		if fetchCount.Load() == 0 || result.Tier != TierWarm {
-			t.Errorf("tier=%v after fetch_count=%d; remove that case of R11 from README.md", result.Tier, fetchCount.Load())
+			t.Errorf("tier=%v after fetch_count=%d; remove that case of R11 from docs/known-issues.md", result.Tier, fetchCount.Load())
 		}
 	})
 }
@@ -76,7 +76,7 @@ func TestKnownIssueSplitReleasesItsParentBeforeItsPartitionsAreDownloaded(t *tes
 			time.Sleep(500 * time.Millisecond)
 		}
 		if !slices.Contains(states, true) || states[len(states)-1] {
-			t.Errorf("is_splitting=%v; if the parent still answers, remove that case of R11 from README.md", states)
+			t.Errorf("is_splitting=%v; if the parent still answers, remove that case of R11 from docs/known-issues.md", states)
 		}
 	})
 }

@@ -79,7 +79,7 @@ A failing test or measurement caused each. Restoring the earlier statement would
 
 A failing run caused each.
 
-| Promise | Weaker form | Rows of the [README](../../README.md#known-issues) |
+| Promise | Weaker form | Rows of the [README](../../docs/known-issues.md) |
 |---|---|---|
 | P1 to P6: the guarantees have no exceptions | The known issues are exceptions | All. The record that was returned after its expiry is [fixed](record-returned-after-expiry.md) |
 | DUR-16: on a full disk, reads continue | They get 503 if an election needs a full replica, and so can listings | B17, B65. Expiry and feeds imply a commit, which [Q9](q9-expiry-stops-reads-without-commits.md) narrowed |

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-# The script, with its arguments, for the first ID of each row of the README's known issues. The slowest start first.
+# The script, with its arguments, for the first ID of each row of docs/known-issues.md. The slowest start first.
 KNOWN_ISSUES = {
     "E16": "search/uncached_flush_holds_inherited_vectors.py",
     "F1": "operations/damaged_segment_blocks_purge_of_other_collections.py",
@@ -103,7 +103,7 @@ def test_promise_holds(script_results, command):
 
 
 def test_every_known_issue_has_a_script():
-    text = (Path(__file__).parents[2] / "README.md").read_text()
+    text = (Path(__file__).parents[2] / "docs/known-issues.md").read_text()
     rows = re.findall(r"^\| ([A-Z]\d+)[ ,](.*)", text, re.MULTILINE)
     tested_ids = [issue_id for issue_id, row in rows if "`TestKnownIssue" not in row]
     assert sorted(tested_ids) == sorted(KNOWN_ISSUES)

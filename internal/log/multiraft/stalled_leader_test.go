@@ -26,7 +26,7 @@ func TestKnownIssueUnsyncedEntryOfAStalledLeaderBlocksARestartedMajority(t *test
 				time.Sleep(observationDuration)
 				node, _ := c.findLeader(0)
 				if hasUnsyncedEntry && node != nil {
-					t.Fatalf("node=%s leads after duration=%v; remove K57 from README.md", node.Name, observationDuration)
+					t.Fatalf("node=%s leads after duration=%v; remove K57 from docs/known-issues.md", node.Name, observationDuration)
 				}
 				if !hasUnsyncedEntry && c.tryWrite(0, 64) != nil {
 					t.Fatalf("a write failed after duration=%v, expected a leader in the restarted majority", observationDuration)

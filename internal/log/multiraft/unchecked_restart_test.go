@@ -478,7 +478,7 @@ func TestKnownIssueResumptionWaitsForAMajorityOfFullDisks(t *testing.T) {
 		}
 		time.Sleep(5 * time.Second)
 		if leader, _ := c.findLeader(0); leader != nil {
-			t.Fatalf("node=%s leads; remove K55 from README.md", leader.Name)
+			t.Fatalf("node=%s leads; remove K55 from docs/known-issues.md", leader.Name)
 		}
 		for _, n := range c.nodes {
 			c.checkWaitReason(n, WaitForDisks)

@@ -187,6 +187,6 @@ func TestKnownIssueHistoryBelowStateValidationVoidsTheReceiptsOfAnOmittedShard(t
 		t.Fatal(err)
 	}
 	if !recorder.ReportRefusedReceipt(2, receipt, hasSkippedEntry) {
-		t.Error("the receipt of shard 2 is valid; remove the known issue K38 from README.md")
+		t.Error("the receipt of shard 2 is valid; remove the known issue K38 from docs/known-issues.md")
 	}
 }

@@ -14,7 +14,7 @@ func TestKnownIssueReadWithPriorityExceedsItsTenantsHalfOfTheMemory(t *testing.T
 			err = request.RunWithoutMemoryWaits(func() error { return request.ReserveMemory(t.Context(), 80<<20) })
 		})
 		if err != nil || s.GetReservedBytes() <= defaultMemoryBytes/2 {
-			t.Errorf("error=%v reserved_bytes=%d; remove that case of R11 from README.md", err, s.GetReservedBytes())
+			t.Errorf("error=%v reserved_bytes=%d; remove that case of R11 from docs/known-issues.md", err, s.GetReservedBytes())
 		}
 	})
 }
@@ -24,7 +24,7 @@ func TestKnownIssueOneRequestReservesMoreThanTheNodesMemory(t *testing.T) {
 		request := admitWithMemory(t.Context(), t, s, 0)
 		defer request.Close()
 		if err := request.ReserveMemory(t.Context(), 3*defaultMemoryBytes/2); err != nil {
-			t.Errorf("error=%v; remove that case of R11 from README.md", err)
+			t.Errorf("error=%v; remove that case of R11 from docs/known-issues.md", err)
 		}
 	})
 }

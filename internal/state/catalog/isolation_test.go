@@ -177,7 +177,7 @@ func TestKnownIssueLargeListingsThatWaitForADataShardKeepTheirPages(t *testing.T
 		}
 		time.Sleep(3 * resumeInterval)
 		if reservedBytes := f.measureWaitingListings(t, f.listDefaultCollections); reservedBytes < waitingListingCount*replyCopyCount*listingPageBytes {
-			t.Errorf("reserved_bytes=%d is below a full page per listing; remove the known issue E23 from README.md", reservedBytes)
+			t.Errorf("reserved_bytes=%d is below a full page per listing; remove the known issue E23 from docs/known-issues.md", reservedBytes)
 		}
 	})
 }

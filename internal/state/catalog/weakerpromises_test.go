@@ -17,7 +17,7 @@ func TestKnownIssueCollectionQuotaNeedsTheCatalogsShard(t *testing.T) {
 			return execute()
 		})
 		if f.setMaxCollections(1) == nil {
-			t.Error("the change has succeeded; remove that case of R11 from README.md")
+			t.Error("the change has succeeded; remove that case of R11 from docs/known-issues.md")
 		}
 		f.cluster.SetInterceptor(nil)
 		requireCode(t, f.setMaxCollections(1), errcode.OK)

@@ -305,7 +305,7 @@ func TestKnownIssueRecordsFromBeforeTheFinalizationCountForEveryIncarnation(t *t
 	f.appendRecords(spec.Reference, 4)
 	usage := requireResult(shardclient.NewClient(f.cluster).GetNameUsage(f.Context(), "tenant"))
 	if count := usage.SelectIncarnation(2).RecordsWritten; count != 3 {
-		t.Errorf("another incarnation has records_written=%d, expected 3; with 0, remove K37 from README.md", count)
+		t.Errorf("another incarnation has records_written=%d, expected 3; with 0, remove K37 from docs/known-issues.md", count)
 	}
 }
 

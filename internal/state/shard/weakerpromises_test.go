@@ -25,7 +25,7 @@ func TestKnownIssueEachGrantRepeatsTheDeletionDelay(t *testing.T) {
 			time.Sleep(deletionDelay / 10)
 		}
 		if duration := time.Since(startTime); duration < 2*deletionDelay || duration >= 10*deletionDelay {
-			t.Errorf("duration=%v at deletion_delay=%v; if it is below twice that, remove that case of R11 from README.md", duration, deletionDelay)
+			t.Errorf("duration=%v at deletion_delay=%v; if it is below twice that, remove that case of R11 from docs/known-issues.md", duration, deletionDelay)
 		}
 	})
 }

@@ -187,7 +187,7 @@ func TestKnownIssueSlowForksOnOneOfSeveralNodesAreRefusedBelowTheQuota(t *testin
 				})
 			}
 			if forks.Wait(); (refusedCount.Load() > 0) != isRefusalExpected {
-				t.Errorf("node_count=%d: refused_count=%d; if it is 0, remove the known issue R9 from README.md", nodeCount, refusedCount.Load())
+				t.Errorf("node_count=%d: refused_count=%d; if it is 0, remove the known issue R9 from docs/known-issues.md", nodeCount, refusedCount.Load())
 			}
 		})
 	}

@@ -32,7 +32,7 @@ func TestKnownIssueStalledForksExceedTheQuotaByTheShareOfTheirNode(t *testing.T)
 			forks.Wait()
 			excessBytes := f.storedBytes.Load() - maxStoredBytes
 			if excessBytes < 0 || excessBytes > maxStoredBytes/nodeCount || (excessBytes >= nodeCount*forkBytes) != isExcessExpected {
-				t.Errorf("stall_duration=%v: excess_bytes=%d, expected is_excess=%t; without an excess, narrow the known issue R9 in README.md", stallDuration, excessBytes, isExcessExpected)
+				t.Errorf("stall_duration=%v: excess_bytes=%d, expected is_excess=%t; without an excess, narrow the known issue R9 in docs/known-issues.md", stallDuration, excessBytes, isExcessExpected)
 			}
 		})
 	}

@@ -31,7 +31,7 @@ func TestKnownIssueRateQuotaIsPerNodeBesideASlowSystemShard(t *testing.T) {
 			time.Sleep(time.Second / offeredRate)
 		}
 		if admittedCount < 2*quota*durationSeconds {
-			t.Errorf("admitted_count=%d in %d s at quota=%d; remove that case of R11 from README.md", admittedCount, durationSeconds, quota)
+			t.Errorf("admitted_count=%d in %d s at quota=%d; remove that case of R11 from docs/known-issues.md", admittedCount, durationSeconds, quota)
 		}
 		f.cluster.SetInterceptor(nil)
 		time.Sleep(2 * time.Second) // The delayed reads end.

@@ -372,7 +372,7 @@ func TestSkippingImportAddsNewIDsThatACommitOfThePreviousReleaseRejects(t *testi
 func TestKnownIssueSkippingImportStopsAtARepeatedIDOnThePreviousRelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		if _, err := addThroughPreviousRelease(t, "a", "a"); !hasStatus(err, http.StatusBadRequest) {
-			t.Errorf("error=%v instead of status 400; remove the known issue M32 from README.md", err)
+			t.Errorf("error=%v instead of status 400; remove the known issue M32 from docs/known-issues.md", err)
 		}
 	})
 }

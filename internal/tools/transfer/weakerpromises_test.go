@@ -34,7 +34,7 @@ func TestKnownIssueDisconnectedExportFailsAfterTheDeletionOfItsCollection(t *tes
 			snapshot.Close()
 		}
 		if errcode.GetCode(err) != errcode.NotFound {
-			t.Errorf("error=%v, expected NotFound; without an error, remove that case of R11 from README.md", err)
+			t.Errorf("error=%v, expected NotFound; without an error, remove that case of R11 from docs/known-issues.md", err)
 		}
 	})
 }
