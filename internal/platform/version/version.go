@@ -65,6 +65,8 @@ const (
 	StateValidation
 	// RecoveryEvidence adds the fields and rules that docs/internals/formats.md lists for it.
 	RecoveryEvidence
+	// ScaleOut is the only version after release 8c53c575. docs/internals/formats.md lists its changes.
+	ScaleOut
 
 	endOfList
 )
