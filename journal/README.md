@@ -80,7 +80,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [Q14: a killed backup or export stopped all slot moves](bugs/q14-killed-command-stops-slot-moves.md)
 - Bug: [Q15: slices moved to pool nodes that were still slow](bugs/q15-slices-return-to-slow-nodes.md)
 - Bug: [Q28: leaderships returned to a node behind a saturated link](bugs/q28-leadership-returns-to-saturated-link.md)
-- Bug: [Q31: in one scenario of the simulation, a collection's deltas stay unmerged](bugs/q31-deltas-stay-unmerged.md)
+- Bug: [Q31: frequent flushes starved a merge that was handed over](bugs/q31-deltas-stay-unmerged.md)
 - Bug: [Q16: a cell with two slow nodes kept its shards](bugs/q16-two-slow-nodes.md)
 - Bug: [K29: after a lost finalization, a restore lowered the versions of the data shards](bugs/k29-restore-lowers-shard-versions.md)
 - Bug: [M33: a reload of HAProxy failed requests](bugs/m33-haproxy-reload-fails-requests.md)

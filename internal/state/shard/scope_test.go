@@ -8,6 +8,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/state/shard/planner"
+	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -75,6 +76,36 @@ func TestSlowIndexedFlushDoesNotRetainAFullLog(t *testing.T) {
 		f.commitJob(f.requireJob(shardproto.ClassFlush))
 		if f.cluster.Truncate(); f.cluster.GetEntryCount() > 0 {
 			f.Errorf("entry_count=%d, expected an empty log", f.cluster.GetEntryCount())
+		}
+	})
+}
+
+// Above planner.MaxSmallSegments, each flush postpones the due time of the collection's merge.
+func TestFrequentFlushesDoNotStarveAMergeThatIsHandedOver(t *testing.T) {
+	const failureCount, flushCount = 3, 40
+	runWithFixture(t, Config{FlushAge: time.Second}, func(f *fixture) {
+		reference := f.createCollection(1, "tenant")
+		f.appendRecords(reference, 1)
+		time.Sleep(time.Second)
+		f.commitJob(f.requireJob(shardproto.ClassFlush))
+		f.appendRecords(reference, 1)
+		for range failureCount {
+			time.Sleep(2 * time.Second)
+			job := f.requireJob(shardproto.ClassFlush)
+			_, err := f.client.CommitJob(f.Context(), job, &shardclient.JobOutput{Segments: make([][]collection.Segment, 1)})
+			f.expectCode(err, errcode.OK)
+		}
+		for flushIndex := range flushCount {
+			f.appendRecords(reference, 1)
+			time.Sleep(2 * time.Second)
+			f.commitJob(f.requireJob(shardproto.ClassFlush))
+			if job := f.acquireJob(shardproto.ClassPackMerge); job != nil {
+				f.commitJob(job)
+			}
+			segments := f.readTail(shardproto.TailRequest{Reference: reference}).Manifest.Segments
+			if len(segments) > planner.MaxSmallSegments {
+				f.Fatalf("flush_index=%d: segment_count=%d, expected at most %d", flushIndex, len(segments), planner.MaxSmallSegments)
+			}
 		}
 	})
 }

@@ -255,7 +255,7 @@ func (p *planBuilder) getCutoffTime(c *registry.Collection) statemachine.Time {
 // getMergeCutoffTime counts a takeover's delay from the last flush, which may have made a merge due at an earlier time.
 func (p *planBuilder) getMergeCutoffTime(c *registry.Collection) statemachine.Time {
 	if isHandedOver(c) {
-		return getHandoverCutoffTime(p.scope.GetResponsibility(c.ID), p.config, p.queryTime)
+		return getHandoverCutoffTime(c, p.scope.GetResponsibility(c.ID), p.config, p.queryTime)
 	}
 	if cutoffTime := p.getCutoffTime(c); c.Stored.LastFlushTime <= cutoffTime {
 		// A failing merge would claim the deltas, or restart the backoff, before every attempt to move them.
@@ -277,7 +277,7 @@ func (p *planBuilder) isSharedDeltaBlockingPurge(entry manifest.Entry) bool {
 // getPackCutoffTime returns cutoffTime, unless the tasks of c in a pack merge are handed over.
 func (p *planBuilder) getPackCutoffTime(c *registry.Collection, cutoffTime statemachine.Time) statemachine.Time {
 	if isHandedOver(c) {
-		return getHandoverCutoffTime(p.scope.Default, p.config, p.queryTime)
+		return getHandoverCutoffTime(c, p.scope.Default, p.config, p.queryTime)
 	}
 	return cutoffTime
 }

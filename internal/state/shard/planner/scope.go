@@ -26,14 +26,19 @@ func isHandedOver(c *registry.Collection) bool {
 }
 
 // getHandoverCutoffTime is getCutoffTime for such an attempt: a primary waits until every secondary has polled.
+// The wait starts at the end of the backoff of c. A merge's due time cannot start it, because each flush may postpone that.
 func getHandoverCutoffTime(
+	c *registry.Collection,
 	r shardproto.Responsibility,
 	config *policy.Config,
 	now statemachine.Time,
 ) statemachine.Time {
 	switch r {
 	case shardproto.Primary:
-		return max(-1, now-statemachine.Time(config.GetSecondaryPollDelay()*3/2))
+		if now < c.GetSchedule().RetryTime+statemachine.Time(config.GetSecondaryPollDelay()*3/2) {
+			return -1
+		}
+		return now
 	case shardproto.Secondary:
 		return now
 	default:
