@@ -189,8 +189,9 @@ func (r *Replica) stopIfRecordedEntryIsLost() {
 // the records.
 func (r *Replica) applyRecordedEntries() {
 	r.stopIfRecordedEntryIsLost()
-	if r.lacksKnownHolder() {
-		r.restart.CancelRound() // Its answers may be older than the records.
+	if r.restart.NeedsRounds() {
+		// An answer that is older than the records would look like a rolled-back disk, even if another one has reached them.
+		r.restart.CancelRound()
 	}
 	recorded := r.getRecordedEntries().GetLast()
 	if r.restart.isExcludedFromRaft() || r.getLastEntry().Term >= recorded.Term {

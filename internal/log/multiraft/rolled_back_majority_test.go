@@ -1,12 +1,14 @@
 package multiraft
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/log/rollback"
+	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // The other replicas have every recorded entry, but not the writes of the object store's outage.
@@ -151,5 +153,50 @@ func TestHistoriesKeepTheRolledBackMajorityOfAnOmittedGroup(t *testing.T) {
 		}
 		c.announceHistory(0)
 		c.writeToAllGroups(1, 64)
+	})
+}
+
+// heldListingStore delays each listing until release is closed.
+type heldListingStore struct {
+	objectstore.Store
+	release chan struct{}
+}
+
+func (s heldListingStore) ListObjects(ctx context.Context, prefix, startAfter string, limit int) ([]objectstore.Object, error) {
+	select {
+	case <-s.release:
+	case <-ctx.Done():
+	}
+	return s.Store.ListObjects(ctx, prefix, startAfter, limit)
+}
+
+// An intact member answers a poll, commits further entries and becomes silent, all before the polling node has read the
+// records. The only other holder of those entries is then rolled back.
+func TestAnswerThatPrecedesTheRecordsIsNoEvidenceOfARollback(t *testing.T) {
+	runCluster(t, 3, 3, 1, func(_ *testing.T, c *testCluster) {
+		polling, rolledBack, intact := c.nodes[0], c.nodes[1], c.nodes[2]
+		restoreEarlierDisk := copyDisks(rolledBack)
+		c.stopNode(polling)
+		c.writeToAllGroups(1, 64)
+		release := make(chan struct{})
+		c.adjustConfig = func(config *Config) { config.Store = heldListingStore{config.Store, release} }
+		c.startNodes(polling)
+		time.Sleep(rollback.UploadInterval)
+		c.network.Block(intact.Address, polling.Address)
+		c.writeToAllGroups(1, 64)
+		time.Sleep(2 * rollback.UploadInterval)
+		c.cutPowerOfNodes(rolledBack)
+		restoreEarlierDisk()
+		close(release)
+		c.startNodes(rolledBack)
+		for endTime := time.Now().Add(2 * time.Second); time.Now().Before(endTime); time.Sleep(tickInterval) {
+			if polling.host.isRollbackReported() {
+				t.Fatal("the polling node reports the rollback of a majority, although only one disk was rolled back")
+			}
+		}
+		c.network.Heal()
+		c.writeToAllGroups(1, 64)
+		time.Sleep(time.Second)
+		c.checkHasRollback(false, c.nodes...)
 	})
 }
