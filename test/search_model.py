@@ -14,7 +14,7 @@ from chromadb import (
 )
 
 Json = dict[str, Any]
-Scores = npt.NDArray[np.float32]
+Scores = npt.NDArray[np.float64]
 
 EXACT_SEARCH_ROW_LIMIT = 4096
 SPECIAL_KEYS = ["#document", "#embedding", "#metadata", "#score"]
@@ -173,7 +173,7 @@ class ReferenceModel:
         """Return one score per id, and append (result rows, has default) to leaves for each $knn."""
         [(name, operand)] = rank.items()
         if name == "$val":
-            return np.full(len(ids), operand, dtype=np.float32)
+            return np.full(len(ids), operand, dtype=np.float64)
         if name == "$knn":
             if isinstance(operand["query"], dict):
                 distances = self.compute_sparse_scores(
@@ -189,7 +189,7 @@ class ReferenceModel:
             rows = np.argsort(distances, kind="stable")[: operand.get("limit", 16)]
             rows = rows[~np.isnan(distances[rows])]
             leaves.append((set(rows.tolist()), operand.get("default") is not None))
-            scores = np.full(len(ids), operand.get("default") or 0, dtype=np.float32)
+            scores = np.full(len(ids), operand.get("default") or 0, dtype=np.float64)
             scores[rows] = (
                 np.arange(len(rows)) if operand.get("return_rank") else distances[rows]
             )

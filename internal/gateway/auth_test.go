@@ -12,7 +12,7 @@ import (
 var validBodies = map[string][]string{
 	"query":  {`{"query_embeddings":[[1]]}`, `{"query_embeddings":[]}`, `{"query_embeddings":[[1]],"n_results":0}`},
 	"get":    {`{}`, `{"ids":[]}`, `{"limit":0}`},
-	"search": {`{"searches":[]}`, `{"searches":[{"rank":{"$bm25":{"query":"a"}}}]}`, `{"searches":[{"rank":{"$val":1}}]}`},
+	"search": {`{"searches":[]}`, `{"searches":[{"rank":{"$bm25":{"query":"a"}}}]}`, `{"searches":[{"limit":{"limit":0}}]}`},
 	"add":    {`{"ids":["new"],"embeddings":[[1]]}`, `{"ids":[],"embeddings":[]}`},
 	"upsert": {`{"ids":["new"],"embeddings":[[1]]}`},
 	"update": {`{"ids":["secret-other"],"metadatas":[{"k":2}]}`},

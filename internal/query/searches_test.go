@@ -21,7 +21,7 @@ import (
 )
 
 // modelScorer returns false for a record that its retriever cannot select.
-type modelScorer func(*modelRecord) (float32, bool)
+type modelScorer func(*modelRecord) (float64, bool)
 
 func (m *recordModel) computeIDF(hasTerm func(*modelRecord) bool) float64 {
 	count := 0.0
@@ -46,7 +46,7 @@ func (m *recordModel) createTextRetriever() (plan.Retriever, modelScorer) {
 		tokenCount += len(r.words)
 	}
 	meanLength := float64(tokenCount) / float64(len(m.records))
-	return plan.Retriever{Terms: query, UsesStatistics: true}, func(r *modelRecord) (float32, bool) {
+	return plan.Retriever{Terms: query, UsesStatistics: true}, func(r *modelRecord) (float64, bool) {
 		sum := 0.0
 		for _, word := range words {
 			frequency := 0.0
@@ -57,7 +57,7 @@ func (m *recordModel) createTextRetriever() (plan.Retriever, modelScorer) {
 			}
 			sum += weights[word] * frequency * 2.2 / (frequency + 1.2*(0.25+0.75*float64(len(r.words))/meanLength))
 		}
-		return float32(-sum), sum > 0
+		return float64(float32(-sum)), sum > 0
 	}
 }
 
@@ -79,13 +79,13 @@ func (m *recordModel) createSparseRetriever() (plan.Retriever, modelScorer) {
 			weights[position] *= m.computeIDF(func(r *modelRecord) bool { _, isFound := findElement(r, index); return isFound })
 		}
 	}
-	return retriever, func(r *modelRecord) (_ float32, hasTerm bool) {
+	return retriever, func(r *modelRecord) (_ float64, hasTerm bool) {
 		sum := 0.0
 		for position, index := range query.Indices {
 			value, isFound := findElement(r, index)
 			sum, hasTerm = sum+weights[position]*value, hasTerm || isFound
 		}
-		return float32(1 - sum), hasTerm
+		return float64(float32(1 - sum)), hasTerm
 	}
 }
 
@@ -95,8 +95,8 @@ func (m *recordModel) createRetriever() (retriever plan.Retriever, computeScore 
 	case choice == 0 && m.writeCount < maxExactWriteCount:
 		query := m.createVector()
 		retriever.Vector = wire.CastToBytes(query)
-		computeScore = func(r *modelRecord) (float32, bool) {
-			return vector.ComputeDistance(collection.SpaceL2, query, r.vector), true
+		computeScore = func(r *modelRecord) (float64, bool) {
+			return float64(vector.ComputeDistance(collection.SpaceL2, query, r.vector)), true
 		}
 	case choice == 1:
 		retriever, computeScore = m.createSparseRetriever()
@@ -104,7 +104,7 @@ func (m *recordModel) createRetriever() (retriever plan.Retriever, computeScore 
 		retriever, computeScore = m.createTextRetriever()
 	}
 	retriever.Limit, retriever.ReturnsRank = selectElement(m.random, []int{0, 1, 10, 10, 200, 200}), m.random.IntN(3) == 0
-	retriever.Default = selectElement(m.random, []*float32{nil, new(float32(0)), new(float32(7))})
+	retriever.Default = selectElement(m.random, []*float64{nil, new(0.0), new(7.0)})
 	return retriever, computeScore
 }
 
@@ -128,7 +128,7 @@ func (m *recordModel) createSearchFilter() (*filter.Filter, func(*modelRecord) b
 
 type scoredRecord struct {
 	*modelRecord
-	score float32
+	score float64
 }
 
 func rankRecords(records []*modelRecord, computeScore modelScorer) (ranked []scoredRecord) {
@@ -151,22 +151,22 @@ func (m *recordModel) createSearch() (plan.Search, []scoredRecord) {
 		Filter: filter.AppendFilter(nil, where), SkipCount: m.random.IntN(2), Limit: 50, Include: IncludeDocument,
 		Expression: []plan.Instruction{{Operator: plan.OperatorMetadata, MetadataKey: []byte("level")}},
 	}
-	values := make([]map[*modelRecord]float32, 1+m.random.IntN(2))
+	values := make([]map[*modelRecord]float64, 1+m.random.IntN(2))
 	for index := range values {
 		retriever, computeScore := m.createRetriever()
 		search.Retrievers = append(search.Retrievers, retriever)
 		search.Expression = append(search.Expression, plan.Instruction{Operator: plan.OperatorRetriever}, plan.Instruction{Operator: plan.OperatorAdd})
 		ranked := rankRecords(records, computeScore)
-		values[index] = map[*modelRecord]float32{}
+		values[index] = map[*modelRecord]float64{}
 		for rank, r := range ranked[:min(retriever.Limit, len(ranked))] {
 			if values[index][r.modelRecord] = r.score; retriever.ReturnsRank {
-				values[index][r.modelRecord] = float32(rank)
+				values[index][r.modelRecord] = float64(rank)
 			}
 		}
 	}
-	expected := rankRecords(records, func(r *modelRecord) (sum float32, isCandidate bool) {
+	expected := rankRecords(records, func(r *modelRecord) (sum float64, isCandidate bool) {
 		level, _ := r.metadata["level"].(int64)
-		sum = float32(level)
+		sum = float64(level)
 		for index, retriever := range search.Retrievers {
 			value, isSelected := values[index][r]
 			if !isSelected && retriever.Default == nil {
@@ -210,7 +210,7 @@ func (m *recordModel) checkRankedSearch(node *testNode) {
 		m.t.Fatalf("search=%+v returned %d rows, expected %d", search, len(result.Lists[0]), len(expected))
 	}
 	for index, row := range result.Lists[0] {
-		if r := expected[index]; string(row.ID) != r.id || row.Distance != r.score || string(row.Document) != r.document || row.Metadata != nil {
+		if r := expected[index]; string(row.ID) != r.id || row.Distance != float32(r.score) || string(row.Document) != r.document || row.Metadata != nil {
 			m.t.Fatalf("search=%+v: row %d is %+v, expected id=%s, score=%v", search, index, row, r.id, r.score)
 		}
 	}

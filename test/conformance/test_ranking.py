@@ -3,7 +3,7 @@
 import math
 
 import pytest
-from extension_support import Collection, Database, Json, build_metadatas
+from extension_support import Collection, Database, Json, assert_error, build_metadatas
 
 pytestmark = pytest.mark.reads_partitions
 
@@ -147,7 +147,27 @@ def test_key_reads_numbers_and_selects_no_candidates(database: Database) -> None
         **dict.fromkeys("bdef", math.exp(3)),
     }
     assert_scores(search_scores(collection, rank), expected)
-    assert search_scores(collection, key) == {}
+    assert_error(collection.send_request("search", searches=[{"rank": key}]), 400)
+
+
+@pytest.mark.parametrize(
+    ("old_age_seconds", "new_age_seconds"), [(50, 0), (6 * 86400, 5 * 86400)]
+)
+def test_recency_rank_orders_times_that_float32_cannot_distinguish(
+    database: Database, old_age_seconds: int, new_age_seconds: int
+) -> None:
+    now = 1_800_000_060
+    collection = database.create_collection(
+        build_metadatas(old=now - old_age_seconds, new=now - new_age_seconds)
+    )
+    negated_age = {"$sub": {"left": {"$key": {"key": "value"}}, "right": {"$val": now}}}
+    decay = {"$exp": {"$div": {"left": negated_age, "right": {"$val": 3600}}}}
+    rank = {"$mul": [{"$val": -1}, {"$knn": {"query": [1]}}, decay]}
+    expected = {
+        "new": -math.exp(-new_age_seconds / 3600),
+        "old": -math.exp(-old_age_seconds / 3600),
+    }
+    assert_scores(search_scores(collection, rank), expected)
 
 
 @pytest.mark.waits_for_flush

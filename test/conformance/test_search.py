@@ -418,8 +418,9 @@ def test_defaults_determine_the_candidates(
     assert checked.check_search(build_search(rank)) == list(expected_ids)
 
 
-def test_rank_without_knn_returns_no_records(dense: CheckedCollection) -> None:
-    assert dense.check_search(build_search(Val(1) + Val(2))) == []
+def test_rank_without_knn_is_rejected(dense: CheckedCollection) -> None:
+    with pytest.raises(InvalidArgumentError, match="selects no record"):
+        dense.collection.search(build_search(Val(1) + Val(2)))
 
 
 def test_non_finite_scores_are_ordered_and_null(

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/text"
@@ -36,9 +37,23 @@ func (e *rankExpression) applyOperator(operator plan.Operator, right rankExpress
 func (p *Parser) readRank(search *plan.Search) {
 	nodeCount := 0
 	expression := p.readRankNode(1, &nodeCount)
-	if search.Expression, search.Retrievers = expression.instructions, expression.retrievers; len(search.Retrievers) > maxRetrieverCount {
+	search.Expression, search.Retrievers = expression.instructions, expression.retrievers
+	if len(search.Retrievers) == 0 {
+		p.decoder.Failf("the rank has no $knn or $bm25 node, so it selects no record; to sort by a metadata value, send order_by to the get route")
+	} else if len(search.Retrievers) > maxRetrieverCount {
 		p.decoder.Failf("the rank has %d $knn and $bm25 nodes; the limit is %d", len(search.Retrievers), maxRetrieverCount)
 	}
+}
+
+// readRankConstant reads a number with the precision of a float64, within the range of a returned score.
+func (p *Parser) readRankConstant() float64 {
+	text, _ := p.decoder.ReadNumber()
+	number, err := strconv.ParseFloat(string(text), 64)
+	if err != nil || math.IsInf(float64(float32(number)), 0) {
+		p.decoder.Failf("%.40s is outside the range of float32", text)
+	}
+	// Nodes of release 8c53c575 refuse a plan with a number that only rounds to math.MaxFloat32.
+	return max(-math.MaxFloat32, min(number, math.MaxFloat32))
 }
 
 func (p *Parser) readRankNode(depth int, nodeCount *int) (expression rankExpression) {
@@ -68,7 +83,7 @@ func (p *Parser) readRankOperand(name string, readChild func() rankExpression) (
 	}
 	switch operator {
 	case plan.OperatorConstant:
-		expression.instructions = []plan.Instruction{{Operator: operator, Constant: p.readFloat32()}}
+		expression.instructions = []plan.Instruction{{Operator: operator, Constant: p.readRankConstant()}}
 	case plan.OperatorRetriever:
 		expression.applyOperator(operator, rankExpression{retrievers: []plan.Retriever{p.readRetriever(name == "$bm25")}})
 	case plan.OperatorMetadata:
@@ -102,7 +117,7 @@ func (p *Parser) readMetadataNode() plan.Instruction {
 			instruction.MetadataKey = p.decoder.ReadString()
 			p.checkMetadataKey(instruction.MetadataKey)
 		},
-		"default": func() { instruction.Constant = p.readFloat32() },
+		"default": func() { instruction.Constant = p.readRankConstant() },
 	}, "key")
 	return instruction
 }
@@ -113,7 +128,7 @@ func (p *Parser) readRetriever(isText bool) plan.Retriever {
 	readers := fieldReaders{
 		"query":       func() { retriever.Terms = p.readTextQuery() },
 		"limit":       func() { retriever.Limit = p.decoder.ReadCount(math.MaxUint32) },
-		"default":     func() { retriever.Default = new(p.readFloat32()) },
+		"default":     func() { retriever.Default = new(p.readRankConstant()) },
 		"return_rank": func() { retriever.ReturnsRank = p.decoder.ReadBool() },
 	}
 	if !isText {

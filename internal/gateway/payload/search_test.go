@@ -31,9 +31,11 @@ func TestSearchLimitsAreExact(t *testing.T) {
 		"retrievers":       {maxRetrieverCount, func(count int) string { return sumNodes(node, count) }},
 		"total retrievers": {maxTotalRetrieverCount / 8, func(count int) string { return repeatElement(sumNodes(node, 8), count) }},
 		"total limits":     {10, func(count int) string { return sumNodes(`{"$knn":{"query":[1],"limit":100000}}`, count) }},
-		"nodes":            {maxRankNodeCount - 1, func(count int) string { return sumNodes(`{"$val":1}`, count) }},
-		"text":             {maxQueryTextBytes, func(count int) string { return sumNodes(`{"$bm25":{"query":"`+strings.Repeat("a", count)+`"}}`, 1) }},
-		"selected keys":    {maxSelectedKeyCount, func(count int) string { return `{"select":{"keys":[` + repeatElement(`"a"`, count) + `]}}` }},
+		"nodes": {maxRankNodeCount - 2, func(count int) string {
+			return `{"rank":{"$sum":[` + node + "," + repeatElement(`{"$val":1}`, count) + `]}}`
+		}},
+		"text":          {maxQueryTextBytes, func(count int) string { return sumNodes(`{"$bm25":{"query":"`+strings.Repeat("a", count)+`"}}`, 1) }},
+		"selected keys": {maxSelectedKeyCount, func(count int) string { return `{"select":{"keys":[` + repeatElement(`"a"`, count) + `]}}` }},
 		"levels": {maxRankDepth - 1, func(count int) string {
 			return `{"rank":` + strings.Repeat(`{"$abs":`, count) + node + strings.Repeat("}", count+1)
 		}},

@@ -29,14 +29,15 @@ type candidate struct {
 	record.Record
 	insertionOffset collection.Offset
 	// values is parallel to plan.Search.Retrievers.
-	values []float32
+	values []float64
 	// missingCount is the number of retrievers without a default that have not selected the row.
 	missingCount int
-	score        float32
+	// score is rounded to float32 only in the result, because a float32 has steps of 128 s at a Unix time.
+	score float64
 }
 
 // compareScores orders NaN last, and -0 like 0.
-func compareScores(left, right float32) int { return cmp.Compare(-right, -left) }
+func compareScores(left, right float64) int { return cmp.Compare(-right, -left) }
 
 // rankCandidates returns the candidates that remain after grouping, in result order.
 func (r *Runner) rankCandidates(ctx context.Context, search *plan.Search) ([]*candidate, error) {
@@ -44,7 +45,7 @@ func (r *Runner) rankCandidates(ctx context.Context, search *plan.Search) ([]*ca
 	if keys := collectRankingKeys(search); err == nil && len(keys) > 0 {
 		err = r.readFields(ctx, candidates, table.IncludeMetadata, keys)
 	}
-	stack := make([]float32, 0, len(search.Expression))
+	stack := make([]float64, 0, len(search.Expression))
 	for index := 0; index < len(candidates) && err == nil; index++ {
 		candidates[index].score, err = evaluateExpression(search.Expression, candidates[index], stack, r.Meter)
 	}
@@ -78,7 +79,7 @@ func collectRankingKeys(search *plan.Search) map[string]bool {
 
 // collectCandidates returns the rows that at least one retriever selects, and every retriever without a default.
 func (r *Runner) collectCandidates(ctx context.Context, search *plan.Search) (candidates []*candidate, _ error) {
-	defaults, requiredCount := make([]float32, len(search.Retrievers)), 0
+	defaults, requiredCount := make([]float64, len(search.Retrievers)), 0
 	for index, retriever := range search.Retrievers {
 		if retriever.Default == nil {
 			requiredCount++
@@ -112,7 +113,7 @@ type candidateSet struct {
 	candidates []*candidate
 	byOffset   map[collection.Offset]*candidate
 	// defaults and requiredCount are the values and the missingCount of a new candidate.
-	defaults      []float32
+	defaults      []float64
 	requiredCount int
 	idBytes       int
 }
@@ -126,7 +127,7 @@ func (r *Runner) reserveCandidates(set *candidateSet, rows table.Rows) error {
 	for row := range rows.IterateRows() {
 		if set.byOffset[row.InsertionOffset] == nil {
 			set.idBytes += len(row.ID)
-			addedBytes += candidateBytes + 4*len(set.defaults) + len(row.ID)
+			addedBytes += candidateBytes + 8*len(set.defaults) + len(row.ID)
 		}
 	}
 	if set.idBytes > r.MaxResultBytes {
@@ -146,8 +147,8 @@ func (s *candidateSet) addRows(rows table.Rows, retriever *plan.Retriever, retri
 			}
 			s.candidates, s.byOffset[row.InsertionOffset] = append(s.candidates, current), current
 		}
-		if current.values[retrieverIndex] = row.Distance; retriever.ReturnsRank {
-			current.values[retrieverIndex] = float32(rank)
+		if current.values[retrieverIndex] = float64(row.Distance); retriever.ReturnsRank {
+			current.values[retrieverIndex] = float64(rank)
 		}
 		if rank++; retriever.Default == nil {
 			current.missingCount--

@@ -10,7 +10,7 @@ import (
 )
 
 // evaluateExpression returns the score of current. stack is an empty buffer.
-func evaluateExpression(expression []plan.Instruction, current *candidate, stack []float32, meter *overload.Meter) (float32, error) {
+func evaluateExpression(expression []plan.Instruction, current *candidate, stack []float64, meter *overload.Meter) (float64, error) {
 	const instructionCost, metadataByteCost = 10 * time.Nanosecond, time.Nanosecond
 	values := current.values
 	for index := range expression {
@@ -19,14 +19,14 @@ func evaluateExpression(expression []plan.Instruction, current *candidate, stack
 			stack[top-1] = applyBinaryOperator(instruction.Operator, stack[top-1], stack[top])
 			stack = stack[:top]
 		case instruction.Operator >= plan.OperatorAbs:
-			stack[top] = float32(unaryFunctions[instruction.Operator](float64(stack[top])))
+			stack[top] = unaryFunctions[instruction.Operator](stack[top])
 		case instruction.Operator == plan.OperatorRetriever:
 			stack, values = append(stack, values[0]), values[1:]
 		case instruction.Operator == plan.OperatorMetadata:
 			if err := meter.Charge(time.Duration(len(current.Metadata)) * metadataByteCost); err != nil {
 				return 0, err
 			}
-			stack = append(stack, convertToFloat32(current.Metadata.FindValue(instruction.MetadataKey), instruction.Constant))
+			stack = append(stack, convertToNumber(current.Metadata.FindValue(instruction.MetadataKey), instruction.Constant))
 		default:
 			stack = append(stack, instruction.Constant)
 		}
@@ -36,18 +36,14 @@ func evaluateExpression(expression []plan.Instruction, current *candidate, stack
 
 var unaryFunctions = [...]func(float64) float64{plan.OperatorAbs: math.Abs, plan.OperatorExp: math.Exp, plan.OperatorLog: math.Log}
 
-func convertToFloat32(value record.Value, fallback float32) float32 {
-	switch value.GetType() {
-	case record.TypeInt:
-		return float32(value.GetInt())
-	case record.TypeFloat:
-		return float32(value.GetFloat())
-	default:
-		return fallback
+func convertToNumber(value record.Value, fallback float64) float64 {
+	if value.IsNumber() {
+		return value.GetNumber()
 	}
+	return fallback
 }
 
-func applyBinaryOperator(operator plan.Operator, left, right float32) float32 {
+func applyBinaryOperator(operator plan.Operator, left, right float64) float64 {
 	switch operator {
 	case plan.OperatorAdd:
 		return left + right
@@ -59,7 +55,7 @@ func applyBinaryOperator(operator plan.Operator, left, right float32) float32 {
 		return left / right
 	}
 	// The minimum and the maximum disregard a NaN.
-	if math.IsNaN(float64(left)) || operator == plan.OperatorMin && right < left || operator == plan.OperatorMax && right > left {
+	if math.IsNaN(left) || operator == plan.OperatorMin && right < left || operator == plan.OperatorMax && right > left {
 		return right
 	}
 	return left

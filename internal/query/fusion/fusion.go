@@ -120,7 +120,7 @@ func (r *Runner) runSearch(ctx context.Context, search *plan.Search) (table.Rows
 		return nil, err
 	}
 	for _, current := range page {
-		projector.appendRow(table.Row{Record: current.Record, InsertionOffset: current.insertionOffset, Distance: current.score})
+		projector.appendRow(table.Row{Record: current.Record, InsertionOffset: current.insertionOffset, Distance: float32(current.score)})
 	}
 	return projector.rows, r.Meter.GetError()
 }

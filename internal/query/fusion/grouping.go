@@ -15,7 +15,7 @@ import (
 // encodeKeys returns the concatenated sort keys of the candidate's values under keys.
 func (c *candidate) encodeKeys(keys []string) (encoded []byte) {
 	for _, key := range keys {
-		switch score := float64(c.score); {
+		switch score := c.score; {
 		case key != plan.ScoreKey:
 			encoded = filter.AppendSortKey(encoded, c.Metadata.FindValue([]byte(key)))
 		case math.IsNaN(score):

@@ -44,7 +44,7 @@ func TestSearchHoldsTheListsOfFewRetrievers(t *testing.T) {
 			return plan.Output{Lists: []table.Rows{rows}}, overload.GetRequest(ctx).ReserveMemory(ctx, listBytes)
 		}
 		search := plan.Search{
-			Retrievers: slices.Repeat([]plan.Retriever{{Limit: rowCount, Default: new(float32)}}, retrieverCount),
+			Retrievers: slices.Repeat([]plan.Retriever{{Limit: rowCount, Default: new(float64)}}, retrieverCount),
 			Expression: []plan.Instruction{{Operator: plan.OperatorConstant}}, Limit: 10,
 		}
 		output, err := runner.RunSearches(ctx, slices.Repeat([]plan.Search{search}, 8))

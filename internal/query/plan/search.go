@@ -29,7 +29,7 @@ type Retriever struct {
 	UsesStatistics bool `cbor:"3,keyasint,omitempty"`
 	Limit          int  `cbor:"4,keyasint,omitempty"`
 	// Default is the value of a row that the retriever has not selected. If it is nil, such a row is no candidate.
-	Default *float32 `cbor:"5,keyasint,omitzero"`
+	Default *float64 `cbor:"5,keyasint,omitzero"`
 	// ReturnsRank makes a row's value its index in the retriever's list, instead of its score.
 	ReturnsRank bool `cbor:"6,keyasint,omitempty"`
 }
@@ -58,7 +58,7 @@ const (
 type Instruction struct {
 	Operator Operator `cbor:"1,keyasint,omitempty"`
 	// Constant is also the value of OperatorMetadata for a row without a number under MetadataKey.
-	Constant    float32 `cbor:"2,keyasint"`
+	Constant    float64 `cbor:"2,keyasint"`
 	MetadataKey []byte  `cbor:"3,keyasint,omitempty"`
 }
 
