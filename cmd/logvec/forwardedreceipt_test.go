@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerola/logvec/internal/node/nodetest"
-	"github.com/nerola/logvec/internal/platform/version"
 )
 
 // forwardedCollectionCount makes the probability that the first query node owns all collections 2^-32.
@@ -84,16 +83,6 @@ func TestReceiptIsAcceptedAfterARestartWhileItsHolderCannotReachTheLog(t *testin
 			t.Errorf("outcomes=%q, expected only count=1", outcomes)
 		}
 		c.Network.Heal()
-	})
-}
-
-// K64 in the known issues of docs/known-issues.md.
-func TestKnownIssueForwardedReadLacksTheReceiptBeforeTheFinalization(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startRefusingClusterAtVersion(t, false, version.RecoveryEvidence-1)
-		if outcomes := c.listCountOutcomes(0, c.restartAfterUpserts(true)); !slices.Contains(outcomes, "count=0") {
-			t.Errorf("outcomes=%q, expected the stale count=0", outcomes)
-		}
 	})
 }
 

@@ -24,7 +24,6 @@ import (
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -57,13 +56,9 @@ type refusingCluster struct {
 }
 
 func startRefusingCluster(t *testing.T, refusesRecords bool) *refusingCluster {
-	return startRefusingClusterAtVersion(t, refusesRecords, version.Binary)
-}
-
-func startRefusingClusterAtVersion(t *testing.T, refusesRecords bool, clusterVersion version.Version) *refusingCluster {
 	c := &refusingCluster{t: t, disks: map[string]*vfs.MemFS{}}
 	c.Cluster = nodetest.New(t, nodetest.Options{LogNodeCount: 3, QueryNodeCount: 2, ShardCount: 1, ConfigureLog: func(config *node.LogConfig) {
-		config.FS, config.Build = c.disks[config.Name], version.Build{Release: "test", BinaryVersion: clusterVersion}
+		config.FS = c.disks[config.Name]
 	}})
 	c.logNames = c.Names[:3]
 	for _, name := range c.logNames {

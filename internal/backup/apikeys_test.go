@@ -102,17 +102,6 @@ func TestRestoredRecycleBinHasNoKeys(t *testing.T) {
 	})
 }
 
-func TestClusterThatCanReturnToAnEarlierReleaseStoresNoListOfKeys(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startRollbackCluster(t, nil, version.Base)
-		c.createBackup(time.Hour)
-		time.Sleep(2 * time.Second)
-		if keys := c.listKeys("api-keys/"); len(keys) > 0 {
-			t.Errorf("keys=%v, expected none", keys)
-		}
-	})
-}
-
 func TestRestoreKeepsKeyRestrictionsAndSuspension(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const tenantPath = "/tenants/default_tenant"
@@ -210,7 +199,7 @@ func (s storeWithoutKeyLists) PutObjectIfMatch(ctx context.Context, key string, 
 }
 
 func TestRevocationReachesTheStoreThroughAnyReplica(t *testing.T) {
-	for _, binary := range []version.Version{version.CreationFences, version.Binary} {
+	for _, binary := range []version.Version{version.Floor, version.Binary} {
 		synctest.Test(t, func(t *testing.T) {
 			const keysPath = "/tenants/default_tenant/keys"
 			isFailing := map[string]*atomic.Bool{"log-0": {}, "log-1": {}, "log-2": {}}
@@ -233,25 +222,4 @@ func TestRevocationReachesTheStoreThroughAnyReplica(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestRestoreOfABackupWithoutSuspensionsOmitsTheKeysOfSuspendedTenants(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const tenantPath = "/tenants/default_tenant"
-		source := startRollbackCluster(t, nil, version.Base)
-		source.api.RequireSuccess(t, http.MethodPost, tenantPath+"/keys", object{}, nil)
-		created := source.createBackup(time.Hour)
-		source.build.BinaryVersion = version.Binary
-		source.acceptRollback(source.disks)
-		time.Sleep(10 * time.Second)
-		requireNoError(t, statemachine.RaiseVersion(t.Context(), source.backups.Log, statemachine.SystemShard, version.Binary))
-		source.api.RequireSuccess(t, http.MethodPost, tenantPath+"/suspend", nil, nil)
-		restored := source.restoreBackup(created.ID)
-		var keys []object
-		var described struct{ Suspended bool }
-		restored.api.RequireSuccess(t, http.MethodGet, tenantPath+"/keys", nil, &keys)
-		if restored.api.RequireSuccess(t, http.MethodGet, tenantPath, nil, &described); len(keys) > 0 || described.Suspended {
-			t.Errorf("keys=%v suspended=%t, expected neither", keys, described.Suspended)
-		}
-	})
 }

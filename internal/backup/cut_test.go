@@ -12,9 +12,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/backup"
-	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -140,17 +138,6 @@ func TestBackupBesideReplacementsHasTheRecordsOfEachName(t *testing.T) {
 				})
 			})
 		}
-	}
-}
-
-func TestBackupBeforeFinalizationHasTheRecordsOfEachName(t *testing.T) {
-	for _, clusterVersion := range []version.Version{version.Base, version.CreationFences} {
-		synctest.Test(t, func(t *testing.T) {
-			source := startCluster(t, nil, backup.Policy{}, func(config *node.LogConfig) {
-				config.Build = version.Build{Release: "test", BinaryVersion: clusterVersion}
-			})
-			requireRecordsOfLiveNames(source, createBackupBesideReplacements(source, 100*time.Millisecond, replacementCases["deletion and rename"]))
-		})
 	}
 }
 

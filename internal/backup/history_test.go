@@ -17,7 +17,6 @@ import (
 	"github.com/nerola/logvec/internal/log/rollback"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
-	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
@@ -145,33 +144,6 @@ func TestClusterRestoredFromALaterHistoryStartsItsOwnHistories(t *testing.T) {
 		c.acceptRollback(earlierDisks)
 		c.api.DeletePermanently(c.t, nodetest.DefaultCollectionsPath+"/restored")
 		c.requireIntactBackups(lost, c.flushAndBackUp("notes", "current", time.Hour))
-	})
-}
-
-func TestAcceptedLossChangesNoObjectUntilItsVersionIsActivatedAutomatically(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startRollbackCluster(t, nil, version.Histories-1)
-		c.api.GetOrCreateCollection(t, "notes")
-		earlierDisks := c.disks.cloneDisks()
-		lost := c.flushAndBackUp("notes", "lost", time.Hour)
-		c.acceptRollback(earlierDisks) // c.build prevents the activation.
-		c.writeRecords("notes", 0, 50, "current")
-		time.Sleep(6 * time.Second)
-		c.requireIntactBackups(lost)
-		if _, err := c.backups.CreateBackup(t.Context(), time.Hour); errcode.GetCode(err) != errcode.VersionNotActive {
-			t.Fatalf("a backup before the activation has error=%v, expected VersionNotActive", err)
-		}
-		for name := range c.disks {
-			c.CrashNode(name)
-		}
-		c.disks, c.build = c.disks.cloneDisks(), version.GetBuild()
-		c.StartNodes("log-0", "log-1", "log-2")
-		c.WaitUntilReady()
-		time.Sleep(6 * time.Second)
-		c.requireIntactBackups(lost, c.createBackup(time.Hour))
-		if report := c.checkCluster(c.Store); report.SegmentCount == 0 {
-			t.Error("no flush has followed the activation")
-		}
 	})
 }
 

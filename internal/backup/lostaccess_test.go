@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -14,7 +13,6 @@ import (
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/placement/membership"
-	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
@@ -55,7 +53,7 @@ func TestRollbackToBeforeTheFinalizationKeepsSuspensionsAndDeletions(t *testing.
 	for _, isDowngraded := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			store := objectstore.NewMemory()
-			c := startRollbackCluster(t, store, version.CreationFences)
+			c := startRollbackCluster(t, store, version.Floor)
 			suspendedKey, deletedKey, keptKey := c.createTenantWithKey("suspended"), c.createTenantWithKey("deleted"), c.createTenantWithKey("kept")
 			c.restartLogNodes(version.Binary)
 			earlierDisks := c.disks.cloneDisks()
@@ -72,11 +70,11 @@ func TestRollbackToBeforeTheFinalizationKeepsSuspensionsAndDeletions(t *testing.
 			})
 			defer store.SetInterceptor(nil)
 			if isDowngraded {
-				c.build.BinaryVersion = version.CreationFences
+				c.build.BinaryVersion = version.Floor
 			}
 			if c.acceptRollback(earlierDisks); isDowngraded {
 				time.Sleep(20 * time.Second)
-				if active, err := statemachine.ReadVersion(t.Context(), c.backups.Log, statemachine.SystemShard); active != version.CreationFences {
+				if active, err := statemachine.ReadVersion(t.Context(), c.backups.Log, statemachine.SystemShard); active != version.Floor {
 					t.Fatalf("version=%d error=%v, expected that of the running binaries", active, err)
 				}
 				c.restartLogNodes(version.Binary)
@@ -182,54 +180,11 @@ func TestRestoredClusterCreatesItsOwnRevocationList(t *testing.T) {
 	})
 }
 
-// clientWithoutFenceRetries makes errcode.Fenced final, as it is for the tenant cache of release 7af6b8b.
-type clientWithoutFenceRetries struct{ statemachine.Client }
-
-func (c clientWithoutFenceRetries) ReadBulk(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
-	reply, err := c.Client.ReadBulk(ctx, address, body)
-	if errcode.GetCode(err) == errcode.Fenced {
-		return nil, errcode.Errorf(errcode.Internal, "%v", err)
-	}
-	return reply, err
-}
-
-func TestRollingUpgradeAfterAnAcceptedLossDoesNotWaitForTheList(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store := objectstore.NewMemory()
-		c := startRollbackCluster(t, store, version.CreationFences)
-		c.acceptRollback(c.disks)
-		time.Sleep(5 * time.Second)
-		c.restartLogNodes(version.CreationFences)
-		store.SetInterceptor(func(ctx context.Context, _ objectstore.Method, key string, execute func() error) error {
-			if key == tenant.RevocationListKey {
-				<-ctx.Done()
-				return ctx.Err()
-			}
-			return execute()
-		})
-		defer store.SetInterceptor(nil)
-		var isUpgraded atomic.Bool
-		var reader sync.WaitGroup
-		reader.Go(func() {
-			for ; !isUpgraded.Load(); time.Sleep(100 * time.Millisecond) {
-				if _, _, err := tenant.ReadAllTenants(t.Context(), clientWithoutFenceRetries{c.backups.Log}); err != nil {
-					t.Errorf("read the tenants: %v", err)
-					return
-				}
-			}
-		})
-		c.restartLogNodes(version.Binary)
-		time.Sleep(time.Second)
-		isUpgraded.Store(true)
-		reader.Wait()
-	})
-}
-
 // runLostResumption returns the disks to before the finalization, after which "acme" was resumed. runOnDisks follows
 // their start with binary. The query node runs through the rollback unless restartsQueryNode is set.
 func runLostResumption(t *testing.T, binary version.Version, restartsQueryNode bool, runOnDisks func(*rollbackCluster), expectedStatus int) {
 	synctest.Test(t, func(t *testing.T) {
-		c := startRollbackCluster(t, nil, version.CreationFences)
+		c := startRollbackCluster(t, nil, version.Floor)
 		key := c.createTenantWithKey("acme")
 		c.api.RequireSuccess(t, http.MethodPost, "/tenants/acme/suspend", object{}, nil)
 		c.restartLogNodes(version.Binary)
@@ -258,16 +213,8 @@ func TestRollbackToBeforeTheFinalizationKeepsAResumption(t *testing.T) {
 }
 
 func TestListedResumptionEndsNoLaterSuspensionOfADowngradedCluster(t *testing.T) {
-	runLostResumption(t, version.CreationFences, true, func(c *rollbackCluster) {
+	runLostResumption(t, version.Floor, true, func(c *rollbackCluster) {
 		c.api.RequireSuccess(c.t, http.MethodPost, "/tenants/acme/suspend", object{}, nil)
-		c.restartLogNodes(version.Binary)
-	}, http.StatusForbidden)
-}
-
-// The expected status is 200.
-func TestKnownIssueDowngradeAfterARollbackUndoesAResumption(t *testing.T) {
-	runLostResumption(t, version.CreationFences, true, func(c *rollbackCluster) {
-		time.Sleep(5 * time.Second)
 		c.restartLogNodes(version.Binary)
 	}, http.StatusForbidden)
 }
@@ -334,27 +281,4 @@ func TestRollbackOfAllShardsMovesADeletedTenantToTheRecycleBin(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		requireRecords("recycled", "permanent", "recreated", "undeleted")
 	})
-}
-
-// This asserts the known issue K40. An undelete below version.StateValidation starts a new lineage, so only a common key
-// links its incarnations. The expected status is 403 in both cases.
-func TestKnownIssueSuspensionMissesAnIncarnationFromBeforeAnUnfinalizedUndelete(t *testing.T) {
-	for restoresKeys, expectedStatus := range map[bool]int{true: http.StatusForbidden, false: http.StatusOK} {
-		synctest.Test(t, func(t *testing.T) {
-			c := startRollbackCluster(t, nil, version.CreationFences)
-			key := c.createTenantWithKey("acme")
-			c.restartLogNodes(version.Binary)
-			earlierDisks := c.disks.cloneDisks()
-			c.api.RequireSuccess(t, http.MethodDelete, "/tenants/acme", nil, nil)
-			var items []tenant.BinItem
-			c.api.RequireSuccess(t, http.MethodGet, "/deleted_tenants", nil, &items)
-			c.api.RequireSuccess(t, http.MethodPost, "/deleted_tenants/"+items[0].ID+"/restore", object{"restore_keys": restoresKeys}, nil)
-			_, err := membership.NewClient(c.backups.Log).Finalize(t.Context())
-			requireNoError(t, err)
-			c.api.RequireSuccess(t, http.MethodPost, "/tenants/acme/suspend", object{}, nil)
-			c.acceptRollback(earlierDisks)
-			time.Sleep(20 * time.Second)
-			c.requireKeyStatus(key, expectedStatus)
-		})
-	}
 }

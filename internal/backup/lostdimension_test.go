@@ -11,7 +11,7 @@ import (
 )
 
 func TestRunningQueryNodeForgetsTheDimensionOfALostPeriod(t *testing.T) {
-	for _, binaryVersion := range []version.Version{version.CreationFences, version.Binary} {
+	for _, binaryVersion := range []version.Version{version.Floor, version.Binary} {
 		synctest.Test(t, func(t *testing.T) {
 			c := startRollbackCluster(t, nil, binaryVersion)
 			collectionPath := c.api.GetOrCreateCollection(t, "notes")

@@ -15,7 +15,7 @@ import (
 
 // startUpgradedCluster also returns a backup from before the upgrade.
 func startUpgradedCluster(t *testing.T, finalizationDelay time.Duration) (*testCluster, backup.Manifest) {
-	build := version.Build{Release: "test", BinaryVersion: version.Histories}
+	build := version.Build{Release: "test", BinaryVersion: version.Floor}
 	c := startCluster(t, nil, backup.Policy{}, func(config *node.LogConfig) {
 		config.Build, config.FinalizationDelay = build, finalizationDelay
 	})

@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/backup"
-	"github.com/nerola/logvec/internal/node"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -98,30 +96,6 @@ func TestDeletionDuringABackupStaysRestorable(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestBackupDuringFinalizationKeepsTheRecycleBin(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		build := version.Build{Release: "test", BinaryVersion: version.Base}
-		source := startCluster(t, nil, backup.Policy{}, func(config *node.LogConfig) {
-			config.Build, config.FinalizationDelay = build, time.Millisecond
-		})
-		source.fillAcmeTenant()
-		early := source.createBackup(time.Hour)
-		build = version.GetBuild()
-		for _, name := range []string{"log-0", "log-1", "log-2"} {
-			source.ShutDownNode(name)
-			source.StartNode(name)
-			source.WaitUntilReady()
-		}
-		time.Sleep(30 * time.Second)
-		source.api.RequireSuccess(t, http.MethodDelete, "/tenants/acme", nil, nil)
-		restored := source.restoreMixedBackup(early, source.createBackup(time.Hour), 1, 2, 3)
-		restored.restoreAllBinEntries()
-		if recordCount := restored.countAcmeRecords(); recordCount != acmeRecordCount {
-			t.Errorf("record_count=%d, expected %d", recordCount, acmeRecordCount)
-		}
-	})
 }
 
 func TestForkDuringABackupIsNeverRestoredEmpty(t *testing.T) {

@@ -77,7 +77,7 @@ func TestHistoriesWithOneNumberRefuseEachOthersVersions(t *testing.T) {
 
 func TestSlotMoveKeepsVersionsAfterALossBeforeTheFinalization(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := startRollbackCluster(t, nil, version.CreationFences)
+		c := startRollbackCluster(t, nil, version.Floor)
 		var paths []string
 		for index := range 8 {
 			paths = append(paths, c.api.GetOrCreateCollection(t, fmt.Sprint("notes-", index)))

@@ -129,7 +129,7 @@ func TestSweepDeletesNothingDuringAStoredRollbackNotice(t *testing.T) {
 }
 
 func TestRolledBackLogNodesStoreANotice(t *testing.T) {
-	for binary, expected := range map[version.Version]error{version.JoinCheck: nil, version.Binary: rollback.ErrRollbackReported} {
+	for binary, expected := range map[version.Version]error{version.Floor: rollback.ErrRollbackReported, version.Binary: rollback.ErrRollbackReported} {
 		synctest.Test(t, func(t *testing.T) {
 			c := startRollbackCluster(t, nil, binary)
 			time.Sleep(10 * time.Second)

@@ -12,7 +12,7 @@ import (
 )
 
 func TestRestoredClusterKeepsTheVersionOfItsBackup(t *testing.T) {
-	for _, expected := range []version.Version{version.Base, version.Binary} {
+	for _, expected := range []version.Version{version.Floor, version.Binary} {
 		synctest.Test(t, func(t *testing.T) {
 			source := startCluster(t, nil, backup.Policy{}, func(config *node.LogConfig) {
 				config.Build = version.Build{Release: "test", BinaryVersion: expected}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rawsocket"
 	"github.com/nerola/logvec/internal/platform/rpc"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/reshard"
 	"github.com/nerola/logvec/internal/state/shard"
@@ -84,9 +82,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 	backupFlow := config.controller.GetFlow(overload.ClassMaintenance)
 	resharding := reshard.Config{IsPaused: backup.IsReadingShards, Store: config.Store, Logger: config.Logger}
 	config.Policy.MoveFlow = backupFlow
-	if cmp.Or(config.Build, version.GetBuild()).BinaryVersion >= version.SlotMoves {
-		config.Policy.PrepareHistory = resharding.PrepareHistory
-	}
+	config.Policy.PrepareHistory = resharding.PrepareHistory
 	config.Policy.ReadHistorySalt = func(ctx context.Context, history statemachine.HistoryNumber) (uint64, error) {
 		return rollback.ReadHistorySalt(ctx, config.Store, history)
 	}
@@ -107,7 +103,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		GetStore: func(log statemachine.Client) tenant.ListStore {
 			return backup.KeyListStore{Cluster: backup.Cluster{Log: log, Network: config.Network, Store: config.Store}}
 		},
-		RepeatFinalization: membership.RepeatFinalization, Logger: config.Logger,
+		Logger: config.Logger,
 	})
 	logNode, err := lognode.Start(lognode.Config{
 		Name: config.Name, Zone: config.Zone, Machine: config.Machine, Address: config.Address, ListenAddress: config.ListenAddress,

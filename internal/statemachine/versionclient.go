@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
@@ -12,18 +11,15 @@ import (
 // ReadVersion returns the version of shard. That of SystemShard is the cluster's version, and no shard's is higher.
 func ReadVersion(ctx context.Context, client Client, shard ShardID) (version.Version, error) {
 	body, err := client.Read(ctx, Address{Shard: shard, Service: ServiceVersion, Kind: readVersion}, nil)
-	switch errcode.GetCode(err) {
-	case errcode.OK:
-		return DecodeVersion(body)
-	case errcode.InvalidArgument: // A leader of release 52382ff does not host ServiceVersion.
-		return version.Base, nil
+	if err != nil {
+		return 0, err
 	}
-	return version.Base, err
+	return DecodeVersion(body)
 }
 
 // RaiseVersion raises the version of shard to at least target. That stops each replica whose binary is below target.
 func RaiseVersion(ctx context.Context, client Client, shard ShardID, target version.Version) error {
-	address := Address{Shard: shard, Service: ServiceVersion, Kind: commandRaiseVersion}
+	address := Address{Shard: shard, Service: ServiceVersion, Kind: CommandRaiseVersion}
 	_, err := client.Propose(ctx, address, wire.Marshal(target))
 	return err
 }

@@ -10,7 +10,7 @@ import (
 
 // Bodies and results are encoded by wire.Marshal.
 const (
-	commandRaiseVersion Kind = 1 // version.Version -> version.Version
+	CommandRaiseVersion Kind = 1 // version.Version -> version.Version
 	readVersion         Kind = 1 // nothing -> version.Version
 )
 
@@ -29,7 +29,7 @@ type VersionMachine struct {
 // NewVersionMachine returns a machine at version.Base, which returns errcode.NewerFormat above binaryVersion.
 func NewVersionMachine(binaryVersion version.Version) *VersionMachine {
 	m := &VersionMachine{binaryVersion: binaryVersion}
-	m.AddCommand(commandRaiseVersion, version.Base, HandleControl(m.raiseVersion))
+	m.AddCommand(CommandRaiseVersion, version.Base, HandleControl(m.raiseVersion))
 	m.AddKeyType(VersionKey[0], version.Base, m.writeVersion, m.loadVersion)
 	return m
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/version"
 )
 
-// TestUpgradeUnderFaults is TestSimulation on a cluster that is founded at version.Base, and whose nodes are upgraded
+// TestUpgradeUnderFaults is TestSimulation on a cluster that is founded at version.Floor, and whose nodes are upgraded
 // during the faults. An activation that comes too early stops an older log node, which is a violation.
 func TestUpgradeUnderFaults(t *testing.T) {
 	requiredCounters := []string{"activation during faults", "downgraded node", "compared replicas", "checked operations"}
@@ -31,7 +31,7 @@ func TestUpgradeUnderFaults(t *testing.T) {
 
 func (h *host) getBuild() version.Build {
 	if h.hasOldBinary.Load() {
-		return version.Build{Release: "old", BinaryVersion: version.Base}
+		return version.Build{Release: "old", BinaryVersion: version.Floor}
 	}
 	return version.GetBuild()
 }

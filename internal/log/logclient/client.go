@@ -23,6 +23,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/lazy"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/slottable"
 )
@@ -34,6 +35,8 @@ type Config struct {
 	Network    rpc.Network
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// OnBelowFloor, if not nil, gets version.ErrBelowFloor when an earlier release leads the system shard below version.Floor.
+	OnBelowFloor func(error)
 }
 
 // Client is safe for concurrent use. A process needs only one.
@@ -44,6 +47,7 @@ type Client struct {
 	followerTransports         [followerConnectionCount]*rpc.Client
 	seeds                      []string
 	logger                     *slog.Logger
+	onBelowFloor               func(error)
 	// shards is indexed by ShardID, and has room for the shards that the cluster may add.
 	shards              []shardRouting
 	foundingShardCount  int
@@ -87,6 +91,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		seeds:           slices.Clone(config.Seeds),
 		logNodes:        slices.Clone(config.Seeds),
 		logger:          config.Logger,
+		onBelowFloor:    config.OnBelowFloor,
 	}
 	for index := range client.bulkTransports {
 		client.bulkTransports[index] = rpc.NewClient(config.Network, rpc.ClientOptions{Fallback: transport})
@@ -185,7 +190,10 @@ func isTransportError(err error) bool {
 	return errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrNoReply)
 }
 
-func createUnavailableError(ctx context.Context, shard statemachine.ShardID) error {
+func (c *Client) createUnavailableError(ctx context.Context, shard statemachine.ShardID) error {
+	if c.shards[shard].isBelowFloor.Load() {
+		return version.ErrBelowFloor
+	}
 	cause := context.Cause(ctx)
 	if cause == nil {
 		cause = errors.New("log client is closed")

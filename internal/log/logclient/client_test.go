@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/rpc/rpctest"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -32,7 +33,7 @@ func (l *scriptedLeader) getStampLocked() logproto.Stamp {
 	if l.terms != nil {
 		term = l.terms[min(len(l.envelopes), len(l.terms)-1)]
 	}
-	return logproto.Stamp{Term: uint64(term), Time: statemachine.Time(time.Duration(term)*time.Hour + time.Since(l.startTime))}
+	return logproto.Stamp{Term: logproto.ComputeStampTerm(uint64(term), version.Floor), Time: statemachine.Time(time.Duration(term)*time.Hour + time.Since(l.startTime))}
 }
 
 func connectToScriptedLeader(t *testing.T, statuses ...logproto.Status) (*Client, *scriptedLeader) {
@@ -121,7 +122,7 @@ func TestEnvelopeFollowsTheLeaderAndFreezesItsBucket(t *testing.T) {
 			envelope, leaderTime := leader.envelopes[index], time.Duration(index+1)*time.Hour
 			timeout := time.Duration(envelope.Deadline.Time) - leaderTime
 			hasFinalID := envelope.ID == leader.envelopes[2].ID
-			if hasFinalID != (index > 0) || envelope.Deadline.Term != uint64(index+1) ||
+			if hasFinalID != (index > 0) || envelope.Deadline.Term != logproto.ComputeStampTerm(uint64(index+1), version.Floor) ||
 				time.Duration(envelope.FirstAttemptTime) != expectedFirstAttemptTime ||
 				timeout >= statemachine.RequestTimeout-maxReplyMargin || timeout < statemachine.RequestTimeout-time.Second {
 				t.Errorf("attempt index=%d has envelope=%+v and timeout=%s", index, envelope, timeout)

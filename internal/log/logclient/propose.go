@@ -48,7 +48,7 @@ func (c *Client) Propose(ctx context.Context, address statemachine.Address, body
 		return command.result, command.err
 	}
 	if !command.isAmbiguous() {
-		return nil, createUnavailableError(ctx, address.Shard)
+		return nil, c.createUnavailableError(ctx, address.Shard)
 	}
 	detached, cancelDetached := context.WithDeadline(c.ctx, deadline)
 	defer cancelDetached()

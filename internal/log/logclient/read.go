@@ -69,7 +69,7 @@ func (c *Client) sendRead(ctx context.Context, isBulk bool, method rpc.Method, a
 	for attemptIndex := 0; ; attemptIndex++ {
 		leader := c.prepareAttempt(ctx, address.Shard, attemptIndex)
 		if leader == nil {
-			return nil, createUnavailableError(ctx, address.Shard)
+			return nil, c.createUnavailableError(ctx, address.Shard)
 		}
 		sent := attempt{address.Shard, leader, c.selectReadTransport(leader, isBulk), onProgress, address.ReplyBuffer, address.IsRoundPending}
 		reply, err := c.callLeader(ctx, sent, method, header, body)

@@ -69,7 +69,7 @@ func (c *Client) VerifyReceipt(ctx context.Context, shard statemachine.ShardID, 
 	for attemptIndex := 0; ; attemptIndex++ {
 		leader := c.prepareAttempt(ctx, shard, attemptIndex)
 		if leader == nil {
-			return createUnavailableError(ctx, shard)
+			return c.createUnavailableError(ctx, shard)
 		}
 		if leader.acceptsReceipt(receipt) {
 			return nil

@@ -60,6 +60,8 @@ type shardRouting struct {
 	successorProbeTime time.Time
 	// knownVersion is the highest version.Version that the client has read from the shard.
 	knownVersion atomic.Uint32
+	// isBelowFloor is logproto.Stamp.IsBelowFloor for the last leader that has answered a probe.
+	isBelowFloor atomic.Bool
 
 	receiptMutex sync.Mutex // guards receipt
 	receipt      logproto.Receipt
@@ -207,6 +209,7 @@ func (c *Client) probeWithReceipt(
 	if result.err = err; err == nil {
 		result.err = wire.Unmarshal(reply, &result.route)
 	}
+	c.rejectLeaderBelowFloor(shard, routing, &result.route)
 	return result
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/rpc/rpctest"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -21,7 +22,7 @@ func TestLeaderChecksAnotherNodesReceiptOnce(t *testing.T) {
 		server.Handle(logproto.MethodGetRoute, func(call *rpc.ServerCall) {
 			reader := wire.NewReader(call.Body)
 			logproto.ReadRequestHeader(&reader)
-			route := logproto.Route{ShardCount: 1, Stamp: logproto.Stamp{Term: 7}, Receipt: ownReceipt}
+			route := logproto.Route{ShardCount: 1, Stamp: logproto.Stamp{Term: logproto.ComputeStampTerm(7, version.Floor)}, Receipt: ownReceipt}
 			switch logproto.ReadReceipt(&reader) {
 			case currentReceipt, keptReceipt:
 				checkCount.Add(1)

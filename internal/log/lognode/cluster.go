@@ -33,7 +33,9 @@ func (n *Node) newMembershipService() statemachine.Service {
 
 // runMembership connects the node's own client, and keeps the node registered until it closes.
 func (n *Node) runMembership() {
-	client, err := logclient.Connect(n.ctx, logclient.Config{Seeds: n.config.Seeds, Network: n.config.Network, Logger: n.config.Logger})
+	client, err := logclient.Connect(n.ctx, logclient.Config{
+		Seeds: n.config.Seeds, Network: n.config.Network, Logger: n.config.Logger, OnBelowFloor: n.setFailure,
+	})
 	if err != nil {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -28,7 +29,7 @@ func (n *Node) handleFollowerRead(call *rpc.ServerCall) {
 	switch {
 	case reader.Err() != nil:
 		call.Reply(errcode.Errorf(errcode.InvalidArgument, "log request of %d bytes: %v", len(call.Body), reader.Err()))
-	case replica == nil || replica.getMachine(address.Service) == nil:
+	case replica == nil || replica.getMachine(address.Service) == nil || replica.versions.GetVersion() < version.Floor:
 		call.Reply(errcode.Errorf(errcode.Unavailable, "log node=%q has no replica of shard=%d service=%d", n.config.Name, address.Shard, address.Service))
 	case !n.readBytes.reserveRequest(call):
 		call.Reply(createOverloadedError("log node=%q has more than %d bytes of reads in flight", n.config.Name, maxReadBytes))

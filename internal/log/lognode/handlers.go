@@ -49,7 +49,7 @@ func (n *Node) handleGetRoute(call *rpc.ServerCall) {
 	if reader.Len() > 0 {
 		receipt = logproto.ReadReceipt(&reader)
 	}
-	clientVersion := version.Base
+	var clientVersion version.Version // The probes of the earliest releases are shorter, and must get the refusal.
 	if reader.Len() > 0 {
 		clientVersion = version.Version(reader.ReadUvarint())
 	}
@@ -62,19 +62,19 @@ func (n *Node) handleGetRoute(call *rpc.ServerCall) {
 	if reader.Len() > 0 && !n.checkKnownVersion(shard, version.Version(reader.ReadUvarint())) {
 		route.Stamp = logproto.Stamp{}
 	}
-	route.HasOrdering = true
+	route.FloorVersion = version.Floor
 	call.Reply(reader.Err(), wire.Marshal(route))
 }
 
-// checkClientVersion hides a data shard from older binaries, because a query node or compactor of release 52382ff keeps
-// working while its heartbeats are refused, and one of any release while they get no answer. It needs the system shard to
-// receive and log that refusal. logproto.ComputeStampTerm invalidates the routes that it has cached.
+// checkClientVersion hides a data shard from older binaries, because a query node or compactor keeps working while its
+// heartbeats get no answer. It needs the system shard to receive their refusal. logproto.ComputeStampTerm invalidates the
+// routes that it has cached.
 func (n *Node) checkClientVersion(shard statemachine.ShardID, clientVersion version.Version) error {
 	replica := n.getReplicas()[shard]
 	if replica == nil || shard == statemachine.SystemShard || clientVersion >= replica.versions.GetVersion() {
 		return nil
 	}
-	return errcode.Errorf(errcode.NewerFormat, "shard=%d has version=%d, above the client's binary_version=%d",
+	return errcode.Errorf(errcode.NewerFormat, "shard=%d has version=%d, above the client's binary_version=%d; start the client with a newer release",
 		shard, replica.versions.GetVersion(), clientVersion)
 }
 

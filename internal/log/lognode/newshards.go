@@ -55,7 +55,7 @@ func (n *Node) createNewShards(current *placement.Map) (isComplete bool) {
 	return isComplete
 }
 
-// writeNewShardKeys omits the version, which the system shard's leader raises through the shard's log.
+// writeNewShardKeys omits the version, which the shard's first leader raises through its log.
 func (n *Node) writeNewShardKeys(writer statemachine.ChangeWriter) {
 	header := shardHeader{time: newShardTime, shardCount: n.client.GetShardCount()}
 	writer.SetKey([]byte(HeaderKey), appendShardHeader(nil, header))

@@ -35,6 +35,8 @@ type replica struct {
 	restoreID uint64
 	// leadership is nil unless this replica leads.
 	leadership atomic.Pointer[leadership]
+	// floorRaise is nil unless this replica leads below version.Floor. Only the Raft loop uses the field.
+	floorRaise *floorRaise
 	// command and applied are buffers of Apply.
 	command statemachine.Command
 	applied []appliedCommand
@@ -101,11 +103,18 @@ func (r *replica) SetLeadership(state multiraft.Leadership) {
 		r.leadership.Store(nil)
 		current.endLeadership()
 	}
-	if state.IsLeader {
-		r.resetLeaderTimes()
-		r.leadership.Store(startLeadership(r, state.Term, r.header.time))
-		r.node.requestReport()
+	r.stopFloorRaise()
+	if state.IsLeader && r.versions.GetVersion() < version.Floor {
+		r.startFloorRaise(state.Term)
+	} else if state.IsLeader {
+		r.startServing(state.Term)
 	}
+}
+
+func (r *replica) startServing(term uint64) {
+	r.resetLeaderTimes()
+	r.leadership.Store(startLeadership(r, term, r.header.time))
+	r.node.requestReport()
 }
 
 func (r *replica) resetLeaderTimes() {
@@ -122,7 +131,7 @@ func (r *replica) BuildProposal(term uint64, _ statemachine.RaftIndex) []byte {
 	if leadership := r.leadership.Load(); leadership != nil && leadership.term == term {
 		return leadership.buildEntry()
 	}
-	return nil
+	return r.buildFloorEntry(term)
 }
 
 // Apply stops the node at an entry that it cannot execute, because skipping it would make the replicas diverge.
@@ -147,6 +156,7 @@ func (r *replica) Apply(entry multiraft.Entry) {
 	if leadership := r.leadership.Load(); leadership != nil {
 		leadership.completeProposals(r.applied, r.getReceiptLocked(leadership))
 	}
+	r.finishFloorRaise()
 	clear(r.applied)
 	r.applied, r.command = r.applied[:0], statemachine.Command{}
 }

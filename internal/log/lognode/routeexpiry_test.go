@@ -20,9 +20,9 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// startUnfinalizedCluster returns a cluster at activeVersion whose nodes have version.Binary.
-func startUnfinalizedCluster(t *testing.T, activeVersion version.Version) *testCluster {
-	binaryVersion := activeVersion
+// startUnfinalizedCluster returns a cluster at version.Floor whose nodes have version.Binary.
+func startUnfinalizedCluster(t *testing.T) *testCluster {
+	binaryVersion := version.Floor
 	cluster := startCluster(t, lognodetest.Options{Configure: func(config *lognode.Config) {
 		config.Build = version.Build{Release: "test", BinaryVersion: binaryVersion}
 	}})
@@ -38,69 +38,58 @@ func startUnfinalizedCluster(t *testing.T, activeVersion version.Version) *testC
 }
 
 func TestFinalizationInvalidatesTheCachedRouteOfAnOlderClient(t *testing.T) {
-	for _, clientVersion := range []version.Version{version.CreationFences, version.StateValidation} {
-		synctest.Test(t, func(t *testing.T) {
-			cluster := startUnfinalizedCluster(t, clientVersion)
-			transport := rpc.NewClient(cluster.Network.GetHost("released"), rpc.ClientOptions{})
-			defer transport.Close()
-			leaderAddress := cluster.GetAddress(cluster.FindLeader(dataShard))
-			fetchRoute := func() (route logproto.Route, err error) {
-				request := logproto.AppendReceipt(logproto.AppendRequestHeader(nil, statemachine.Address{Shard: dataShard}), logproto.Receipt{})
-				reply, err := transport.Call(t.Context(), leaderAddress, logproto.MethodGetRoute, wire.AppendUvarint(request, uint64(clientVersion)))
-				if err == nil {
-					err = wire.Unmarshal(reply, &route)
-				}
-				return route, err
+	const clientVersion = version.Floor
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startUnfinalizedCluster(t)
+		transport := rpc.NewClient(cluster.Network.GetHost("released"), rpc.ClientOptions{})
+		defer transport.Close()
+		leaderAddress := cluster.GetAddress(cluster.FindLeader(dataShard))
+		fetchRoute := func() (route logproto.Route, err error) {
+			request := logproto.AppendReceipt(logproto.AppendRequestHeader(nil, statemachine.Address{Shard: dataShard}), logproto.Receipt{})
+			reply, err := transport.Call(t.Context(), leaderAddress, logproto.MethodGetRoute, wire.AppendUvarint(request, uint64(clientVersion)))
+			if err == nil {
+				err = wire.Unmarshal(reply, &route)
 			}
-			sendRequest := func(method rpc.Method, request []byte) logproto.ReplyHeader {
-				reply, err := transport.Call(t.Context(), leaderAddress, method, request)
-				checkCode(t, err, errcode.OK)
-				reader := wire.NewReader(reply)
-				return logproto.ReadReplyHeader(&reader)
-			}
-			cached, err := fetchRoute()
-			checkCode(t, err, errcode.OK)
-			sendCommand := func(value string) logproto.Status {
-				envelope := logproto.Envelope{ID: logproto.NewRequestID(), Deadline: cached.Stamp, FirstAttemptTime: cached.Stamp.Time}
-				envelope.Deadline.Time += statemachine.Time(statemachine.RequestTimeout)
-				header := logproto.AppendEnvelope(logproto.AppendRequestHeader(nil, getAddress(dataShard, kindAppend)), &envelope)
-				return sendRequest(logproto.MethodPropose, append(header, value...)).Status
-			}
-			if status := sendCommand("before"); status != logproto.StatusSucceeded {
-				t.Fatalf("status=%d before the finalization, expected StatusSucceeded", status)
-			}
-
-			_, err = membership.NewClient(cluster.Client).Finalize(t.Context())
-			checkCode(t, err, errcode.OK)
-			if status := sendCommand("after"); status != logproto.StatusStaleEnvelope {
-				t.Errorf("client_version=%d: status=%d, expected StatusStaleEnvelope", clientVersion, status)
-			}
-			// Every release discards a read and its route at another term.
-			for _, method := range []rpc.Method{logproto.MethodRead, logproto.MethodReadHint} {
-				if stamp := sendRequest(method, logproto.AppendRequestHeader(nil, getAddress(dataShard, kindList))).Stamp; stamp.Term <= cached.Stamp.Term {
-					t.Errorf("client_version=%d method=%#x: term=%d, expected more than the cached %d", clientVersion, method, stamp.Term, cached.Stamp.Term)
-				}
-			}
-			_, err = fetchRoute()
-			checkCode(t, err, errcode.NewerFormat)
-			cluster.checkValues("first", "before")
-		})
-	}
-}
-
-// Binaries of version.StateValidation send the Raft term, and a stamp's term must not decrease when one of them is elected.
-func TestStampHasTheRaftTermBelowRecoveryEvidence(t *testing.T) {
-	const raftTerm = 7
-	for shardVersion := range version.RecoveryEvidence {
-		if term := logproto.ComputeStampTerm(raftTerm, shardVersion); term != raftTerm {
-			t.Errorf("shard_version=%d: term=%d, expected %d", shardVersion, term, raftTerm)
+			return route, err
 		}
-	}
+		sendRequest := func(method rpc.Method, request []byte) logproto.ReplyHeader {
+			reply, err := transport.Call(t.Context(), leaderAddress, method, request)
+			checkCode(t, err, errcode.OK)
+			reader := wire.NewReader(reply)
+			return logproto.ReadReplyHeader(&reader)
+		}
+		cached, err := fetchRoute()
+		checkCode(t, err, errcode.OK)
+		sendCommand := func(value string) logproto.Status {
+			envelope := logproto.Envelope{ID: logproto.NewRequestID(), Deadline: cached.Stamp, FirstAttemptTime: cached.Stamp.Time}
+			envelope.Deadline.Time += statemachine.Time(statemachine.RequestTimeout)
+			header := logproto.AppendEnvelope(logproto.AppendRequestHeader(nil, getAddress(dataShard, kindAppend)), &envelope)
+			return sendRequest(logproto.MethodPropose, append(header, value...)).Status
+		}
+		if status := sendCommand("before"); status != logproto.StatusSucceeded {
+			t.Fatalf("status=%d before the finalization, expected StatusSucceeded", status)
+		}
+
+		_, err = membership.NewClient(cluster.Client).Finalize(t.Context())
+		checkCode(t, err, errcode.OK)
+		if status := sendCommand("after"); status != logproto.StatusStaleEnvelope {
+			t.Errorf("client_version=%d: status=%d, expected StatusStaleEnvelope", clientVersion, status)
+		}
+		// Every release discards a read and its route at another term.
+		for _, method := range []rpc.Method{logproto.MethodRead, logproto.MethodReadHint} {
+			if stamp := sendRequest(method, logproto.AppendRequestHeader(nil, getAddress(dataShard, kindList))).Stamp; stamp.Term <= cached.Stamp.Term {
+				t.Errorf("client_version=%d method=%#x: term=%d, expected more than the cached %d", clientVersion, method, stamp.Term, cached.Stamp.Term)
+			}
+		}
+		_, err = fetchRoute()
+		checkCode(t, err, errcode.NewerFormat)
+		cluster.checkValues("first", "before")
+	})
 }
 
 func TestFinalizationUnderLoadAppliesEachCommandOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := startUnfinalizedCluster(t, version.CreationFences)
+		cluster := startUnfinalizedCluster(t)
 		cluster.Network.SetDelay(func(_, _ string) time.Duration { return 5 * time.Millisecond })
 		var isFinalized atomic.Bool
 		var writers sync.WaitGroup

@@ -20,7 +20,7 @@ const (
 	keyCounter    byte              = 'c'
 )
 
-// counterMachine has one command and one key, both of version.JoinCheck.
+// counterMachine has one command and one key, both of version.Binary.
 type counterMachine struct {
 	statemachine.Registry
 	count byte
@@ -31,11 +31,11 @@ func newCounterMachine(hasCounter bool) *counterMachine {
 	if !hasCounter {
 		return m
 	}
-	m.AddCommand(kindIncrement, version.JoinCheck, func(*statemachine.Command) ([]byte, error) {
+	m.AddCommand(kindIncrement, version.Binary, func(*statemachine.Command) ([]byte, error) {
 		m.count++
 		return nil, nil
 	})
-	m.AddKeyType(keyCounter, version.JoinCheck, func(writer statemachine.ChangeWriter) {
+	m.AddKeyType(keyCounter, version.Binary, func(writer statemachine.ChangeWriter) {
 		if m.count > 0 {
 			writer.SetKey([]byte{keyCounter}, []byte{m.count})
 		}
@@ -58,7 +58,7 @@ type testBinary struct {
 	hasCounter bool
 }
 
-var oldBinary, newBinary = testBinary{version.Base, false}, testBinary{version.Binary, true}
+var oldBinary, newBinary = testBinary{version.Floor, false}, testBinary{version.Binary, true}
 
 type versionCluster struct {
 	*lognodetest.Cluster
@@ -125,7 +125,7 @@ func TestCommandIsRefusedUntilItsVersionIsActive(t *testing.T) {
 		c.restartNodes(newBinary, 0, 1, 2)
 		var versions statemachine.VersionCache
 		requireVersion := func() error {
-			return versions.RequireVersion(t.Context(), c.Client, dataShard, version.JoinCheck, "the counter")
+			return versions.RequireVersion(t.Context(), c.Client, dataShard, version.Binary, "the counter")
 		}
 		checkCode(t, requireVersion(), errcode.VersionNotActive)
 		checkCode(t, c.incrementCounter(), errcode.VersionNotActive)
@@ -168,7 +168,7 @@ func TestReplicaStopsAtAnUnknownCommandAndAppliesItAfterAnUpgrade(t *testing.T) 
 }
 
 func TestOlderBinaryKeepsTheStateThatItCannotLoad(t *testing.T) {
-	for name, binary := range map[string]testBinary{"lower version": {version.Base, true}, "unknown key": {version: version.Binary}} {
+	for name, binary := range map[string]testBinary{"lower version": {version.Floor, true}, "unknown key": {version: version.Binary}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startVersionCluster(t, newBinary)

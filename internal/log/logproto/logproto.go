@@ -114,15 +114,15 @@ type Stamp struct {
 // stampVersionShift puts the version above every Raft term, which can be a time in Unix milliseconds, and below needsReceiptFlag.
 const stampVersionShift = 48
 
-// ComputeStampTerm returns a term that increases at each election, and at each activation from version.RecoveryEvidence on.
-// At a reply of another term, a client of any release discards its route and the result of a read. It then needs
-// MethodGetRoute, which refuses a binary below shardVersion. Lower versions have leaders that send the Raft term.
+// ComputeStampTerm returns a term that increases at each election and at each activation. At a reply of another term, a
+// client discards its route and the result of a read. It then needs MethodGetRoute, which refuses a binary below shardVersion.
 func ComputeStampTerm(raftTerm uint64, shardVersion version.Version) uint64 {
-	if shardVersion < version.RecoveryEvidence {
-		return raftTerm
-	}
 	return raftTerm + uint64(shardVersion)<<stampVersionShift
 }
+
+// IsBelowFloor reports whether the stamp is from an earlier release that serves its shard below version.Floor. Such a leader
+// sends the Raft term alone.
+func (s Stamp) IsBelowFloor() bool { return s.Term != 0 && s.Term>>stampVersionShift == 0 }
 
 func appendStamp(destination []byte, stamp Stamp) []byte {
 	return wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(destination, stamp.Term), uint64(stamp.Time)), stamp.RestoreID)
@@ -153,8 +153,7 @@ type Envelope struct {
 	ID RequestID
 	// Deadline names the only leader that may append this attempt, and the time on its clock from which it may not.
 	Deadline Stamp
-	// FirstAttemptTime selects the deduplication bucket. It is equal in all attempts with one ID, except from clients
-	// up to release 7af6b8b, which renew it until an attempt is ambiguous.
+	// FirstAttemptTime selects the deduplication bucket. It is equal in all attempts with one ID.
 	FirstAttemptTime statemachine.Time
 	// Order is sent only if its Key is set.
 	Order Order
@@ -294,12 +293,13 @@ type Route struct {
 	LogNodes []string `cbor:"4,keyasint"`
 	// Leader is the address of the leader that the answering node follows, if any.
 	Leader string `cbor:"5,keyasint,omitempty"`
-	// HasOrdering is always true. A client of release 52382ff sends Envelope.Order only if it is.
-	HasOrdering bool `cbor:"6,keyasint,omitempty"`
+	// The key 6 is retired.
 	// RelayedBytes grows while the answering node receives large replies from Leader, which it relays only when complete.
 	RelayedBytes int64 `cbor:"7,keyasint,omitempty"`
 	// Receipt accompanies Stamp. A leader omits both if it lacks the entry of the request's Receipt.
 	Receipt Receipt `cbor:"8,keyasint,omitzero"`
+	// FloorVersion is the answering binary's version.Floor. Releases up to 8c53c575 omit it.
+	FloorVersion version.Version `cbor:"20,keyasint,omitempty"`
 }
 
 // LocalCaller is implemented by the context of a request whose client is in the leader's process.

@@ -61,8 +61,8 @@ func TestPageShowsReleasesAndTheClusterVersion(t *testing.T) {
 		return membership.NodeStatus{Member: placement.Member{Node: node}, Build: build, IsLive: true}
 	}
 	requirePage(t, &membership.Status{Nodes: []membership.NodeStatus{
-		createNode("new", version.Build{Release: "0123abc<i>", BinaryVersion: 3}), createNode("old<i>", version.Build{}),
-	}}, nil, "0123abc&lt;i&gt; (version 3)", "Cluster version 0. Version 3 waits for old&lt;i&gt; (release not reported).")
+		createNode("new", version.Build{Release: "0123abc<i>", BinaryVersion: 25}), createNode("old<i>", version.Build{}),
+	}}, nil, "0123abc&lt;i&gt; (version 25)", "Cluster version 0. Version 25 waits for old&lt;i&gt; (release not reported).")
 }
 
 func TestPageShowsDataShardsWithoutSystemShard(t *testing.T) {

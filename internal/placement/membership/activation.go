@@ -7,7 +7,7 @@ package membership
 //  2. Each data shard is raised. After a crash or an outage, the system shard's leader raises each shard whose leader
 //     reports a lower version.
 //
-// The reported versions are soft state, because a replica of release 52382ff would drop them from the stored state.
+// The reported versions are soft state. A shard reaches version.Floor without these steps (lognode/floor.go).
 
 import (
 	"context"
@@ -43,7 +43,7 @@ type pendingUpgrade struct {
 	startTime statemachine.Time
 }
 
-// checkBinaryVersion returns errcode.Fenced, at which a log node of release 52382ff exits too.
+// checkBinaryVersion returns errcode.Fenced, at which a node exits.
 func (h *heartbeat) checkBinaryVersion(active version.Version) error {
 	if h.Build.BinaryVersion >= active {
 		return nil
@@ -110,10 +110,6 @@ func (m *machine) getTimeUntilFinalizationLocked(query *statemachine.Query) (tim
 func (m *machine) encodeActivationLocked(query *statemachine.Query) []byte {
 	m.observeUpgradeLocked(query)
 	systemShard := []statemachine.ShardID{statemachine.SystemShard}
-	if query.Log.History > 0 && query.Version < version.Histories && m.binaryVersion >= version.Histories {
-		// An older binary would reuse the object keys of the lost history, so this waits for no node and no delay.
-		return wire.Marshal(activation{Target: version.Histories, Shards: systemShard})
-	}
 	if m.isFinalizationDueLocked(query) {
 		return wire.Marshal(activation{Target: m.observations.upgrade.target, Shards: systemShard})
 	}
@@ -153,7 +149,7 @@ func (c *controller) runActivations(ctx context.Context) {
 // because founders must have equal initial states, also one whose first start follows an upgrade of the others.
 func (c *controller) activateFoundingVersion(ctx context.Context) error {
 	target := c.config.Build.BinaryVersion
-	if target == version.Base || c.config.IsRestored != nil && c.config.IsRestored() {
+	if c.config.IsRestored != nil && c.config.IsRestored() {
 		return nil
 	}
 	if err := statemachine.RaiseVersion(ctx, c.client, statemachine.SystemShard, target); err != nil {

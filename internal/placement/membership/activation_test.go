@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	oldBuild = version.Build{Release: "old", BinaryVersion: version.Base}
+	oldBuild = version.Build{Release: "old", BinaryVersion: version.Floor}
 	newBuild = version.Build{Release: "new", BinaryVersion: version.Binary}
 )
 
@@ -34,7 +34,7 @@ func startUpgradeCluster(t *testing.T, finalizationDelay time.Duration) *upgrade
 		InitialCluster: InitialCluster{LogNodes: createLogNodes(3, 3)}, Build: oldBuild, FinalizationDelay: finalizationDelay,
 	})
 	c := &upgradeCluster{
-		Cluster: statemachinetest.NewClusterAtVersion(version.Base, 2, service), t: t, members: map[int]*Member{},
+		Cluster: statemachinetest.NewClusterAtVersion(version.Floor, 2, service), t: t, members: map[int]*Member{},
 		nodes: append(createLogNodes(3, 3), Node{Name: "compactor", Role: RoleCompactor}), refusals: make(chan error, 4),
 	}
 	t.Cleanup(c.Close)
@@ -75,8 +75,9 @@ func TestFinalizeNeedsEveryRegisteredNodeAndThenRefusesOlderBinaries(t *testing.
 			if errcode.GetCode(err) != errcode.VersionNotActive || !strings.Contains(err.Error(), expectedText) {
 				t.Fatalf("error=%v, expected VersionNotActive with text=%q", err, expectedText)
 			}
-			c.requireVersion(version.Base, expectedText)
+			c.requireVersion(version.Floor, expectedText)
 		}
+		c.restartNodes(newBuild, 2)
 		requireRefusal("log-00 (release old), log-01")
 		c.restartNodes(newBuild, 0, 1, 2)
 		requireRefusal("compactor (release old)")
@@ -88,7 +89,7 @@ func TestFinalizeNeedsEveryRegisteredNodeAndThenRefusesOlderBinaries(t *testing.
 		requireRefusal("log-02 (release not reported)")
 
 		c.restartNodes(newBuild, 2)
-		c.requireVersion(version.Base, "waits for 'logvec cluster finalize'")
+		c.requireVersion(version.Floor, "waits for 'logvec cluster finalize'")
 		if active, err := NewClient(c).Finalize(t.Context()); err != nil || active != version.Binary {
 			t.Fatalf("version=%d error=%v, expected version=%d", active, err, version.Binary)
 		}
@@ -103,9 +104,6 @@ func TestFinalizeAfterAnElectionWaitsForTheReportsOfBinaries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startUpgradeCluster(t, ManualFinalization)
 		c.restartNodes(newBuild, 0, 1, 2, 3)
-		if err := statemachine.RaiseVersion(t.Context(), c, statemachine.SystemShard, version.CreationFences); err != nil {
-			t.Fatal(err)
-		}
 		time.Sleep(HeartbeatInterval / 4)
 		c.Restart() // The leader loses its heartbeats.
 		if active, err := NewClient(c).Finalize(t.Context()); err != nil || active != version.Binary {
@@ -120,10 +118,7 @@ func TestFinalizeFailsIfReportsAreMissingAtItsDeadline(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			c := startUpgradeCluster(t, ManualFinalization)
 			c.restartNodes(newBuild, 0, 1, 2)
-			c.restartNodes(version.Build{Release: "previous", BinaryVersion: version.CreationFences}, 3)
-			if err := statemachine.RaiseVersion(t.Context(), c, statemachine.SystemShard, version.CreationFences); err != nil {
-				t.Fatal(err)
-			}
+			c.restartNodes(version.Build{Release: "previous", BinaryVersion: version.Floor}, 3)
 			discardReports := func() {
 				for index := range 3 {
 					c.members[index].Close()
@@ -155,7 +150,7 @@ func TestFinalizeReportsItsTimeoutAndNoRunningNodeAsSilent(t *testing.T) {
 		if !errors.Is(err, context.DeadlineExceeded) || strings.Contains(err.Error(), "silent") {
 			t.Fatalf("error=%v, expected DeadlineExceeded without a silent node", err)
 		}
-		c.requireVersion(version.Base, "waits for 'logvec cluster finalize'")
+		c.requireVersion(version.Floor, "waits for 'logvec cluster finalize'")
 	})
 }
 
@@ -168,10 +163,10 @@ func TestDowngradeRestartsTheFinalizationDelay(t *testing.T) {
 		c.restartNodes(newBuild, 3)
 		time.Sleep(delay * 3 / 4)
 		c.restartNodes(oldBuild, 1)
-		c.requireVersion(version.Base, "waits for log-01")
+		c.requireVersion(version.Floor, "waits for log-01")
 		c.restartNodes(newBuild, 1)
 		time.Sleep(delay * 3 / 4)
-		c.requireVersion(version.Base, "is activated in 1")
+		c.requireVersion(version.Floor, "is activated in 1")
 		c.restartNodes(newBuild, 0, 3)
 		time.Sleep(delay / 4)
 		c.requireVersion(version.Binary, "")
@@ -188,7 +183,7 @@ func TestReportOfANodeThatStoppedForADowngradeActivatesNothing(t *testing.T) {
 			if _, err := NewClient(c).Finalize(t.Context()); errcode.GetCode(err) != errcode.VersionNotActive {
 				t.Fatalf("error=%v with delay=%s, expected VersionNotActive", err, delay)
 			}
-			c.requireVersion(version.Base, "log-00 (silent)")
+			c.requireVersion(version.Floor, "log-00 (silent)")
 		})
 	}
 }
@@ -200,7 +195,7 @@ func TestNewClusterHasTheNewestVersionBeforeANodeJoins(t *testing.T) {
 		service.RunLeader = func(ctx context.Context, shard statemachine.ShardID, client statemachine.Client) {
 			runLeader(ctx, shard, slowDataShards{client})
 		}
-		cluster := statemachinetest.NewClusterAtVersion(version.Base, 2, service)
+		cluster := statemachinetest.NewClusterAtVersion(version.Floor, 2, service)
 		defer cluster.Close()
 		joinMember(t, cluster, "query-a", RoleQuery)
 		requireShardVersions(t, cluster, version.Binary)

@@ -57,7 +57,6 @@ func NewService(config ServiceConfig) statemachine.Service {
 		NewMachine: func(statemachine.ShardID) statemachine.Machine {
 			created := newMachine(config.ReplacementDelay)
 			created.finalizationDelay = cmp.Or(config.FinalizationDelay, DefaultFinalizationDelay)
-			created.binaryVersion = config.Build.BinaryVersion
 			return created
 		},
 		RunLeader: func(ctx context.Context, _ statemachine.ShardID, client statemachine.Client) {

@@ -3,7 +3,8 @@ package membership
 import "math/rand/v2"
 
 // The stored states of the replicas can differ after a rolling upgrade from 49a45f1 to e462288, because the former drops
-// the fields that it does not know. So each leader at version.Base copies its state to all replicas once. That takes two
+// the fields that it does not know. So each leader at version.Floor, which such a cluster reaches first, copies its state
+// to all replicas once. That takes two
 // plans: the first stores a token, which every command clears, and the second replaces the state where the token is
 // still stored. Replicas therefore agree on whether the copy is stale, even if their states differ.
 

@@ -25,7 +25,7 @@ func (c *Client) Finalize(ctx context.Context) (version.Version, error) {
 		err = statemachine.RaiseVersion(ctx, c.client, statemachine.SystemShard, target)
 	}
 	if err != nil {
-		return version.Base, err
+		return 0, err
 	}
 	status, err := c.GetStatus(ctx)
 	if err == nil {
@@ -37,32 +37,6 @@ func (c *Client) Finalize(ctx context.Context) (version.Version, error) {
 	return target, nil
 }
 
-// RepeatFinalization raises the system shard to target, which it had before a rollback. Every node supported target then, so
-// one that is down does not count. It returns errcode.VersionNotActive if a node has reported an older binary.
-func RepeatFinalization(ctx context.Context, client statemachine.Client, target version.Version) error {
-	for {
-		status, err := NewClient(client).GetStatus(ctx)
-		if err != nil {
-			return err
-		}
-		isReportDue := false
-		for _, node := range status.Nodes {
-			if isReported := node.IsLive || node.Build != (version.Build{}); isReported && node.BinaryVersion < target {
-				return errcode.Errorf(errcode.VersionNotActive, "a rollback has lost cluster_version=%d, and with it the suspensions and "+
-					"deletions of tenants, but node=%q has binary_version=%d; start it with a newer release", target, node.Name, node.BinaryVersion)
-			} else if !isReported && node.HeartbeatAge < LivenessTimeout {
-				isReportDue = true
-			}
-		}
-		if !isReportDue {
-			return statemachine.RaiseVersion(ctx, client, statemachine.SystemShard, target)
-		}
-		if !clock.SleepFor(ctx, planInterval) {
-			return ctx.Err()
-		}
-	}
-}
-
 // waitForEqualBinaries gives a new leader time to receive heartbeats, and to remove stopped query nodes and compactors.
 // Once all reports are equal, it waits for another heartbeat of each node, which may have stopped for a downgrade.
 func (c *Client) waitForEqualBinaries(ctx context.Context) (version.Version, error) {
@@ -71,7 +45,7 @@ func (c *Client) waitForEqualBinaries(ctx context.Context) (version.Version, err
 		requestTime := time.Now()
 		status, err := c.GetStatus(ctx)
 		if err != nil {
-			return version.Base, err
+			return 0, err
 		}
 		target := status.getUpgradeTarget()
 		if slices.ContainsFunc(status.Nodes, func(node NodeStatus) bool { return node.BinaryVersion < target }) {
@@ -94,20 +68,20 @@ func (c *Client) waitForEqualBinaries(ctx context.Context) (version.Version, err
 			if status.Version >= target { // Only the missing reports can name a later version.
 				target = version.Binary
 			}
-			return version.Base, errcode.Errorf(errcode.VersionNotActive,
+			return 0, errcode.Errorf(errcode.VersionNotActive,
 				"cannot activate cluster_version=%d before these nodes report it: %s; start them with the new binary, "+
 					"or remove a replaced log node with 'logvec cluster remove'", target, awaitedNodes)
 		}
 		if !clock.SleepFor(ctx, planInterval) {
 			// awaitedNodes also lists the running nodes whose next heartbeat is not due yet.
-			return version.Base, fmt.Errorf("wait for a heartbeat of every node: %w. %s", ctx.Err(), status.DescribeVersion())
+			return 0, fmt.Errorf("wait for a heartbeat of every node: %w. %s", ctx.Err(), status.DescribeVersion())
 		}
 	}
 }
 
-// getUpgradeTarget returns the highest version of any node's binary. A leader of release 52382ff reports none.
+// getUpgradeTarget returns the highest version of any node's binary.
 func (s *Status) getUpgradeTarget() version.Version {
-	target := version.JoinCheck
+	target := version.Floor
 	for _, node := range s.Nodes {
 		target = max(target, node.BinaryVersion)
 	}

@@ -62,7 +62,6 @@ type machine struct {
 	statemachine.Registry
 	delays            replacementDelays
 	finalizationDelay time.Duration
-	binaryVersion     version.Version
 	isDirty           bool
 
 	mutex        sync.Mutex // guards the fields below; reads run concurrently, and a readMap outlasts the host's lock

@@ -112,7 +112,7 @@ func (m *machine) recordHeartbeatLocked(message heartbeat, now statemachine.Time
 // startLeadershipLocked restarts the finalization delay, because nodes may have been downgraded under another leader.
 func (o *observations) startLeadershipLocked(active version.Version) {
 	o.upgrade = pendingUpgrade{}
-	if active == version.Base {
+	if active <= version.Floor {
 		o.scheduleStateCopyLocked()
 	}
 }

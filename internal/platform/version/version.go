@@ -71,6 +71,15 @@ const (
 	endOfList
 )
 
+// Floor is the lowest Version at which a shard serves, and that of release 8c53c575. A shard below it applies its existing
+// log, and is raised before it answers a request. So only Apply may compare a version with one up to Floor.
+const Floor = RecoveryEvidence
+
+// ErrBelowFloor is the result of meeting a cluster that an earlier release runs below Floor.
+var ErrBelowFloor = errcode.Errorf(errcode.Unavailable,
+	"a log node of an earlier release runs the cluster below cluster_version=%d; either upgrade every node to release 8c53c575 and "+
+		"run its 'logvec cluster finalize' first, or stop all nodes and then start them with this release", Floor)
+
 // Binary is the highest Version that this binary supports.
 const Binary = endOfList - 1
 

@@ -204,7 +204,7 @@ func (m *machine) expireBinEntries(recycleAge time.Duration, now statemachine.Ti
 }
 
 func (m *machine) collectBinWork(query *statemachine.Query) (work binWork) {
-	if !m.delaysVersionSkip(query.Log, query.Version) {
+	if !m.delaysVersionSkip(query.Log) {
 		work.PendingVersion = m.getPendingVersion(query.Log, query.Version)
 	}
 	work.IsCommandDue = len(m.bin) > 0 && query.IsClockEntryDue(m.recycleAge)

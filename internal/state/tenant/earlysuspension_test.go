@@ -1,8 +1,6 @@
 package tenant
 
 import (
-	"context"
-	"log/slog"
 	"testing"
 	"time"
 
@@ -26,8 +24,7 @@ func TestKnownIssueListedResumptionEndsASuspensionThatPrecedesTheVersionSkip(t *
 			}
 			_, secret := f.createTenantWithKey(t, owner.Name, false)
 			earlierDisks := f.cluster.CopyDisks()
-			f.cluster.RaiseVersion(version.StateValidation)
-			time.Sleep(5 * time.Second)
+			f.upgradeDisks(earlierDisks)
 			for _, isSuspended := range []bool{true, false} {
 				requireCode(t, f.local.SetSuspended(ctx, owner, isSuspended), errcode.OK)
 			}
@@ -37,13 +34,7 @@ func TestKnownIssueListedResumptionEndsASuspensionThatPrecedesTheVersionSkip(t *
 			requireAuthentication(t, f.local, secret, errcode.PermissionDenied)
 			time.Sleep(leaderDuration)
 
-			restartCluster(f.cluster.CopyDisks(), AddRevocationList(NewService(DataOperations{}, time.Hour), RevocationConfig{
-				GetStore: f.getStore, Logger: slog.New(slog.DiscardHandler),
-				RepeatFinalization: func(_ context.Context, client statemachine.Client, target version.Version) error {
-					client.(*statemachinetest.Cluster).RaiseVersion(target)
-					return nil
-				},
-			}))
+			restartCluster(statemachinetest.RaiseDisks(f.cluster.CopyDisks(), version.Floor), f.createService())
 			time.Sleep(time.Minute)
 			requireAuthentication(t, f.local, secret, expectedCode)
 		})

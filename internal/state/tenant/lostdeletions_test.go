@@ -41,7 +41,7 @@ func (f *listFixture) recycleAndUndelete(name string) {
 func TestLastDeletionAndSuspensionSurviveRandomRollbacks(t *testing.T) {
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+			runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
 				ctx, random, owner := t.Context(), rand.New(rand.NewPCG(seed, 0)), &Tenant{Name: "acme"}
 				requireCode(t, f.local.CreateTenant(ctx, owner.Name), errcode.OK)
 				type diskCopy struct {
@@ -102,7 +102,7 @@ func TestLastDeletionAndSuspensionSurviveRandomRollbacks(t *testing.T) {
 }
 
 func TestListOfARolledBackBucketDeletesNoUndeletedTenant(t *testing.T) {
-	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+	runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
 		ctx := t.Context()
 		f.createTenantWithKey(t, "acme", false)
 		f.recycleAndUndelete("acme")
@@ -130,7 +130,7 @@ func TestDeletionOfASecondUndeleteKeepsTheFirst(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+			runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
 				ctx := t.Context()
 				f.createTenantWithKey(t, "acme", false)
 				source := f.readCheckedTenant("acme")
@@ -150,7 +150,7 @@ func TestDeletionOfASecondUndeleteKeepsTheFirst(t *testing.T) {
 }
 
 func TestRepeatedDeletionOfAnUndeletedSourceKeepsItsSuccessor(t *testing.T) {
-	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+	runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
 		f.createTenantWithKey(t, "acme", false)
 		earlierDisks := f.cluster.CopyDisks()
 		f.recycleAndUndelete("acme")
@@ -164,7 +164,7 @@ func TestRepeatedDeletionOfAnUndeletedSourceKeepsItsSuccessor(t *testing.T) {
 
 func TestUnfinishedUndeleteRevivesNoTenantThatWasDeletedSince(t *testing.T) {
 	for _, isDeleted := range []bool{false, true} {
-		runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+		runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
 			ctx, owner := t.Context(), &Tenant{Name: "acme"}
 			f.createTenantWithKey(t, owner.Name, false)
 			restore := RestoreRequest{ID: formatBinID(f.readCheckedTenant(owner.Name).Incarnation), RestoresKeys: true}
@@ -186,7 +186,7 @@ func TestUnfinishedUndeleteRevivesNoTenantThatWasDeletedSince(t *testing.T) {
 }
 
 func TestRecycledTenantDoesNotListItsEarlierSuspensionAgain(t *testing.T) {
-	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+	runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
 		ctx, owner := t.Context(), &Tenant{Name: "acme"}
 		_, secret := f.createTenantWithKey(t, owner.Name, false)
 		f.setStoreOutage(true)
@@ -204,18 +204,17 @@ func TestRecycledTenantDoesNotListItsEarlierSuspensionAgain(t *testing.T) {
 	})
 }
 
-// restartUnfinalized starts disks from before the finalization without a list, as release 7af6b8b does.
-func (f *listFixture) restartUnfinalized(disks []statemachinetest.Disk) {
+// restartWithoutList starts disks without a list, as release 7af6b8b does.
+func (f *listFixture) restartWithoutList(disks []statemachinetest.Disk) {
 	f.stopCluster()
 	time.Sleep(time.Second)
 	f.cluster = statemachinetest.NewClusterAfterLoss(disks, 0, NewService(DataOperations{}, time.Hour))
 	f.local = NewClient(Config{Client: f.cluster})
 }
 
-// finalizeUpgrade returns the disks of a state that has applied the list.
-func (f *listFixture) finalizeUpgrade() []statemachinetest.Disk {
-	requireCode(f.t, statemachine.RaiseVersion(f.t.Context(), f.cluster, statemachine.SystemShard, version.StateValidation), errcode.OK)
-	f.restartMajority(f.cluster.CopyDisks())
+// upgradeDisks starts disks with this release, and returns the disks of a state that has applied the list.
+func (f *listFixture) upgradeDisks(disks []statemachinetest.Disk) []statemachinetest.Disk {
+	f.restartMajority(statemachinetest.RaiseDisks(disks, version.Floor))
 	time.Sleep(time.Minute)
 	return f.cluster.CopyDisks()
 }
@@ -228,17 +227,17 @@ func TestListedDeletionMatchesNoReissuedIncarnation(t *testing.T) {
 				requireCode(t, f.local.CreateTenant(t.Context(), "other"), errcode.OK)
 				emptyDisks := f.cluster.CopyDisks()
 				f.createTenantWithKey(t, owner.Name, false)
-				incarnation, firstDisks := f.readCheckedTenant(owner.Name).Incarnation, f.finalizeUpgrade()
+				incarnation, firstDisks := f.readCheckedTenant(owner.Name).Incarnation, f.upgradeDisks(f.cluster.CopyDisks())
 				if order == "before_finalization" {
 					requireCode(t, f.local.DeleteTenant(t.Context(), owner, lockNothing), errcode.OK)
 				}
 
-				f.restartUnfinalized(emptyDisks)
+				f.restartWithoutList(emptyDisks)
 				_, secret := f.createTenantWithKey(t, owner.Name, false)
 				if reissued := f.readCheckedTenant(owner.Name).Incarnation; reissued != incarnation {
 					t.Fatalf("incarnation=%d, expected the reissued %d", reissued, incarnation)
 				}
-				if f.finalizeUpgrade(); order == "after_undelete" {
+				if f.upgradeDisks(f.cluster.CopyDisks()); order == "after_undelete" {
 					f.recycleAndUndelete(owner.Name)
 				}
 				if secondDisks := f.cluster.CopyDisks(); order != "before_finalization" {
@@ -262,7 +261,7 @@ func TestDeletionOfAnUnfinalizedIncarnationSurvivesARollback(t *testing.T) {
 		for _, name := range []string{"keyless", "undeleted"} {
 			requireCode(t, f.local.CreateTenant(t.Context(), name), errcode.OK)
 		}
-		unfinalizedDisks, finalizedDisks := f.cluster.CopyDisks(), f.finalizeUpgrade()
+		unfinalizedDisks, finalizedDisks := f.cluster.CopyDisks(), f.upgradeDisks(f.cluster.CopyDisks())
 		f.recycleAndUndelete("undeleted")
 		undeletedDisks, names := f.cluster.CopyDisks(), []string{"keyed", "keyless", "undeleted"}
 		for _, name := range names {
@@ -274,10 +273,30 @@ func TestDeletionOfAnUnfinalizedIncarnationSurvivesARollback(t *testing.T) {
 				f.requireLiveness(name, false)
 			}
 		}
-		f.restartUnfinalized(unfinalizedDisks)
-		f.finalizeUpgrade()
+		f.restartWithoutList(unfinalizedDisks)
+		f.upgradeDisks(f.cluster.CopyDisks())
 		f.requireLiveness("keyed", false)
 	})
+}
+
+// This asserts the known issue K40. An undelete below version.StateValidation starts a new lineage, so only a common key
+// links its incarnations. The expected code is errcode.PermissionDenied in both cases.
+func TestKnownIssueSuspensionMissesAnIncarnationFromBeforeAnUnfinalizedUndelete(t *testing.T) {
+	for restoresKeys, expected := range map[bool]errcode.Code{true: errcode.PermissionDenied, false: errcode.OK} {
+		runWithList(t, version.CreationFences, func(t *testing.T, f *listFixture) {
+			ctx, owner := t.Context(), &Tenant{Name: "acme"}
+			_, secret := f.createTenantWithKey(t, owner.Name, false)
+			restore := RestoreRequest{ID: formatBinID(f.readCheckedTenant(owner.Name).Incarnation), RestoresKeys: restoresKeys}
+			earlierDisks := f.cluster.CopyDisks()
+			requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
+			_, err := f.local.RestoreTenant(ctx, restore, skipBinJob)
+			requireCode(t, err, errcode.OK)
+			f.upgradeDisks(f.cluster.CopyDisks())
+			requireCode(t, f.local.SetSuspended(ctx, owner, true), errcode.OK)
+			f.upgradeDisks(earlierDisks)
+			requireAuthentication(t, f.local, secret, expected)
+		})
+	}
 }
 
 // This asserts the known issue K47. Nothing distinguishes these tenants from those of another history.
@@ -288,12 +307,12 @@ func TestKnownIssueListCannotIdentifyATenantOfAnUnfinalizedCopy(t *testing.T) {
 		requireCode(t, f.local.CreateTenant(ctx, "deleted"), errcode.OK)
 		disks := f.cluster.CopyDisks()
 		requireCode(t, f.local.CreateTenant(ctx, "suspended"), errcode.OK)
-		f.finalizeUpgrade()
+		f.upgradeDisks(f.cluster.CopyDisks())
 		requireCode(t, f.local.DeleteTenant(ctx, &Tenant{Name: "deleted"}, lockNothing), errcode.OK)
 		requireCode(t, f.local.SetSuspended(ctx, &Tenant{Name: "suspended"}, true), errcode.OK)
-		f.restartUnfinalized(disks)
+		f.restartWithoutList(disks)
 		_, secret := f.createTenantWithKey(t, "reissued", false)
-		f.finalizeUpgrade()
+		f.upgradeDisks(f.cluster.CopyDisks())
 		f.requireLiveness("deleted", true)
 		requireAuthentication(t, f.local, secret, errcode.PermissionDenied)
 	})

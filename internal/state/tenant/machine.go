@@ -307,7 +307,7 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 		if arguments.IsVersionOnly {
 			return createReply(&changeSet{Version: m.version}, 0), nil
 		}
-		if m.refusesKeys(&arguments, query) {
+		if m.mayHaveRevokedKeys(query.Log) {
 			return statemachine.Reply{}, errUncheckedKeys
 		}
 		changes := m.collectChanges(&arguments)

@@ -104,10 +104,9 @@ type request struct {
 	IsStoreUnreachable bool `cbor:"25,keyasint,omitempty"`
 	// FollowsCatalog keeps commandStartDeletion from listing the lineage. The catalog also deletes the source of an undelete.
 	FollowsCatalog bool `cbor:"26,keyasint,omitempty"`
-	// RepeatsRefusedRead says that the sender of readChanges repeats it after errUncheckedKeys, unlike release 7af6b8b.
+	// RepeatsRefusedRead is always set in readChanges. Only a leader of release 8c53c575 reads it.
 	RepeatsRefusedRead bool `cbor:"27,keyasint,omitempty"`
-	// IsFromPublisher exempts the readChanges of repeatEarlyRevocations from errUncheckedKeys.
-	IsFromPublisher bool `cbor:"28,keyasint,omitempty"`
+	// The key 28 is retired.
 }
 
 // changeSet brings a cache from the requested version to Version.

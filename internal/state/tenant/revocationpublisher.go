@@ -2,11 +2,9 @@ package tenant
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -14,13 +12,12 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
 const (
-	// publicationPollInterval finds a finalization, and follows a failure. A change starts a publication at once.
+	// publicationPollInterval follows a failure. A change starts a publication at once.
 	publicationPollInterval = time.Second
 	// revocationWaitInterval is the interval at which a client asks whether the leader has read or stored the list.
 	revocationWaitInterval = 20 * time.Millisecond
@@ -32,20 +29,12 @@ const (
 type revocationPublisher struct {
 	RevocationConfig
 	demand chan struct{}
-	// isRepeatingFinalization stops the keys from the read of a list that shows a lost finalization until step 3.
-	isRepeatingFinalization atomic.Bool
-	// hasTriedList is set once this process has applied the list below version.StateValidation, or has failed to read it.
-	hasTriedList atomic.Bool
-	early        earlyRevocations
 }
 
 // RevocationConfig holds the dependencies of a RevocationList. Its functions get the leader's client.
 type RevocationConfig struct {
 	GetStore func(statemachine.Client) ListStore
-	// RepeatFinalization raises the system shard to a version that a rollback has lost. It returns errcode.VersionNotActive
-	// while a node runs an older binary.
-	RepeatFinalization func(context.Context, statemachine.Client, version.Version) error
-	Logger             *slog.Logger
+	Logger   *slog.Logger
 }
 
 // AddRevocationList returns service, a result of NewService, with a RevocationList.
@@ -74,28 +63,13 @@ func (p *revocationPublisher) requestPublication() {
 
 func (p *revocationPublisher) runPublications(ctx context.Context, client statemachine.Client) {
 	warning := rate.Sometimes{Interval: time.Minute}
-	for hasRepeated, isFinalizationLost := false, false; ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		work, readErr := readMessage[revocationWork](ctx, client.ReadBulkHint, readRevocationWork, request{})
 		var err error
-		switch {
-		case readErr != nil:
-		case work.NeedsCheck || len(work.Statuses) > 0:
+		if readErr == nil && (work.NeedsCheck || len(work.Statuses) > 0) {
 			if err = p.synchronizeList(ctx, client); err == nil {
 				continue
 			}
-		case work.IsEarly && !hasRepeated:
-			if isFinalizationLost, err = p.repeatEarlyRevocations(ctx, client); err == nil {
-				hasRepeated = true
-				continue
-			}
-		case work.IsEarly && isFinalizationLost:
-			if err = p.repeatFinalization(ctx, client); err == nil {
-				isFinalizationLost = false
-				continue
-			}
-			err = errors.Join(err, p.storeEarlyRevocations(ctx, client))
-		default:
-			err = p.storeEarlyRevocations(ctx, client)
 		}
 		if err != nil && ctx.Err() == nil {
 			warning.Do(func() {
@@ -122,7 +96,7 @@ func (p *revocationPublisher) synchronizeList(ctx context.Context, client statem
 	if ctx.Err() != nil { // The end of the leadership is no failure of the store.
 		return ctx.Err()
 	} else if err != nil {
-		if p.hasTriedList.Store(true); earlier.NeedsCheck && !earlier.IsListUnreachable && errcode.GetCode(err) != errcode.Corruption {
+		if earlier.NeedsCheck && !earlier.IsListUnreachable && errcode.GetCode(err) != errcode.Corruption {
 			// Later leaders of this restart term then need not wait for a timeout of their own.
 			failure := request{RestartTerm: earlier.RestartTerm, IsStoreUnreachable: true}
 			_, _ = client.Propose(ctx, getAddress(commandApplyRevocations), wire.Marshal(failure)) // The next attempt repeats it.
@@ -198,10 +172,7 @@ func (c *Client) ConfirmAccessChange(ctx context.Context, err error) error {
 func (c *Client) waitForRevocationList(ctx context.Context) error {
 	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
-	err := c.versions.RequireVersion(ctx, c.config.Client, statemachine.SystemShard, version.StateValidation, "the list of revoked keys")
-	if errcode.GetCode(err) == errcode.VersionNotActive {
-		return nil
-	}
+	var err error
 	for maxVersion := uint64(math.MaxUint64); err == nil; {
 		var pendingVersion uint64
 		if pendingVersion, err = readMessage[uint64](ctx, c.config.Client.Read, readPendingVersion, request{Version: maxVersion}); err == nil {

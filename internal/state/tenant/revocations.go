@@ -1,7 +1,7 @@
 package tenant
 
-// A revocation must outlast the log, which a rollback or a restore returns to an earlier state. So from
-// version.StateValidation the object store has a RevocationList:
+// A revocation must outlast the log, which a rollback or a restore returns to an earlier state. So
+// the object store has a RevocationList:
 //
 //  1. A command that disables or enables a key or a tenant adds it to revocationState.Pending.
 //  2. The leader merges those into the list, and commandFinishRevocations removes them. A revocation, a rotation, a
@@ -175,9 +175,8 @@ func (m *machine) omitSupersededStatuses(statuses accessStatuses, origin *listOr
 	return remaining
 }
 
-// revocationWork is the reply to readRevocationWork. Below version.StateValidation it has only IsEarly.
+// revocationWork is the reply to readRevocationWork. The key 6 is retired.
 type revocationWork struct {
-	IsEarly     bool     `cbor:"6,keyasint,omitempty"`
 	RestartTerm uint64   `cbor:"1,keyasint,omitempty"`
 	NeedsCheck  bool     `cbor:"2,keyasint,omitempty"`
 	ListID      [16]byte `cbor:"3,keyasint,omitzero"`
@@ -194,29 +193,13 @@ var errUncheckedKeys = errcode.Errorf(errcode.Fenced,
 
 // mayHaveRevokedKeys reports whether step 3 is due. It is false if the operator has resumed the shard without the object store.
 func (m *machine) mayHaveRevokedKeys(log statemachine.LogStatus) bool {
-	switch {
-	case m.publisher == nil:
-		return false
-	case m.revocations.CheckedTerm == nil:
-		// An accepted loss may have included the finalization. A rolling upgrade must not wait, because release 7af6b8b does
-		// not repeat the read. hasTriedList is set last, so it is read first.
-		return log.History > 0 && log.HasJoinedRestart && !m.publisher.hasTriedList.Load() || m.publisher.isRepeatingFinalization.Load()
-	default:
-		return !m.revocations.isChecked(log.RestartTerm) && (!log.HasRollback || !m.revocations.isListUnreachable(log.RestartTerm))
-	}
+	return m.publisher != nil && !m.revocations.isChecked(log.RestartTerm) && (!log.HasRollback || !m.revocations.isListUnreachable(log.RestartTerm))
 }
 
-// delaysVersionSkip reports whether commandSkipVersions waits for a leader's attempt to apply the list to an unfinalized
-// state. So the skip tells later leaders of that attempt, and precedesList sees the version of a rolled-back state.
-func (m *machine) delaysVersionSkip(log statemachine.LogStatus, clusterVersion version.Version) bool {
-	return m.publisher != nil && m.revocations.CheckedTerm == nil && m.getPendingVersion(log, clusterVersion) != 0 &&
-		(clusterVersion < version.StateValidation && !m.publisher.hasTriedList.Load() || m.publisher.isRepeatingFinalization.Load())
-}
-
-// refusesKeys is mayHaveRevokedKeys for readChanges.
-func (m *machine) refusesKeys(arguments *request, query *statemachine.Query) bool {
-	return !arguments.IsFromPublisher &&
-		(m.mayHaveRevokedKeys(query.Log) || arguments.RepeatsRefusedRead && m.delaysVersionSkip(query.Log, query.Version))
+// delaysVersionSkip reports whether commandSkipVersions waits for the first commandApplyRevocations, so that precedesList sees
+// the version of a state that was rolled back to an earlier release.
+func (m *machine) delaysVersionSkip(log statemachine.LogStatus) bool {
+	return m.revocations.CheckedTerm == nil && m.mayHaveRevokedKeys(log)
 }
 
 func (m *machine) setPendingStatus(status accessStatus, ids ...subjectID) {
@@ -273,10 +256,6 @@ func (m *machine) recordRemovedKeys(previous, current *Tenant) {
 func (m *machine) recordAccessChange(previous, current *Tenant, clusterVersion version.Version) {
 	switch {
 	case clusterVersion < version.StateValidation:
-		if m.publisher != nil && current != nil && current.Incarnation == previous.Incarnation {
-			m.publisher.early.addKeys(listRemovedKeys(previous, current))
-			m.publisher.requestPublication()
-		}
 	case current == nil:
 		m.setPendingStatus(statusDeleted, append(previous.listSubjectIDs(subjectID(previous.Incarnation)), m.listProofIDs(previous)...)...)
 	case current.Incarnation != previous.Incarnation:
@@ -372,9 +351,6 @@ func (m *machine) updateBinEntries(update func(*BinEntry)) {
 }
 
 func (m *machine) collectRevocationWork(query *statemachine.Query) (work revocationWork) {
-	if query.Version < version.StateValidation {
-		return revocationWork{IsEarly: true}
-	}
 	work = revocationWork{RestartTerm: query.Log.RestartTerm, ListID: m.revocations.ListID, Version: m.version, Statuses: accessStatuses{}}
 	work.IsListUnreachable = m.revocations.isListUnreachable(work.RestartTerm)
 	if work.NeedsCheck = !m.revocations.isChecked(work.RestartTerm); !work.NeedsCheck {

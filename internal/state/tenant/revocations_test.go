@@ -31,7 +31,7 @@ type listFixture struct {
 
 func skipBinJob(context.Context, statemachine.Client, *BinEntry) error { return nil }
 
-func (f *listFixture) createService() statemachine.Service {
+func (f *listFixture) createServiceWithoutList() statemachine.Service {
 	deleteNothing := func(context.Context, statemachine.Client, *Tenant) error { return nil }
 	purgeNothing := func(context.Context, statemachine.Client, *BinEntry) error {
 		if f.isPurgeFailing.Load() {
@@ -39,16 +39,24 @@ func (f *listFixture) createService() statemachine.Service {
 		}
 		return nil
 	}
-	service := NewService(DataOperations{Delete: deleteNothing, Purge: purgeNothing, Restore: skipBinJob}, time.Hour)
-	return AddRevocationList(service, RevocationConfig{
+	return NewService(DataOperations{Delete: deleteNothing, Purge: purgeNothing, Restore: skipBinJob}, time.Hour)
+}
+
+func (f *listFixture) createService() statemachine.Service {
+	return AddRevocationList(f.createServiceWithoutList(), RevocationConfig{
 		GetStore: f.getStore, Logger: slog.New(slog.DiscardHandler),
 	})
 }
 
+// runWithList starts without a list below version.Floor, as the earlier releases do.
 func runWithList(t *testing.T, clusterVersion version.Version, test func(t *testing.T, f *listFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &listFixture{t: t, store: objectstore.NewMemory()}
-		f.cluster = statemachinetest.NewClusterAtVersion(clusterVersion, 1, f.createService())
+		service := f.createService()
+		if clusterVersion < version.Floor {
+			service = f.createServiceWithoutList()
+		}
+		f.cluster = statemachinetest.NewClusterAtVersion(clusterVersion, 1, service)
 		f.local = NewClient(Config{Client: f.cluster})
 		defer f.stopCluster()
 		synctest.Wait()
@@ -92,7 +100,7 @@ func (f *listFixture) undeleteTenant(name string) {
 }
 
 func TestRollbackRevivesNoDisabledKey(t *testing.T) {
-	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+	runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
 		ctx, keys, secrets := t.Context(), map[string]Key{}, map[string]string{}
 		expectedCodes := map[string]errcode.Code{
 			"revoked": errcode.Unauthenticated, "rotated": errcode.Unauthenticated, "deleted": errcode.Unauthenticated,
@@ -138,7 +146,7 @@ func TestRollbackRevivesNoDisabledKey(t *testing.T) {
 }
 
 func TestRevocationIsAcknowledgedOnlyOnceTheStoreHasIt(t *testing.T) {
-	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+	runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
 		key, secret := f.createTenantWithKey(t, "acme", false)
 		disks := f.cluster.CopyDisks()
 		f.setStoreOutage(true)
@@ -157,21 +165,8 @@ func TestRevocationIsAcknowledgedOnlyOnceTheStoreHasIt(t *testing.T) {
 	})
 }
 
-func TestRevocationBeforeTheFinalizationNeedsNoStore(t *testing.T) {
-	runWithList(t, version.CreationFences, func(t *testing.T, f *listFixture) {
-		key, _ := f.createTenantWithKey(t, "revoked", false)
-		_, secret := f.createTenantWithKey(t, "suspended", false)
-		f.setStoreOutage(true)
-		requireCode(t, f.local.RevokeKey(t.Context(), &Tenant{Name: "revoked"}, key.ID), errcode.OK)
-		requireCode(t, f.local.SetSuspended(t.Context(), &Tenant{Name: "suspended"}, true), errcode.OK)
-		f.restartMajority(f.cluster.CopyDisks())
-		f.cluster.RaiseVersion(version.StateValidation)
-		requireAuthentication(t, f.local, secret, errcode.PermissionDenied)
-	})
-}
-
 func TestRestartedShardServesKeysWithoutTheListOnlyAfterAResumption(t *testing.T) {
-	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+	runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
 		_, secret := f.createTenantWithKey(t, "acme", false)
 		requireCode(t, f.local.SetSuspended(t.Context(), &Tenant{Name: "acme"}, true), errcode.OK)
 		f.setStoreOutage(true)
@@ -196,7 +191,7 @@ func TestRestartedShardServesKeysWithoutTheListOnlyAfterAResumption(t *testing.T
 func TestAcknowledgedRevocationsSurviveRandomRollbacks(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+			runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
 				ctx, random, owner := t.Context(), rand.New(rand.NewPCG(seed, 0)), &Tenant{Name: "acme"}
 				requireCode(t, f.local.CreateTenant(ctx, owner.Name), errcode.OK)
 				type diskCopy struct {
@@ -246,31 +241,9 @@ func TestAcknowledgedRevocationsSurviveRandomRollbacks(t *testing.T) {
 	}
 }
 
-func TestRevocationBeforeTheFinalizationIsRepeatedAfterARollback(t *testing.T) {
-	runWithList(t, version.CreationFences, func(t *testing.T, f *listFixture) {
-		ctx := t.Context()
-		revoked, revokedSecret := f.createTenantWithKey(t, "revoked", false)
-		rotated, rotatedSecret := f.createTenantWithKey(t, "rotated", false)
-		_, keptSecret := f.createTenantWithKey(t, "kept", false)
-		disks := f.cluster.CopyDisks()
-		f.setStoreOutage(true)
-		requireCode(t, f.local.RevokeKey(ctx, &Tenant{Name: "revoked"}, revoked.ID), errcode.OK)
-		_, _, err := f.local.RotateKey(ctx, &Tenant{Name: "rotated"}, rotated.ID)
-		requireCode(t, err, errcode.OK)
-		time.Sleep(time.Minute)
-		f.setStoreOutage(false)
-		time.Sleep(2 * publicationPollInterval)
-		f.restartMajority(disks)
-		time.Sleep(2 * refreshInterval)
-		requireAuthentication(t, f.local, revokedSecret, errcode.Unauthenticated)
-		requireAuthentication(t, f.local, rotatedSecret, errcode.Unauthenticated)
-		requireAuthentication(t, f.local, keptSecret, errcode.OK)
-	})
-}
-
 // The list has the deletion, but the machine lacks its ID, because the response to the upload was lost.
 func TestUndeletedKeySurvivesARestartBeforeTheListHasIt(t *testing.T) {
-	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+	runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
 		ctx, owner := t.Context(), &Tenant{Name: "acme"}
 		_, secret := f.createTenantWithKey(t, owner.Name, false)
 		var hasUploaded atomic.Bool
@@ -300,7 +273,7 @@ func TestUndeletedKeySurvivesARestartBeforeTheListHasIt(t *testing.T) {
 }
 
 func TestPendingUndeleteDoesNotOverrideALaterDeletion(t *testing.T) {
-	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+	runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
 		ctx, owner := t.Context(), &Tenant{Name: "acme"}
 		_, secret := f.createTenantWithKey(t, owner.Name, false)
 		f.setStoreOutage(true)
@@ -319,7 +292,7 @@ func TestPendingUndeleteDoesNotOverrideALaterDeletion(t *testing.T) {
 func TestRepeatedSuspensionInAnOutageOverridesTheList(t *testing.T) {
 	for isSuspended, expected := range map[bool]errcode.Code{true: errcode.PermissionDenied, false: errcode.OK} {
 		for _, restartsAgain := range []bool{false, true} {
-			runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+			runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
 				ctx, owner := t.Context(), &Tenant{Name: "acme"}
 				_, secret := f.createTenantWithKey(t, owner.Name, false)
 				requireCode(t, f.local.SetSuspended(ctx, owner, isSuspended), errcode.OK)
@@ -344,7 +317,7 @@ func TestRepeatedSuspensionInAnOutageOverridesTheList(t *testing.T) {
 }
 
 func TestResumptionInAnOutageDoesNotOverrideAListedDeletion(t *testing.T) {
-	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+	runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
 		ctx, owner := t.Context(), &Tenant{Name: "acme"}
 		_, secret := f.createTenantWithKey(t, owner.Name, false)
 		disks := f.cluster.CopyDisks()
@@ -361,65 +334,62 @@ func TestResumptionInAnOutageDoesNotOverrideAListedDeletion(t *testing.T) {
 	})
 }
 
-func TestUnfinalizedLeaderServesNoKeyBeforeItHasReadTheList(t *testing.T) {
+func TestReadCanceledByALostLeadershipIsNoAttemptToReadTheList(t *testing.T) {
+	for leadershipDuration, expected := range map[time.Duration]bool{listTimeout / 2: false, 2 * listTimeout: true} {
+		runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
+			f.restartWithoutList(f.cluster.CopyDisks())
+			f.store.SetInterceptor(func(ctx context.Context, _ objectstore.Method, _ string, _ func() error) error {
+				<-ctx.Done()
+				return ctx.Err()
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), leadershipDuration)
+			defer cancel()
+			_ = (&revocationPublisher{RevocationConfig: RevocationConfig{GetStore: f.getStore}}).synchronizeList(ctx, f.cluster)
+			work, err := readMessage[revocationWork](t.Context(), f.cluster.Read, readRevocationWork, request{})
+			if requireCode(t, err, errcode.OK); work.IsListUnreachable != expected {
+				t.Errorf("leadership_duration=%v: is_list_unreachable=%t, expected %t", leadershipDuration, !expected, expected)
+			}
+		})
+	}
+}
+
+func TestRollbackToAnEarlierReleaseServesNoKeyBeforeTheListIsRead(t *testing.T) {
 	runWithList(t, version.CreationFences, func(t *testing.T, f *listFixture) {
-		key, secret := f.createTenantWithKey(t, "acme", false)
-		disks := f.cluster.CopyDisks()
-		requireCode(t, f.local.RevokeKey(t.Context(), &Tenant{Name: "acme"}, key.ID), errcode.OK)
-		time.Sleep(2 * publicationPollInterval)
+		revoked, revokedSecret := f.createTenantWithKey(t, "revoked", false)
+		rotated, rotatedSecret := f.createTenantWithKey(t, "rotated", false)
+		expectedCodes := map[string]errcode.Code{revokedSecret: errcode.Unauthenticated, rotatedSecret: errcode.Unauthenticated}
+		for name, code := range map[string]errcode.Code{
+			"suspended": errcode.PermissionDenied, "deleted": errcode.Unauthenticated, "resumed": errcode.OK, "kept": errcode.OK,
+		} {
+			_, secret := f.createTenantWithKey(t, name, false)
+			expectedCodes[secret] = code
+		}
+		ctx := t.Context()
+		requireCode(t, f.local.SetSuspended(ctx, &Tenant{Name: "resumed"}, true), errcode.OK)
+		earlierDisks := f.cluster.CopyDisks()
+		f.upgradeDisks(earlierDisks)
+		requireCode(t, f.local.RevokeKey(ctx, &Tenant{Name: "revoked"}, revoked.ID), errcode.OK)
+		_, _, err := f.local.RotateKey(ctx, &Tenant{Name: "rotated"}, rotated.ID)
+		requireCode(t, err, errcode.OK)
+		requireCode(t, f.local.SetSuspended(ctx, &Tenant{Name: "suspended"}, true), errcode.OK)
+		requireCode(t, f.local.SetSuspended(ctx, &Tenant{Name: "resumed"}, false), errcode.OK)
+		requireCode(t, f.local.RecycleTenant(ctx, &Tenant{Name: "deleted"}, lockNothing), errcode.OK)
 		f.store.SetInterceptor(func(_ context.Context, _ objectstore.Method, _ string, execute func() error) error {
 			time.Sleep(2 * time.Second)
 			return execute()
 		})
-		f.restartMajority(disks)
-		_, err := readMessage[changeSet](t.Context(), f.cluster.Read, readChanges, request{}) // The read of release 7af6b8b must not fail.
-		requireCode(t, err, errcode.OK)
-		requireAuthentication(t, f.local, secret, errcode.Unauthenticated)
-		time.Sleep(time.Minute)
-		requireAuthentication(t, f.local, secret, errcode.Unauthenticated)
-	})
-}
-
-func TestUnfinalizedShardWaitsOncePerRestartForAStalledStore(t *testing.T) {
-	runWithList(t, version.CreationFences, func(t *testing.T, f *listFixture) {
-		_, secret := f.createTenantWithKey(t, "acme", false)
-		f.store.SetInterceptor(func(ctx context.Context, _ objectstore.Method, _ string, _ func() error) error {
-			<-ctx.Done()
-			return ctx.Err()
-		})
-		f.restartMajority(f.cluster.CopyDisks())
-		time.Sleep(listTimeout + 2*binPollInterval)
-		requireAuthentication(t, f.local, secret, errcode.OK)
-		requireCode(t, f.local.CreateTenant(t.Context(), "later"), errcode.OK)
-	})
-}
-
-func TestReadCanceledByALostLeadershipIsNoAttemptToReadTheList(t *testing.T) {
-	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
-		getStore := func(statemachine.Client) ListStore { return f.store }
-		publisher := &revocationPublisher{RevocationConfig: RevocationConfig{GetStore: getStore}}
-		f.store.SetInterceptor(func(ctx context.Context, _ objectstore.Method, _ string, _ func() error) error {
-			<-ctx.Done()
-			return ctx.Err()
-		})
-		for name, readList := range map[string]func(context.Context){
-			"early":     func(ctx context.Context) { _, _ = publisher.repeatEarlyRevocations(ctx, f.cluster) },
-			"finalized": func(ctx context.Context) { _ = publisher.synchronizeList(ctx, f.cluster) },
-		} {
-			for leadershipDuration, expected := range map[time.Duration]bool{listTimeout / 2: false, 2 * listTimeout: true} {
-				publisher.hasTriedList.Store(false)
-				ctx, cancel := context.WithTimeout(t.Context(), leadershipDuration)
-				readList(ctx)
-				if cancel(); publisher.hasTriedList.Load() != expected {
-					t.Errorf("read=%s leadership_duration=%v: has_tried_list=%t, expected %t", name, leadershipDuration, !expected, expected)
-				}
+		f.restartMajority(statemachinetest.RaiseDisks(earlierDisks, version.Floor))
+		for range 2 {
+			for secret, code := range expectedCodes {
+				requireAuthentication(t, f.local, secret, code)
 			}
+			time.Sleep(time.Minute)
 		}
 	})
 }
 
 func TestSuspensionUnderAnEarlierIncarnationOverridesAResumption(t *testing.T) {
-	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+	runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
 		ctx, owner := t.Context(), &Tenant{Name: "acme"}
 		_, secret := f.createTenantWithKey(t, owner.Name, false)
 		earlierDisks := f.cluster.CopyDisks()
@@ -440,7 +410,7 @@ func TestSuspensionUnderAnEarlierIncarnationOverridesAResumption(t *testing.T) {
 }
 
 func TestSuspensionReachesAnIncarnationWithoutACommonKey(t *testing.T) {
-	runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+	runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
 		ctx, owner := t.Context(), &Tenant{Name: "acme"}
 		requireCode(t, f.local.CreateTenant(ctx, owner.Name), errcode.OK)
 		earlierDisks := f.cluster.CopyDisks()
@@ -459,7 +429,7 @@ func TestSuspensionReachesAnIncarnationWithoutACommonKey(t *testing.T) {
 // The upload of the deletion arrives after the first restart has read the list, and every later upload fails.
 func TestLateUploadOfADeletionRemovesNoUndeletedKey(t *testing.T) {
 	for _, precedesRestart := range []bool{false, true} {
-		runWithList(t, version.StateValidation, func(t *testing.T, f *listFixture) {
+		runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
 			ctx, owner := t.Context(), &Tenant{Name: "acme"}
 			_, secret := f.createTenantWithKey(t, owner.Name, false)
 			lateStore := &lateUploadStore{ListStore: f.store}

@@ -13,30 +13,25 @@ import (
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
 
-// undeletedKeyCodes has the result of an undeleted key in the tests below, by cluster version.
-var undeletedKeyCodes = map[version.Version]errcode.Code{version.StateValidation: errcode.Unauthenticated, version.RecoveryEvidence: errcode.OK}
-
 func TestListOfARolledBackBucketRemovesNoUndeletedKey(t *testing.T) {
-	for clusterVersion, expected := range undeletedKeyCodes {
-		runWithList(t, clusterVersion, func(t *testing.T, f *listFixture) {
-			ctx, owner := t.Context(), &Tenant{Name: "acme"}
-			_, secret := f.createTenantWithKey(t, owner.Name, false)
-			requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
-			earlierList, err := f.store.GetObject(ctx, RevocationListKey)
-			requireCode(t, err, errcode.OK)
-			f.undeleteTenant(owner.Name)
-			requireCode(t, f.store.PutObject(ctx, RevocationListKey, earlierList), errcode.OK)
-			disks := f.cluster.CopyDisks()
-			for range 2 { // The second restart reads the list that the first has stored.
-				f.restartMajority(disks)
-				requireAuthentication(t, f.local, secret, expected)
-				time.Sleep(time.Minute)
-			}
-			requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
+	runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
+		ctx, owner := t.Context(), &Tenant{Name: "acme"}
+		_, secret := f.createTenantWithKey(t, owner.Name, false)
+		requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
+		earlierList, err := f.store.GetObject(ctx, RevocationListKey)
+		requireCode(t, err, errcode.OK)
+		f.undeleteTenant(owner.Name)
+		requireCode(t, f.store.PutObject(ctx, RevocationListKey, earlierList), errcode.OK)
+		disks := f.cluster.CopyDisks()
+		for range 2 { // The second restart reads the list that the first has stored.
 			f.restartMajority(disks)
-			requireAuthentication(t, f.local, secret, errcode.Unauthenticated)
-		})
-	}
+			requireAuthentication(t, f.local, secret, errcode.OK)
+			time.Sleep(time.Minute)
+		}
+		requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
+		f.restartMajority(disks)
+		requireAuthentication(t, f.local, secret, errcode.Unauthenticated)
+	})
 }
 
 // resumeWithoutStore is `cluster resume --without-records` on disks.
@@ -49,35 +44,33 @@ func (f *listFixture) resumeWithoutStore(disks []statemachinetest.Disk) {
 
 // The list has the deletion, and is from a later restart term than the disks.
 func TestUndeleteAfterAResumptionWithoutTheStoreKeepsItsKeys(t *testing.T) {
-	for clusterVersion, expected := range undeletedKeyCodes {
-		for _, restartsAgain := range []bool{false, true} {
-			runWithList(t, clusterVersion, func(t *testing.T, f *listFixture) {
-				ctx, owner := t.Context(), &Tenant{Name: "acme"}
-				_, secret := f.createTenantWithKey(t, owner.Name, false)
-				revokedKey, revokedSecret, err := f.local.CreateKey(ctx, owner, KeyOptions{})
-				requireCode(t, err, errcode.OK)
-				requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
-				disks := f.cluster.CopyDisks()
-				f.restartMajority(disks)
-				f.undeleteTenant(owner.Name)
-				requireCode(t, f.local.RevokeKey(ctx, owner, revokedKey.ID), errcode.OK)
-				requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
+	for _, restartsAgain := range []bool{false, true} {
+		runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
+			ctx, owner := t.Context(), &Tenant{Name: "acme"}
+			_, secret := f.createTenantWithKey(t, owner.Name, false)
+			revokedKey, revokedSecret, err := f.local.CreateKey(ctx, owner, KeyOptions{})
+			requireCode(t, err, errcode.OK)
+			requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
+			disks := f.cluster.CopyDisks()
+			f.restartMajority(disks)
+			f.undeleteTenant(owner.Name)
+			requireCode(t, f.local.RevokeKey(ctx, owner, revokedKey.ID), errcode.OK)
+			requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
 
-				f.resumeWithoutStore(disks)
-				f.undeleteTenant(owner.Name)
+			f.resumeWithoutStore(disks)
+			f.undeleteTenant(owner.Name)
+			requireAuthentication(t, f.local, secret, errcode.OK)
+			if restartsAgain {
+				f.restartMajority(f.cluster.CopyDisks())
+			}
+			f.setStoreOutage(false)
+			for range 2 {
+				time.Sleep(time.Minute)
 				requireAuthentication(t, f.local, secret, errcode.OK)
-				if restartsAgain {
-					f.restartMajority(f.cluster.CopyDisks())
-				}
-				f.setStoreOutage(false)
-				for range 2 {
-					time.Sleep(time.Minute)
-					requireAuthentication(t, f.local, secret, expected)
-					requireAuthentication(t, f.local, revokedSecret, errcode.Unauthenticated)
-					f.restartMajority(f.cluster.CopyDisks())
-				}
-			})
-		}
+				requireAuthentication(t, f.local, revokedSecret, errcode.Unauthenticated)
+				f.restartMajority(f.cluster.CopyDisks())
+			}
+		})
 	}
 }
 
@@ -103,29 +96,27 @@ func TestUnlistedUndeleteRevivesNoKeyThatALaterHistoryHasDeleted(t *testing.T) {
 
 // The rollback loses the end of the undelete and a later revocation.
 func TestAbortedUndeleteKeepsOnlyItsUnrevokedKeys(t *testing.T) {
-	for clusterVersion, expected := range undeletedKeyCodes {
-		runWithList(t, clusterVersion, func(t *testing.T, f *listFixture) {
-			ctx, owner := t.Context(), &Tenant{Name: "acme"}
-			_, secret := f.createTenantWithKey(t, owner.Name, false)
-			revokedKey, revokedSecret, err := f.local.CreateKey(ctx, owner, KeyOptions{})
-			requireCode(t, err, errcode.OK)
-			restore := RestoreRequest{ID: formatBinID(f.readCheckedTenant(owner.Name).Incarnation), RestoresKeys: true}
-			requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
-			var disks []statemachinetest.Disk
-			_, err = f.local.RestoreTenant(ctx, restore, func(context.Context, statemachine.Client, *BinEntry) error {
-				disks = f.cluster.CopyDisks()
-				return nil
-			})
-			requireCode(t, err, errcode.OK)
-			requireCode(t, f.local.RevokeKey(ctx, owner, revokedKey.ID), errcode.OK)
-
-			f.restartMajority(disks)
-			requireCode(t, f.local.AbortRestores(ctx), errcode.OK)
-			f.undeleteTenant(owner.Name)
-			requireAuthentication(t, f.local, secret, expected)
-			requireAuthentication(t, f.local, revokedSecret, errcode.Unauthenticated)
+	runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
+		ctx, owner := t.Context(), &Tenant{Name: "acme"}
+		_, secret := f.createTenantWithKey(t, owner.Name, false)
+		revokedKey, revokedSecret, err := f.local.CreateKey(ctx, owner, KeyOptions{})
+		requireCode(t, err, errcode.OK)
+		restore := RestoreRequest{ID: formatBinID(f.readCheckedTenant(owner.Name).Incarnation), RestoresKeys: true}
+		requireCode(t, f.local.RecycleTenant(ctx, owner, lockNothing), errcode.OK)
+		var disks []statemachinetest.Disk
+		_, err = f.local.RestoreTenant(ctx, restore, func(context.Context, statemachine.Client, *BinEntry) error {
+			disks = f.cluster.CopyDisks()
+			return nil
 		})
-	}
+		requireCode(t, err, errcode.OK)
+		requireCode(t, f.local.RevokeKey(ctx, owner, revokedKey.ID), errcode.OK)
+
+		f.restartMajority(disks)
+		requireCode(t, f.local.AbortRestores(ctx), errcode.OK)
+		f.undeleteTenant(owner.Name)
+		requireAuthentication(t, f.local, secret, errcode.OK)
+		requireAuthentication(t, f.local, revokedSecret, errcode.Unauthenticated)
+	})
 }
 
 func TestRestoreRemovesAnUndeletedKeyOnlyAfterALaterDeletion(t *testing.T) {

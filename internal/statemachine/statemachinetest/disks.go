@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -34,6 +35,16 @@ func (c *Cluster) CopyDisks() (disks []Disk) {
 			statemachine.WriteCheckedChanges(machine, shard.getVersionLocked(), shard.checkpoints[serviceID])
 		}
 		disks = append(disks, Disk{cloneCheckpoints(shard.checkpoints), slices.Clone(shard.entries), shard.log, c.startTime})
+	}
+	return disks
+}
+
+// RaiseDisks returns a copy of disks, which are below target, as they are after the leaders have raised their version.
+func RaiseDisks(disks []Disk, target version.Version) []Disk {
+	disks = slices.Clone(disks)
+	for index := range disks {
+		disks[index].checkpoints = cloneCheckpoints(disks[index].checkpoints)
+		disks[index].checkpoints[statemachine.ServiceVersion].SetKey([]byte(statemachine.VersionKey), wire.Marshal(target))
 	}
 	return disks
 }

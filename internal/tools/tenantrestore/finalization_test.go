@@ -1,8 +1,6 @@
 package tenantrestore
 
 import (
-	"bytes"
-	"context"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -15,15 +13,13 @@ import (
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/version"
-	"github.com/nerola/logvec/internal/state/shard/shardproto"
-	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/identity"
 )
 
 // startUnfinalizedCluster has a backup of the collections "finished" and "notes". Only the call of finalize is missing
 // for the latest cluster version.
 func startUnfinalizedCluster(t *testing.T) (_ *testCluster, finalize func()) {
-	build := version.Build{Release: "test", BinaryVersion: version.CreationFences}
+	build := version.Build{Release: "test", BinaryVersion: version.Floor}
 	c := startConfiguredCluster(t, func(config *node.LogConfig) { config.Build = build })
 	for _, name := range []string{"finished", "notes"} {
 		c.writeRecords(c.openCollection("acme", name, nil), 0, 3, "text")
@@ -64,9 +60,8 @@ func TestRestoreOfACollectionContinuesAcrossAFinalization(t *testing.T) {
 
 // After an accepted loss, the absent collection may be a lost one.
 func TestResumedRestoreTellsAFinalizationFromAnAcceptedLoss(t *testing.T) {
-	for name, test := range map[string]struct{ isFinalized, isLossAccepted, startsOnPreviousRelease bool }{
-		"finalization": {true, false, false}, "loss": {false, true, false}, "both": {true, true, false},
-		"upgrade_and_finalization": {true, false, true}, "upgrade_and_loss": {false, true, true}, "upgrade_and_both": {true, true, true},
+	for name, test := range map[string]struct{ isFinalized, isLossAccepted bool }{
+		"finalization": {true, false}, "loss": {false, true}, "both": {true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -76,9 +71,6 @@ func TestResumedRestoreTellsAFinalizationFromAnAcceptedLoss(t *testing.T) {
 					c.createClientCollection(request.TargetTenant)
 					return propose()
 				}}
-				if test.startsOnPreviousRelease {
-					log.Client = previousReleaseLog{log.Client}
-				}
 				clusterID, err := identity.ReadClusterID(t.Context(), c.Store)
 				requireNoError(t, err)
 				request.ClusterID = string(clusterID)
@@ -107,15 +99,4 @@ func TestResumedRestoreTellsAFinalizationFromAnAcceptedLoss(t *testing.T) {
 			})
 		})
 	}
-}
-
-// previousReleaseLog omits Description.HistoryID, as leaders of release 7af6b8b do.
-type previousReleaseLog struct{ statemachine.Client }
-
-func (l previousReleaseLog) Read(ctx context.Context, address statemachine.Address, body []byte) ([]byte, error) {
-	reply, err := l.Client.Read(ctx, address, body)
-	if address == shardproto.GetAddress(address.Shard, shardproto.ReadDescriptions) {
-		reply = bytes.ReplaceAll(reply, []byte("HistoryID"), []byte("UnknownID"))
-	}
-	return reply, err
 }

@@ -94,7 +94,7 @@ func TestRetryOfAPausedRestoreRecreatesNoDeletedCollection(t *testing.T) {
 
 func TestRestoreNeedsOnlyTheVersionOfItsBackup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, newer := startClusterAtVersion(t, version.CreationFences), startCluster(t)
+		c, newer := startClusterAtVersion(t, version.Floor), startCluster(t)
 		for _, source := range []*testCluster{c, newer} {
 			source.writeRecords(source.openCollection("acme", "notes", nil), 0, 3, "text")
 			source.createBackup()
@@ -104,7 +104,7 @@ func TestRestoreNeedsOnlyTheVersionOfItsBackup(t *testing.T) {
 		c.requireTenant(result.TargetTenant, c.readTenant("acme"))
 		c.manifest = newer.manifest
 		_, err = c.runRestore(t.Context(), nil, Request{Source: newer.Store, Selection: wholeTenant, TargetTenant: "newer"})
-		requireError(t, err, "but version 22 is active")
+		requireError(t, err, "but version 24 is active")
 	})
 }
 
