@@ -39,7 +39,7 @@ func newBackupCommand() *cobra.Command {
 		}
 		data.writesObjects = true
 		return data.runWithCluster(command.Context(), func(cluster backup.Cluster) error {
-			manifest, err := cluster.CreateBackup(command.Context(), retention)
+			manifest, err := cluster.CreateBackupWithRetries(command.Context(), retention, data.store.retries)
 			if err != nil {
 				return err
 			}
@@ -64,6 +64,7 @@ func newBackupCommand() *cobra.Command {
 	}
 	command := &cobra.Command{Use: "backup", Short: "List, create and delete backups"}
 	data.addFlags(command.PersistentFlags())
+	data.store.addRetryFlag(command, command.PersistentFlags())
 	command.AddCommand(list, create, remove)
 	return command
 }

@@ -36,6 +36,7 @@ func newExportCommand() *cobra.Command {
 	target.addFlags(command, "jsonl or parquet")
 	command.Flags().BoolVar(&mayOverwrite, "overwrite", false, "replace FILE if it exists")
 	data.addFlags(command.Flags())
+	data.store.addRetryFlag(command, command.Flags())
 	command.Flags().DurationVar(&timeout, "timeout", 12*time.Hour, "limit on the export")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		path, startTime := arguments[0], time.Now()

@@ -25,7 +25,6 @@ type restoreFlags struct {
 
 	selection                      backup.Selection
 	targetTenant, targetCollection string
-	retryTimeout                   time.Duration
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -33,6 +32,7 @@ func newRestoreCommand() *cobra.Command {
 		Use: "restore", Short: "Restore a tenant or a collection from a backup, or create a new cluster from it", Args: cobra.NoArgs,
 		Long: "With --tenant, copies that tenant or one of its collections into the running cluster, under a new name by default.\n" +
 			"Otherwise copies the whole backup into an empty data directory, bucket or prefix, on which a new cluster starts.\n" +
+			"To resume either kind after an interruption, repeat the command with the same backup ID.\n" +
 			"The result has the state of the recovery point, without any later write or delete, but with later\n" +
 			"revocations of keys and suspensions of tenants. The source is only read.",
 		Example: "  logvec restore --backup 7 --tenant acme --database main --collection notes\n" +
@@ -47,7 +47,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.StringVar(&f.selection.Database, "database", catalog.DefaultDatabaseName, "database of --collection")
 	flags.StringVar(&f.targetTenant, "to-tenant", "", "a new or empty tenant (default: TENANT-restored-ID); for --collection, an existing one (default: TENANT)")
 	flags.StringVar(&f.targetCollection, "to-collection", "", "new name of --collection (default: COLLECTION-restored-ID)")
-	flags.DurationVar(&f.retryTimeout, "retry-timeout", 10*time.Minute, "with --tenant, time for which one step is retried")
+	f.target.store.addRetryFlag(command, flags)
 	flags.StringVar(&f.sourceDirectory, "from-data-dir", "", "data directory of the source, if it is a cluster of 'logvec up'")
 	f.source.addFlags(flags, "URLs of the source's object store; LOGVEC_FROM_S3_ACCESS_KEY and LOGVEC_FROM_S3_SECRET_KEY override its keys")
 	flags.StringVar(&f.target.dataDirectory, "data-dir", "", "new data directory for 'logvec up'; with --tenant, that of the running one (default "+defaultDataDirectory+"); ignored with --s3-endpoints")
@@ -67,7 +67,7 @@ func newRestoreCommand() *cobra.Command {
 		if err := checkRestoreSelection(flags); err != nil {
 			return err
 		}
-		if f.selection.Tenant != "" {
+		if f.source.retries = f.target.store.retries; f.selection.Tenant != "" {
 			return f.restoreTenant(command)
 		}
 		return f.restoreCluster(command)
@@ -109,6 +109,11 @@ func (f *restoreFlags) restoreCluster(command *cobra.Command) error {
 	}
 	if err != nil {
 		return fmt.Errorf("restore backup %d: %w", manifest.ID, err)
+	} else if result.WasComplete {
+		_, err = fmt.Fprintf(command.OutOrStdout(), "An earlier run has completed the restore of backup %d.\n%s\n", manifest.ID, nextStep)
+		return err
+	} else if result.ReusedBytes > 0 {
+		command.PrintErrf("Resumed an earlier run, which had copied %d bytes.\n", result.ReusedBytes)
 	}
 	if err := writeDamages(command.OutOrStdout(), "OMITTED", result.Omitted); err != nil {
 		return err

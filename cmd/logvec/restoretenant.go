@@ -71,7 +71,7 @@ func (f *restoreFlags) copyTenant(command *cobra.Command, cluster backup.Cluster
 	bar := newProgressBar(command.ErrOrStderr())
 	result, err := tenantrestore.Restore(ctx, cluster.Log, tenantrestore.Request{
 		Source: source, Manifest: &manifest, Selection: f.selection, TargetTenant: f.targetTenant, TargetCollection: f.targetCollection,
-		DamagePolicy: backup.DamagePolicy(f.skipsDamaged), RetryTimeout: f.retryTimeout, ClusterID: string(clusterID),
+		DamagePolicy: backup.DamagePolicy(f.skipsDamaged), RetryTimeout: f.source.retries.Timeout, ClusterID: string(clusterID),
 		ReportProgress: bar.reportProgress, ReportRetry: bar.reportRetry,
 	})
 	bar.finishBar()

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/time/rate"
 
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/log/logclient"
@@ -22,6 +25,16 @@ type storeFlags struct {
 	objectstore.S3Config
 	// flagPrefix starts the name of each flag, and of the variables that override the keys.
 	flagPrefix string
+	retries    objectstore.LongRetries
+}
+
+// addRetryFlag makes the requests of a long operation outlast transient errors.
+func (s *storeFlags) addRetryFlag(command *cobra.Command, flags *pflag.FlagSet) {
+	flags.DurationVar(&s.retries.Timeout, "retry-timeout", 10*time.Minute, "time for which one step is retried after transient errors")
+	reports := rate.Sometimes{Interval: 5 * time.Second}
+	s.retries.Report = func(err error) {
+		reports.Do(func() { command.PrintErrf("Retrying a request to the object store: %v\n", err) })
+	}
 }
 
 func (s *storeFlags) addFlags(flags *pflag.FlagSet, endpointsUsage string) {
@@ -37,7 +50,11 @@ func (s *storeFlags) addFlags(flags *pflag.FlagSet, endpointsUsage string) {
 // openStore uses the data directory of `logvec up` unless endpoints are set. The caller closes the result.
 func (s *storeFlags) openStore(ctx context.Context, dataDirectory, credentialsDirectory string, needsWrites bool) (*localcluster.Store, error) {
 	if len(s.Endpoints) == 0 {
-		return localcluster.OpenStore(ctx, dataDirectory, needsWrites)
+		store, err := localcluster.OpenStore(ctx, dataDirectory, needsWrites)
+		if err == nil {
+			objectstore.SetLongRetries(store.Store, s.retries)
+		}
+		return store, err
 	}
 	store, err := s.connectToS3(credentialsDirectory)
 	if err == nil {
@@ -60,6 +77,7 @@ func (s *storeFlags) connectToS3(credentialsDirectory string) (_ objectstore.Sto
 		s.AccessKey, s.SecretKey = loadSecret(credentials.S3AccessKey), loadSecret(credentials.S3SecretKey)
 	}
 	store, openErr := objectstore.NewS3(s.S3Config)
+	objectstore.SetLongRetries(store, s.retries)
 	return store, cmp.Or(err, openErr)
 }
 

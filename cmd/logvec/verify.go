@@ -24,6 +24,7 @@ func newVerifyCommand() *cobra.Command {
 	var tenantName, recoveryPoint string
 	flags := command.Flags()
 	data.addFlags(flags)
+	data.store.addRetryFlag(command, flags)
 	flags.StringVar(&tenantName, "tenant", "", "check only this tenant's collections")
 	flags.StringVar(&recoveryPoint, "backup", "", "check this backup instead of the running cluster: an ID, 'latest' or a time")
 	command.MarkFlagsMutuallyExclusive("tenant", "backup")

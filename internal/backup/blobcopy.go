@@ -15,13 +15,34 @@ import (
 
 // blobCopier fills the destination of a restore.
 type blobCopier struct {
-	source, destination objectstore.Store
+	source      objectstore.Store
+	destination *restoreDestination
 	// sourceBlobs has the sizes of the blobs in source. The others hold flushed tails, and are in destination.
 	sourceBlobs map[collection.ObjectID]uint64
 }
 
+// copyVerifiedBlobs copies the blobs of a data shard, reads every segment back, and adds the totals to result.
+func (c blobCopier) copyVerifiedBlobs(ctx context.Context, restored *shardImage, result *RestoreResult) error {
+	for reusesBlobs := true; ; reusesBlobs = false {
+		reusedBytes, err := c.copyBlobs(ctx, restored.collections, restored.originalBlobIDs, reusesBlobs)
+		if err != nil {
+			return err
+		}
+		report, err := verify.CheckCollections(ctx, c.destination, restored.collections.ListCollections())
+		// An earlier run may have copied damage that was repaired since, or have omitted other collections.
+		if err == nil && len(report.Damages) > 0 && reusedBytes > 0 {
+			continue
+		}
+		result.CollectionCount, result.SegmentBytes = result.CollectionCount+report.CollectionCount, result.SegmentBytes+report.SegmentBytes
+		result.ReusedBytes += reusedBytes
+		return cmp.Or(err, markDamage(report.GetError()))
+	}
+}
+
 // copyBlobs copies the blobs of the manifests of a shard. originalIDs is the result of its AdoptBlobs.
-func (c blobCopier) copyBlobs(ctx context.Context, collections *shardimage.Image, originalIDs map[collection.ObjectID]collection.ObjectID) error {
+func (c blobCopier) copyBlobs(
+	ctx context.Context, collections *shardimage.Image, originalIDs map[collection.ObjectID]collection.ObjectID, reusesBlobs bool,
+) (reusedBytes int64, _ error) {
 	segmentsByBlob := map[collection.ObjectID][]collection.Segment{}
 	for _, info := range collections.ListCollections() {
 		for _, entry := range info.Manifest.Segments {
@@ -33,6 +54,10 @@ func (c blobCopier) copyBlobs(ctx context.Context, collections *shardimage.Image
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(copyConcurrency)
 	for id, size := range collections.ListBlobs() {
+		if reusesBlobs && c.destination.earlierBlobSizes[id.FormatKey()] == int64(size) {
+			reusedBytes += int64(size)
+			continue
+		}
 		store, originalID := c.source, cmp.Or(originalIDs[id], id)
 		if _, isInSource := c.sourceBlobs[originalID]; !isInSource {
 			if store = c.destination; originalID == id {
@@ -44,16 +69,7 @@ func (c blobCopier) copyBlobs(ctx context.Context, collections *shardimage.Image
 			return cmp.Or(copyLiveSegments(ctx, store, segmentsByBlob[id], size, blob), blob.Close())
 		})
 	}
-	return copies.Wait()
-}
-
-// deleteShardBlobs deletes the flushed tails of a shard that the restored cluster lacks, after they were copied.
-func deleteShardBlobs(ctx context.Context, destination objectstore.Store, shard uint32) error {
-	keys, err := listKeys(ctx, destination, collection.FormatShardPrefix(shard))
-	for index := 0; index < len(keys) && err == nil; index++ {
-		err = destination.DeleteObject(ctx, keys[index])
-	}
-	return err
+	return reusedBytes, copies.Wait()
 }
 
 // copyLiveSegments writes a blob of size bytes that has segments, and zeros elsewhere. So it needs no other byte of

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/version"
@@ -32,7 +33,8 @@ import (
 
 const (
 	// creationTimeout bounds a backup, and so the time for which an open hold stops all deletion.
-	creationTimeout = 30 * time.Minute
+	creationTimeout    = 30 * time.Minute
+	creationRetryDelay = time.Second
 	// shardConcurrency bounds the shards in progress. Each log node writes one checkpoint at a time.
 	shardConcurrency = 32
 )
@@ -47,6 +49,19 @@ type Cluster struct {
 // CreateBackup writes a backup that is kept for retention.
 func (c Cluster) CreateBackup(ctx context.Context, retention time.Duration) (Manifest, error) {
 	return c.createBackup(ctx, retention, false)
+}
+
+// CreateBackupWithRetries starts the backup again while a log node's upload fails with a transient error. The log node
+// itself does not retry for long, because its pinned checkpoint holds disk space.
+func (c Cluster) CreateBackupWithRetries(ctx context.Context, retention time.Duration, retries objectstore.LongRetries) (Manifest, error) {
+	for startTime := time.Now(); ; {
+		manifest, err := c.CreateBackup(ctx, retention)
+		// A backup with an ID is committed, and the sweep publishes it.
+		if !objectstore.IsTransient(err) || manifest.ID != 0 || time.Since(startTime) >= retries.Timeout || !clock.SleepFor(ctx, creationRetryDelay) {
+			return manifest, err
+		}
+		retries.Report(err)
+	}
 }
 
 func (c Cluster) createBackup(ctx context.Context, retention time.Duration, isScheduled bool) (Manifest, error) {

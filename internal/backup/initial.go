@@ -2,26 +2,24 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
 // The keys that a restore adds to its destination:
 //
-//	restore/state          an initialState, as a document
-//	restore/keys/SHARD     a key file
-//	restore/markers/INDEX  an empty object, one on each endpoint
+//	restore/state                 an initialState, as a document
+//	restore/keys/SHARD-RESTOREID  a key file
+//	restore/markers/INDEX         an empty object, one on each endpoint
 const (
+	restoreKeyPrefix  = "restore/"
 	markerKeyPrefix   = "restore/markers/"
 	initialStateKey   = "restore/state"
 	initialKeysPrefix = "restore/keys/"
@@ -33,53 +31,16 @@ const (
 type initialState struct {
 	BackupID     ID        `json:"backup_id"`
 	RecoveryTime time.Time `json:"recovery_time"`
-	// RestoreID is random, and not zero.
+	// ManifestDigest distinguishes the backup from those of other clusters. The restore of an earlier release has none.
+	ManifestDigest string `json:"manifest_digest,omitempty"`
+	// RestoreID is random, and not zero. Each run of the restore has its own.
 	RestoreID uint64 `json:"restore_id"`
+	// MinEpoch is the first fencing epoch of that run's own blobs.
+	MinEpoch collection.FencingEpoch `json:"min_epoch,omitempty"`
 	// MarkerKeys let a founder notice that it lacks one of the restore's endpoints.
 	MarkerKeys []string `json:"marker_keys"`
 	// Shards is indexed by statemachine.ShardID. It is empty until the restore is complete.
 	Shards []File `json:"shards"`
-}
-
-// claimDestination marks the empty destination as an incomplete restore, on every endpoint.
-func claimDestination(ctx context.Context, destination objectstore.Store, manifest *Manifest) (initialState, error) {
-	const occupiedFormat = "the destination has key=%s; a restore needs an empty bucket or prefix"
-	state := initialState{BackupID: manifest.ID, RecoveryTime: manifest.StartTime, RestoreID: rand.Uint64() | 1}
-	existing, err := destination.ListObjects(ctx, "", "", 1)
-	if err != nil {
-		return state, fmt.Errorf("list the destination: %w", err)
-	} else if len(existing) > 0 {
-		return state, errcode.Errorf(errcode.AlreadyExists, occupiedFormat, existing[0].Key)
-	}
-	for index, endpointCount := 0, len(objectstore.GetStripes(destination)); len(state.MarkerKeys) < endpointCount; index++ {
-		if key := fmt.Sprint(markerKeyPrefix, index); objectstore.SelectStripe(key, endpointCount) == len(state.MarkerKeys) {
-			state.MarkerKeys = append(state.MarkerKeys, key)
-		}
-	}
-	// The precondition stops a concurrent restore, and a delayed attempt that would replace the complete state.
-	encoded, err := wire.EncodeDocument(documentFormatVersion, state)
-	if err == nil {
-		_, err = destination.PutObjectIfMatch(ctx, initialStateKey, encoded, "")
-	}
-	if errcode.GetCode(err) == errcode.Fenced {
-		var stored initialState
-		if err = getDocument(ctx, destination, initialStateKey, &stored); err == nil && stored.RestoreID != state.RestoreID {
-			err = errcode.Errorf(errcode.AlreadyExists, occupiedFormat, initialStateKey)
-		}
-	}
-	if err == nil {
-		// The empty listing above proves nothing unless this key is listed.
-		if existing, err = destination.ListObjects(ctx, "", "", 1); err == nil && len(existing) == 0 {
-			err = objectstore.ErrNormalizedKeys
-		}
-		if errors.Is(err, objectstore.ErrNormalizedKeys) {
-			err = errors.Join(err, destination.DeleteObject(ctx, initialStateKey))
-		}
-	}
-	for index := 0; index < len(state.MarkerKeys) && err == nil; index++ {
-		err = destination.PutObject(ctx, state.MarkerKeys[index], nil)
-	}
-	return state, err
 }
 
 // readInitialState returns a state without shards if store was not restored. It returns errcode.InvalidArgument
@@ -112,7 +73,7 @@ func readInitialState(ctx context.Context, store objectstore.Store, shardCount i
 	case err != nil:
 		return nil, err
 	case len(state.Shards) == 0:
-		return nil, errcode.Errorf(errcode.InvalidArgument, "the restore of backup %d is incomplete; repeat it into an empty destination", state.BackupID)
+		return nil, errcode.Errorf(errcode.InvalidArgument, "the restore of backup %d is incomplete; repeat the command to resume it", state.BackupID)
 	case len(state.Shards)-1 != shardCount:
 		return nil, errcode.Errorf(errcode.InvalidArgument, "backup %d needs --shards=%d, got %d", state.BackupID, len(state.Shards)-1, shardCount)
 	}

@@ -124,16 +124,25 @@ func getDocument(ctx context.Context, store objectstore.Store, key string, conte
 	})
 }
 
-func listKeys(ctx context.Context, store objectstore.Store, prefix string) (keys []string, _ error) {
-	for startAfter := ""; ; startAfter = keys[len(keys)-1] {
+// visitObjects passes every object whose key starts with prefix, in ascending order.
+func visitObjects(ctx context.Context, store objectstore.Store, prefix string, visit func(objectstore.Object) error) error {
+	for startAfter := ""; ; {
 		objects, err := store.ListObjects(ctx, prefix, startAfter, listPageLength)
-		for _, object := range objects {
-			keys = append(keys, object.Key)
+		for index := 0; index < len(objects) && err == nil; index++ {
+			startAfter, err = objects[index].Key, visit(objects[index])
 		}
 		if err != nil || len(objects) < listPageLength {
-			return keys, err
+			return err
 		}
 	}
+}
+
+func listKeys(ctx context.Context, store objectstore.Store, prefix string) (keys []string, _ error) {
+	err := visitObjects(ctx, store, prefix, func(object objectstore.Object) error {
+		keys = append(keys, object.Key)
+		return nil
+	})
+	return keys, err
 }
 
 // ListManifests returns the backups in store, oldest first. It needs no running cluster. A damaged

@@ -10,7 +10,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/nerola/logvec/internal/backup/verify"
 	"github.com/nerola/logvec/internal/log/lognode"
@@ -36,6 +35,10 @@ type RestoreResult struct {
 	RevokedKeyCount int
 	// HasKeyList reports whether the source has recorded which API keys are still valid. Release 52382ff does not.
 	HasKeyList bool
+	// ReusedBytes is the size of the blobs that an earlier run had copied.
+	ReusedBytes int64
+	// WasComplete reports that an earlier run had finished. The other fields are then zero.
+	WasComplete bool
 }
 
 // DamagePolicy is what a restore does with a collection that has a damaged segment.
@@ -49,18 +52,27 @@ const (
 )
 
 // ErrDamagedSegment is a failure that OmitDamaged avoids.
-var ErrDamagedSegment = errors.New("a segment is damaged; --skip-damaged restores all other collections into an empty destination")
+var ErrDamagedSegment = errors.New("a segment is damaged; --skip-damaged restores all other collections")
 
-// Restore fills the empty destination with a backup of source. Log nodes that found a cluster on
-// destination start with that state, and refuse to start after a failed Restore.
-func Restore(ctx context.Context, source, destination objectstore.Store, manifest *Manifest, policy DamagePolicy) (result RestoreResult, _ error) {
-	state, err := claimDestination(ctx, destination, manifest)
+// Restore fills destination with a backup of source. It must be empty, or have an earlier run of the same restore, which
+// this one resumes. Log nodes that found a cluster on destination start with that state, and refuse to start after a failed Restore.
+func Restore(ctx context.Context, source, store objectstore.Store, manifest *Manifest, policy DamagePolicy) (result RestoreResult, _ error) {
+	destination, err := claimDestination(ctx, store, manifest)
 	if err != nil {
 		return result, err
+	} else if len(destination.state.Shards) > 0 {
+		return RestoreResult{WasComplete: true}, nil
 	}
 	image, err := loadClusterImage(ctx, source, manifest)
 	if err != nil {
 		return result, err
+	}
+	// retainedBlobs also has the blobs of omitted collections, which a later run may need.
+	retainedBlobs := map[string]bool{}
+	for _, dataShard := range image.shards[1:] {
+		for id := range dataShard.collections.ListBlobs() {
+			retainedBlobs[id.FormatKey()] = true
+		}
 	}
 	if policy == OmitDamaged {
 		if result.Omitted, err = image.omitDamagedCollections(ctx, source); err == nil && len(result.Omitted) > 0 {
@@ -74,41 +86,38 @@ func Restore(ctx context.Context, source, destination objectstore.Store, manifes
 	for _, dataShard := range image.shards[1:] {
 		maps.Copy(blobs.sourceBlobs, dataShard.collections.ListBlobs())
 	}
-	if err := image.convertShards(ctx, source, destination, manifest, &result); err != nil {
+	if err := image.convertShards(ctx, source, destination, manifest, destination.state.MinEpoch, &result); err != nil {
 		return result, err
 	}
+	var keyFiles []File
 	image.keepShardTarget(manifest)
 	for index, restored := range image.shards[:manifest.GetShardCount()+1] {
-		restored.keys[lognode.RestoreIDKey] = wire.AppendUint64(nil, state.RestoreID)
+		restored.keys[lognode.RestoreIDKey] = wire.AppendUint64(nil, destination.state.RestoreID)
 		if collections := restored.collections; collections != nil {
-			if err := blobs.copyBlobs(ctx, collections, restored.originalBlobIDs); err != nil {
+			if err := blobs.copyVerifiedBlobs(ctx, restored, &result); err != nil {
 				return result, fmt.Errorf("copy the records of shard=%d: %w", index, err)
 			}
-			report, err := verify.CheckCollections(ctx, destination, collections.ListCollections())
-			if err = cmp.Or(err, markDamage(report.GetError())); err != nil {
-				return result, err
+			for id := range collections.ListBlobs() {
+				retainedBlobs[id.FormatKey()] = true
 			}
-			result.CollectionCount, result.SegmentBytes = result.CollectionCount+report.CollectionCount, result.SegmentBytes+report.SegmentBytes
 		}
-		file, err := writeKeyFile(ctx, destination, fmt.Sprintf("%s%04x", initialKeysPrefix, index), restored.visitKeys)
-		if err != nil {
+		file, err := writeKeyFile(ctx, destination, fmt.Sprintf("%s%04x-%016x", initialKeysPrefix, index, destination.state.RestoreID), restored.visitKeys)
+		if err = cmp.Or(err, destination.checkOwnership(ctx)); err != nil {
 			return result, err
 		}
-		state.Shards, image.shards[index] = append(state.Shards, file), nil
+		keyFiles, retainedBlobs[file.Key], image.shards[index] = append(keyFiles, file), true, nil
 	}
-	for shard := manifest.GetShardCount() + 1; shard < len(image.shards); shard++ {
-		if err := deleteShardBlobs(ctx, destination, uint32(shard)); err != nil {
-			return result, err
-		}
+	if err := destination.deleteOtherBlobs(ctx, retainedBlobs); err != nil {
+		return result, err
 	}
-	return result, putDocument(ctx, destination, initialStateKey, state)
+	return result, destination.completeRestore(ctx, keyFiles)
 }
 
 // convertShards makes the edits that turn the checkpoints into the state of a new cluster, and checks that its nodes can
 // load that. It writes the uncompacted records to destination, and sets the tenants' fields of result. Verify calls it
 // too, so every step that the content of a backup can make fail belongs here.
 func (c *clusterImage) convertShards(
-	ctx context.Context, source, destination objectstore.Store, manifest *Manifest, result *RestoreResult,
+	ctx context.Context, source, destination objectstore.Store, manifest *Manifest, minEpoch collection.FencingEpoch, result *RestoreResult,
 ) (err error) {
 	result.RevokedKeyCount, result.HasKeyList, err = removeRevokedKeys(ctx, source, manifest, c.shards[statemachine.SystemShard].tenants)
 	if err != nil {
@@ -118,8 +127,6 @@ func (c *clusterImage) convertShards(
 		result.RevokedKeyCount += systemShard.tenants.ReplaceSuspensions()
 	}
 	result.TenantCount = len(c.incarnations)
-	// The source issues far fewer than one epoch per microsecond, so no founding shard reuses a key of it or of another restore.
-	minEpoch := collection.FencingEpoch(time.Now().UnixMicro())
 	for index, restored := range c.shards[1:] {
 		restored.collections.Detach(minEpoch)
 		if err := restored.flushTails(ctx, source, destination, manifest.Checkpoints[index+1].Entries); err != nil {

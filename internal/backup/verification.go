@@ -27,7 +27,7 @@ func checkRestorable(ctx context.Context, store objectstore.Store, manifest *Man
 	if report, err = image.checkSegments(ctx, store); err != nil {
 		return report, err
 	}
-	return report, image.convertShards(ctx, store, discardingStore{objectstore.NewMemory()}, manifest, &RestoreResult{})
+	return report, image.convertShards(ctx, store, discardingStore{objectstore.NewMemory()}, manifest, selectMinEpoch(0), &RestoreResult{})
 }
 
 // discardingStore accepts every write, and stays empty.

@@ -14,8 +14,8 @@ func TestFencedPrefixIsRefusedOnlyByReleasesWithoutHistories(t *testing.T) {
 	if err := errors.Join(err, FenceReleasesWithoutHistories(t.Context(), store)); err != nil {
 		t.Fatal(err)
 	}
-	records, err := checkPrefix(t.Context(), store, "cluster")
-	if err := errors.Join(err, checkWrites(t.Context(), store, records)); err != nil {
+	_, err = checkPrefix(t.Context(), store, "cluster")
+	if err := errors.Join(err, checkWrites(t.Context(), store)); err != nil {
 		t.Fatal(err)
 	}
 	// This is how release 52382ff reads the record.

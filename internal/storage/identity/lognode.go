@@ -144,7 +144,7 @@ func (a *acquisition) resolveClusterID(ctx context.Context) (ClusterID, error) {
 	if err := a.checkFounder(ctx); err != nil {
 		return "", err
 	}
-	return id, checkWrites(ctx, a.Store, records)
+	return id, checkWrites(ctx, a.Store)
 }
 
 // adoptUpgradedID returns the ID that another node has given the prefix in this upgrade, or an empty one. That node
@@ -187,7 +187,7 @@ func (a *acquisition) createRecords(ctx context.Context, replies peerReplies, re
 	case slices.ContainsFunc(replies, func(reply peerReply) bool { return reply.CandidateID == owner }):
 		// If the store is unsuitable, that node exits without completing.
 		if compareRecords(records, owner) == nil {
-			if err := checkWrites(ctx, a.Store, records); err != nil {
+			if err := checkWrites(ctx, a.Store); err != nil {
 				return err
 			}
 		}

@@ -3,7 +3,6 @@ package identity
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,13 +18,13 @@ import (
 //	identity/endpoints/INDEX  a prefixRecord as a wire document, on the endpoint with that index
 //	identity/processes/NAME   a processRecord as a wire document
 //	identity/founders         a foundingRecord as a wire document
-//	identity/nonces/NONCE     the name of a starting writer, on every endpoint
+//	identity/nonces/NONCE     the name of a starting writer, on every endpoint, or a probe of the store
 const (
 	keyPrefix             = "identity/"
 	recordKeyPrefix       = keyPrefix + "endpoints/"
 	registrationKeyPrefix = keyPrefix + "processes/"
 	foundingKey           = keyPrefix + "founders"
-	nonceKeyPrefix        = keyPrefix + "nonces/"
+	nonceKeyPrefix        = objectstore.ProbeKeyPrefix
 	// sampleKeyCount keys of each endpoint are checked against the order of the endpoints.
 	sampleKeyCount = 100
 
@@ -223,36 +222,15 @@ func completeClaim(ctx context.Context, store objectstore.Store, records []prefi
 	})
 }
 
-// checkWrites requires that every endpoint evaluates preconditions and permits deletion. An endpoint that
-// ignores a precondition replaces its record with an equal one.
-func checkWrites(ctx context.Context, store objectstore.Store, records []prefixRecord) error {
-	const wrongETag = `"00000000000000000000000000000000"`
+// checkWrites requires that every endpoint fulfills the contract of objectstore.Store.
+func checkWrites(ctx context.Context, store objectstore.Store) error {
 	return visitEndpoints(store, func(index int, endpoint objectstore.Store) error {
-		var checks errgroup.Group
-		for header, expected := range map[string]objectstore.ETag{"If-None-Match": "", "If-Match": wrongETag} {
-			checks.Go(func() error {
-				err := putRecord(ctx, endpoint, records[index], expected)
-				if err == nil {
-					return createRefusal("the object store at endpoint_index=%d ignores %s; use a store that supports conditional PUTs", index, header)
-				}
-				if errcode.GetCode(err) == errcode.Fenced {
-					return nil
-				}
-				return err
-			})
+		err := objectstore.CheckContract(ctx, endpoint)
+		if errors.Is(err, objectstore.ErrContractViolation) {
+			return createRefusal("endpoint_index=%d: %v", index, err)
 		}
-		checks.Go(func() error { return checkDeletion(ctx, endpoint) })
-		return checks.Wait()
-	})
-}
-
-// checkDeletion deletes an object that exists, because Object Lock does not protect a missing one.
-func checkDeletion(ctx context.Context, endpoint objectstore.Store) error {
-	key := nonceKeyPrefix + rand.Text()
-	if err := endpoint.PutObject(ctx, key, nil); err != nil {
 		return err
-	}
-	return endpoint.DeleteObject(ctx, key)
+	})
 }
 
 // Access is what a node does with the object store.
@@ -275,7 +253,7 @@ func checkAccess(ctx context.Context, store objectstore.Store, records []prefixR
 		return err
 	})
 	if access == ReadWrite && records[0].ClusterID != "" {
-		checks.Go(func() error { return checkWrites(ctx, store, records) })
+		checks.Go(func() error { return checkWrites(ctx, store) })
 	}
 	return checks.Wait()
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +25,9 @@ const (
 )
 
 func formatPartKey(key string, partIndex int64) string { return fmt.Sprintf("%s.%06x", key, partIndex) }
+
+// GetBlobKey returns the key of the blob that has the object partKey.
+func GetBlobKey(partKey string) string { return strings.TrimSuffix(partKey, path.Ext(partKey)) }
 
 // BlobWriter uploads a blob while it is written. It is not safe for concurrent use.
 type BlobWriter struct {

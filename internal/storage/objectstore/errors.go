@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/smithy-go"
@@ -14,6 +15,14 @@ import (
 
 // ErrMisconfigured marks a request that fails until an operator corrects the credentials, the permissions or the bucket.
 var ErrMisconfigured = errors.New("object store is misconfigured")
+
+const transientErrorLabel = "transient store error"
+
+// IsTransient reports whether err has a request that failed after its retries, and may succeed later. It compares text,
+// so that it also recognizes the error of another node.
+func IsTransient(err error) bool {
+	return err != nil && strings.Contains(err.Error(), transientErrorLabel)
+}
 
 // action is a kind of request, and the IAM action that permits it.
 type action struct {
@@ -74,6 +83,8 @@ func (s *s3Store) classifyError(requested action, key string, err error) error {
 	}
 	if remedy != "" {
 		err = fmt.Errorf("%w: %s: %w", ErrMisconfigured, remedy, err)
+	} else if isRetryable(err) {
+		err = fmt.Errorf("%s: %w", transientErrorLabel, err)
 	}
 	return fmt.Errorf("%w: %w", errcode.Errorf(errcode.Unavailable, "object store request %s key=%s failed", requested.method, key), err)
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	awsretry "github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 
 	"github.com/nerola/logvec/internal/platform/clock"
@@ -149,7 +150,12 @@ func isRetryable(err error) bool {
 		return false
 	}
 	switch getAPIErrorCode(err) {
-	case "RequestTimeout", "BadDigest", "IncompleteBody":
+	// S3 asks for a retry of OperationAborted, and the other two are damage in transit. Their statuses are 409 and 400.
+	case "OperationAborted", "BadDigest", "IncompleteBody":
+		return true
+	}
+	_, isTimeout := awsretry.DefaultRetryableErrorCodes[getAPIErrorCode(err)]
+	if _, isThrottled := awsretry.DefaultThrottleErrorCodes[getAPIErrorCode(err)]; isTimeout || isThrottled {
 		return true
 	}
 	response, hasResponse := errors.AsType[*awshttp.ResponseError](err)

@@ -42,6 +42,9 @@ type S3Config struct {
 // DefaultRegion is the signing region of servers that have none.
 const DefaultRegion = "us-east-1"
 
+// directoryBucketSuffix ends the name of every directory bucket, as of S3 Express One Zone, and of no other bucket of Amazon S3.
+const directoryBucketSuffix = "--x-s3"
+
 const (
 	dialTimeout          = 2 * time.Second
 	idleConnectionLimit  = 512
@@ -56,6 +59,10 @@ type s3Store struct {
 	uploads, deferrableUploads uploadPath
 	bucket, prefix             string
 	isVersioned                atomic.Bool
+	etagForm                   atomic.Int32
+	// hasAnswered is set by the first response that has the form of S3's.
+	hasAnswered atomic.Bool
+	longRetries LongRetries
 }
 
 // NewS3 returns a Store over the S3 API. The bucket must exist.
@@ -63,6 +70,9 @@ func NewS3(config S3Config) (Store, error) {
 	if len(config.Endpoints) == 0 || config.Bucket == "" || (!config.UsesAWSCredentials && (config.AccessKey == "" || config.SecretKey == "")) {
 		return nil, fmt.Errorf("object store needs an endpoint, a bucket, an access key and a secret key: endpoints=%v bucket=%q",
 			config.Endpoints, config.Bucket)
+	}
+	if strings.HasSuffix(config.Bucket, directoryBucketSuffix) {
+		return nil, fmt.Errorf("%w: bucket=%s is a directory bucket, whose listings are not sorted by key; use a general purpose bucket", ErrMisconfigured, config.Bucket)
 	}
 	if config.Region == "" {
 		config.Region = DefaultRegion
@@ -160,22 +170,6 @@ func (s *s3Store) PutObject(ctx context.Context, key string, data []byte) error 
 	}
 	_, err := s.sendUpload(ctx, key, data, &s3.PutObjectInput{})
 	return s.classifyError(actionPut, key, err)
-}
-
-func (s *s3Store) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected ETag) (ETag, error) {
-	input := &s3.PutObjectInput{IfMatch: aws.String(string(expected))}
-	if expected == "" {
-		input = &s3.PutObjectInput{IfNoneMatch: aws.String("*")}
-	}
-	output, err := s.sendUpload(ctx, key, data, input)
-	if err == nil {
-		return ETag(aws.ToString(output.ETag)), nil
-	}
-	switch getAPIErrorCode(err) {
-	case "PreconditionFailed", "ConditionalRequestConflict", "NoSuchKey":
-		return "", createPreconditionError(key, expected)
-	}
-	return "", s.classifyError(actionPut, key, err)
 }
 
 func (s *s3Store) GetObject(ctx context.Context, key string) ([]byte, error) {

@@ -51,7 +51,7 @@ func resolveLayout(options *Options) (layout, error) {
 		return layout{}, fmt.Errorf("%s has format_version=%d, expected %d", layoutFile, resolved.FormatVersion, layoutFormatVersion)
 	}
 	if resolved.IsRestoring {
-		return layout{}, fmt.Errorf("the restore into --data-dir=%s is incomplete; repeat it into an empty directory", options.DataDirectory)
+		return layout{}, fmt.Errorf("the restore into --data-dir=%s is incomplete; repeat the command to resume it", options.DataDirectory)
 	}
 	for _, setting := range []struct {
 		flag              string

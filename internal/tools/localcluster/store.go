@@ -140,11 +140,18 @@ func (s *Store) serveObjects(dataDirectory string, isReadOnly bool, config *obje
 	return nil
 }
 
-// RestoreDirectory creates the data directory of a cluster, which must be missing or empty. The cluster
-// refuses to start unless fillStore has succeeded.
+// RestoreDirectory creates the data directory of a cluster, which must be missing, empty or that of an
+// incomplete restore. The cluster refuses to start unless fillStore has succeeded.
 func RestoreDirectory(options Options, fillStore func(objectstore.Store) error) error {
-	if entries, _ := os.ReadDir(options.DataDirectory); len(entries) > 0 {
-		return fmt.Errorf("--data-dir=%s is not empty", options.DataDirectory)
+	layoutPath := filepath.Join(options.DataDirectory, layoutFile)
+	isResumable := func() bool {
+		var stored layout
+		return readJSONFile(layoutPath, &stored) == nil && stored.IsRestoring
+	}
+	entries, _ := os.ReadDir(options.DataDirectory)
+	occupiedErr := fmt.Errorf("--data-dir=%s is not empty", options.DataDirectory)
+	if len(entries) > 0 && !isResumable() {
+		return occupiedErr
 	}
 	if err := validateCounts(&options); err != nil {
 		return err
@@ -156,16 +163,21 @@ func RestoreDirectory(options Options, fillStore func(objectstore.Store) error) 
 	if err != nil {
 		return err
 	}
-	layoutPath, incomplete := filepath.Join(options.DataDirectory, layoutFile), created
-	incomplete.IsRestoring = true
-	if err := writeJSONFile(layoutPath, incomplete); err != nil {
-		return err
+	if len(entries) == 0 {
+		incomplete := created
+		incomplete.IsRestoring = true
+		if err := writeJSONFile(layoutPath, incomplete); err != nil {
+			return err
+		}
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(options.DataDirectory, "lock"))
 	if err != nil {
 		return fmt.Errorf("another process uses --data-dir=%s: %w", options.DataDirectory, err)
 	}
 	defer func() { _ = lock.Close() }()
+	if !isResumable() { // Another run has finished before this one had the lock.
+		return occupiedErr
+	}
 	store, err := openStoredObjects(options.DataDirectory, false)
 	if err != nil {
 		return err
