@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -42,6 +44,13 @@ func newBenchCommand() *cobra.Command {
 	flags.Uint64Var(&options.Seed, "seed", 1, "determines the data; each data set on a cluster needs its own")
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "length of the measurement")
 	flags.DurationVar(&options.Warmup, "warmup", 10*time.Second, "traffic before the measurement")
+	flags.Func("start-time", "Unix time in seconds at which the measurement starts (default: after the load and the warm-up)",
+		func(text string) error {
+			seconds, err := strconv.ParseInt(text, 10, 64)
+			options.StartTime = time.Unix(seconds, 0)
+			return err
+		})
+	flags.StringSliceVar(&options.FloorRelays, "floor-relays", nil, "URLs of 'logvec bench floor' on the servers' hosts, for the floor probe")
 	flags.Float64Var(&options.MeanSize, "mean-size", 60, "mean number of records in a small collection")
 	flags.StringVar(&options.Distribution, "distribution", "uniform", "vectors: uniform, clustered, planted or embeddings")
 	flags.StringVar(&options.EmbeddingsDirectory, "embeddings-dir", "", "output directory of tools/embeddings")
@@ -112,7 +121,7 @@ func newBenchCommand() *cobra.Command {
 		}
 		return writeBenchReport(command, report, jsonPath)
 	}
-	command.AddCommand(newBenchMergeCommand())
+	command.AddCommand(newBenchMergeCommand(), newBenchFloorCommand())
 	return command
 }
 
@@ -155,6 +164,20 @@ func newBenchMergeCommand() *cobra.Command {
 			}
 		}
 		return writeBenchReport(command, &reports[0], *jsonPath)
+	}
+	return command
+}
+
+func newBenchFloorCommand() *cobra.Command {
+	command := &cobra.Command{Use: "floor", Short: "Relay the floor probes of --floor-relays to other hosts", Args: cobra.NoArgs}
+	listenAddress := command.Flags().String("listen", "127.0.0.1:7004", "address of this relay")
+	peerURLs := command.Flags().StringSlice("peers", nil, "URLs of the relays on the other servers' hosts")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		listener, err := new(net.ListenConfig).Listen(command.Context(), "tcp", *listenAddress)
+		if err != nil {
+			return err
+		}
+		return bench.ServeFloorRelay(command.Context(), listener, *peerURLs)
 	}
 	return command
 }

@@ -1,15 +1,13 @@
 package bench
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/http"
-	"net/url"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -19,23 +17,10 @@ import (
 
 const (
 	// clientTimeout exceeds the server's 10 s deadline, so that the server's answer arrives first.
-	clientTimeout  = 15 * time.Second
-	connectTimeout = time.Second
-	// totalConnectionLimit is what deploy/haproxy accepts.
-	totalConnectionLimit = 8000
-	// endpointRetryDelay is how long a failed endpoint gets no requests, as behind a load balancer.
-	endpointRetryDelay = 2 * time.Second
-	setupTimeout       = 5 * time.Minute
-	setupRetryDelay    = 200 * time.Millisecond
+	clientTimeout   = 15 * time.Second
+	setupTimeout    = 5 * time.Minute
+	setupRetryDelay = 200 * time.Millisecond
 )
-
-var errNotSent = errors.New("request was not sent")
-
-type endpoint struct {
-	client    *fasthttp.HostClient
-	baseURL   string
-	downUntil atomic.Int64
-}
 
 // apiClient spreads requests over the endpoints. Like the official clients, it never repeats a write that was sent.
 type apiClient struct {
@@ -44,27 +29,14 @@ type apiClient struct {
 	routes *routetable.Follower
 }
 
-func newAPIClient(baseURLs []string) (*apiClient, error) {
+func newAPIClient(baseURLs []string, isRouted bool) (*apiClient, error) {
 	client := &apiClient{}
 	for _, baseURL := range baseURLs {
-		parsed, err := url.Parse(baseURL)
-		if err != nil || parsed.Host == "" {
-			return nil, fmt.Errorf("endpoint %q is not a URL such as http://127.0.0.1:8000", baseURL)
+		endpoint, err := newEndpoint(baseURL, totalConnectionLimit/len(baseURLs), isRouted)
+		if err != nil {
+			return nil, err
 		}
-		isTLS := parsed.Scheme == "https"
-		client.endpoints = append(client.endpoints, &endpoint{baseURL: parsed.Scheme + "://" + parsed.Host + "/api/v2", client: &fasthttp.HostClient{
-			Addr: fasthttp.AddMissingPort(parsed.Host, isTLS), IsTLS: isTLS,
-			MaxConns: totalConnectionLimit / len(baseURLs), MaxConnWaitTimeout: clientTimeout, MaxIdemponentCallAttempts: 1,
-			MaxIdleConnDuration: 30 * time.Second, ConnPoolStrategy: fasthttp.LIFO,
-			ReadBufferSize: 16 << 10, WriteBufferSize: 32 << 10, DisablePathNormalizing: true,
-			Dial: func(address string) (net.Conn, error) {
-				connection, err := fasthttp.DialDualStackTimeout(address, connectTimeout)
-				if err != nil {
-					return nil, fmt.Errorf("%w: %w", errNotSent, err)
-				}
-				return connection, nil
-			},
-		}})
+		client.endpoints = append(client.endpoints, endpoint)
 	}
 	if len(client.endpoints) == 0 {
 		return nil, errors.New("no endpoint was given")
@@ -72,17 +44,30 @@ func newAPIClient(baseURLs []string) (*apiClient, error) {
 	return client, nil
 }
 
+// startRouting follows the routing table and checks the endpoints' health as deploy/haproxy does, until ctx ends.
+func (c *apiClient) startRouting(ctx context.Context, baseURLs []string, adminKey string) (err error) {
+	for _, endpoint := range c.endpoints {
+		go endpoint.reads.runHealthChecks(ctx, endpoint.origin, readHealthPolicy)
+		go endpoint.writes.runHealthChecks(ctx, endpoint.origin, writeHealthPolicy)
+	}
+	c.routes, err = routetable.StartFollower(ctx, baseURLs, adminKey)
+	return err
+}
+
 func (c *apiClient) closeConnections() {
 	for _, endpoint := range c.endpoints {
-		endpoint.client.CloseIdleConnections()
+		endpoint.reads.closeConnections()
+		endpoint.writes.closeConnections()
 	}
 }
 
 // selectEndpoint returns the endpoint of call.path or a random one, other than call.endpointIndex and recently failed ones where possible.
 func (c *apiClient) selectEndpoint(call *apiRequest) int {
 	avoidedIndex := call.endpointIndex
-	now := time.Now().UnixNano()
-	isUsable := func(index int) bool { return index != avoidedIndex && c.endpoints[index].downUntil.Load() < now }
+	now := time.Now()
+	isUsable := func(index int) bool {
+		return index != avoidedIndex && c.endpoints[index].getPool(call.isRead).isUsable(now)
+	}
 	if c.routes != nil && len(call.body) <= routetable.MaxRoutedBodyBytes {
 		if index, isFound := c.routes.SelectEndpoint(call.path, isUsable); isFound {
 			return index
@@ -94,7 +79,7 @@ func (c *apiClient) selectEndpoint(call *apiRequest) int {
 			return index
 		}
 	}
-	return max(avoidedIndex, 0)
+	return rand.IntN(len(c.endpoints))
 }
 
 // apiRequest is one POST, or a GET if body is nil.
@@ -103,6 +88,8 @@ type apiRequest struct {
 	body      []byte
 	// isRepeatable allows another endpoint to be tried after a broken connection.
 	isRepeatable bool
+	// isRead lets a failed health check break the connection.
+	isRead bool
 	// endpointIndex is the endpoint to avoid, or -1. sendRequest sets it to the one that it used.
 	endpointIndex int
 }
@@ -145,14 +132,15 @@ func (c *apiClient) sendRequest(call *apiRequest, response *fasthttp.Response) (
 	for range len(c.endpoints) + 1 {
 		call.endpointIndex = c.selectEndpoint(call)
 		selected := c.endpoints[call.endpointIndex]
-		request.SetRequestURI(selected.baseURL + call.path)
-		if err = selected.client.DoTimeout(request, response, clientTimeout); err == nil {
+		pool := selected.getPool(call.isRead)
+		request.SetRequestURI(selected.origin + "/api/v2" + call.path)
+		if err = pool.client.DoTimeout(request, response, clientTimeout); err == nil {
 			if status := response.StatusCode(); status/100 != 2 {
 				return &statusError{status, string(response.Body())}
 			}
 			return nil
 		}
-		selected.downUntil.Store(time.Now().Add(endpointRetryDelay).UnixNano())
+		pool.recordFailure()
 		canRepeat := call.isRepeatable && len(c.endpoints) > 1 && !errors.Is(err, fasthttp.ErrTimeout)
 		if !errors.Is(err, errNotSent) && !canRepeat {
 			break

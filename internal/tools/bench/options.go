@@ -70,6 +70,10 @@ type Options struct {
 	EmbeddingsDirectory string
 
 	Warmup, Duration time.Duration
+	// StartTime, if not zero, is the start of the measurement, so that several hosts agree on the times of faults.
+	StartTime time.Time
+	// FloorRelays are the URLs of `logvec bench floor` on the servers' hosts.
+	FloorRelays []string
 	// IntervalSeconds is the length of each of Report.Intervals.
 	IntervalSeconds int
 	// BulkRecordCount records are loaded into one more collection during the measurement, at BulkRate per

@@ -81,10 +81,8 @@ func (p *Period) addNodeSample(node string, values map[string]float64, weight fl
 	}
 }
 
-func (p *Period) getP99(series string) float64 { return p.Latency.getSeries(series).getPercentile(99) }
-
 func (p *Period) meetsLatencyTarget() bool {
-	return p.OfferedRate > 0 && p.getP99(seriesQuery) <= float64(latencyTarget.Milliseconds())
+	return p.OfferedRate > 0 && p.Latency.getP99(seriesQuery) <= float64(latencyTarget.Milliseconds())
 }
 
 func (r *recorder) getSecondLocked(second int) *Period {
@@ -146,7 +144,7 @@ func writePhases(text *strings.Builder, phases []*Period) {
 		}
 		fmt.Fprintf(text, "%s\t%d-%d\t%.0f\t%.0f\t%.1f\t%.1f\t%.0f\t%.0f\t%.0f\t%d\t%.2f\n",
 			phase.Name, phase.StartSecond, phase.EndSecond, phase.OfferedRate, phase.GoodputRate, phase.RefusalRate,
-			phase.FailureRate, phase.getP99(seriesAnswered), phase.getP99(seriesQuery),
+			phase.FailureRate, phase.Latency.getP99(seriesAnswered), phase.Latency.getP99(seriesQuery),
 			phase.Latency.getSeries(seriesQuery).getPercentile(100), phase.RecoverySeconds, serverCores)
 	}
 }

@@ -26,7 +26,8 @@ func reserveBacklogMemory() (ballast []byte) {
 // openConnections fills the pool of each endpoint that is up, for the same reason.
 func (c *apiClient) openConnections() {
 	for _, endpoint := range c.endpoints {
-		fillPool(endpoint.client)
+		fillPool(endpoint.reads.client)
+		fillPool(endpoint.writes.client)
 	}
 }
 

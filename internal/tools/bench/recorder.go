@@ -30,6 +30,9 @@ const (
 	// seriesRefusal holds the time until each 429 arrived. The other series count that request as late.
 	seriesRefusal   = "refusal"
 	seriesWakeQuery = "wake_query"
+	// These two are references, not requests to logvec.
+	seriesFloor    = "floor_probe"
+	seriesLateness = "generator_lateness"
 )
 
 const (
@@ -116,6 +119,14 @@ func (set seriesSet) getSeries(name string) *Series {
 	return set[name]
 }
 
+// getP99 returns milliseconds, or 0 for a series without requests.
+func (set seriesSet) getP99(name string) float64 {
+	if set[name] == nil {
+		return 0
+	}
+	return set[name].getPercentile(99)
+}
+
 // recorder collects latencies for the whole measurement, for each of its seconds, and for the current progress interval.
 type recorder struct {
 	// Only requests scheduled from startTime on are part of the measurement.
@@ -127,10 +138,15 @@ type recorder struct {
 	seconds      []*Period
 	recordCounts map[string]int64
 	firstFailure error
+	// failureMessages counts the failed requests of the measurement by their cause.
+	failureMessages messageCounts
 }
 
 func newRecorder(startTime time.Time) *recorder {
-	return &recorder{startTime: startTime, total: seriesSet{}, interval: seriesSet{}, recordCounts: map[string]int64{}}
+	return &recorder{
+		startTime: startTime, total: seriesSet{}, interval: seriesSet{},
+		recordCounts: map[string]int64{}, failureMessages: messageCounts{},
+	}
 }
 
 // sleepUntilSecond returns false if ctx ends first.
@@ -161,6 +177,7 @@ func (r *recorder) recordLatency(scheduledTime time.Time, err error, names ...st
 		sets = sets[:1]
 	} else {
 		r.getSecondLocked(int(scheduledTime.Sub(r.startTime)/time.Second)).addRequest(names[0], latency, err)
+		r.failureMessages.addFailure(names[0], err)
 	}
 	if r.firstFailure == nil {
 		r.firstFailure = err
@@ -173,6 +190,11 @@ func (r *recorder) recordLatency(scheduledTime time.Time, err error, names ...st
 			set.getSeries(name).addRequest(latency, err)
 		}
 	}
+}
+
+// recordReference adds the time since scheduledTime to a series that describes no request to logvec.
+func (r *recorder) recordReference(scheduledTime time.Time, name string) {
+	r.recordLatency(scheduledTime, nil, name)
 }
 
 func (r *recorder) recordWrittenRecords(scheduledTime time.Time, name string, recordCount int) {

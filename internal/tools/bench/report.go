@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 )
 
 const (
@@ -39,11 +40,12 @@ type TimelinePoint struct {
 
 // Report is the result of a run, or of several copies after MergeReport.
 type Report struct {
-	FormatVersion   int     `json:"format_version"`
-	Workload        string  `json:"workload"`
-	Dataset         string  `json:"dataset"`
-	Rate            float64 `json:"rate"`
-	DurationSeconds float64 `json:"duration_seconds"`
+	FormatVersion   int       `json:"format_version"`
+	Workload        string    `json:"workload"`
+	Dataset         string    `json:"dataset"`
+	Rate            float64   `json:"rate"`
+	StartTime       time.Time `json:"start_time,omitzero"`
+	DurationSeconds float64   `json:"duration_seconds"`
 	// Rates are per second, and add up over copies.
 	Rates           map[string]float64     `json:"rates"`
 	Latency         map[string]*Series     `json:"latency"`
@@ -51,11 +53,13 @@ type Report struct {
 	AuditedKeyCount int64                  `json:"audited_keys"`
 	ViolationCount  int                    `json:"wrong_answers"`
 	// Violations holds the first few wrong answers.
-	Violations     []string             `json:"first_wrong_answers"`
-	GeneratorCores float64              `json:"generator_cores"`
-	Servers        map[string]RoleUsage `json:"servers"`
-	Timeline       []TimelinePoint      `json:"timeline"`
-	Intervals      []*Period            `json:"intervals"`
+	Violations      []string             `json:"first_wrong_answers"`
+	GeneratorCores  float64              `json:"generator_cores"`
+	Generators      []GeneratorSummary   `json:"generators,omitempty"`
+	FailureMessages messageCounts        `json:"failure_messages,omitempty"`
+	Servers         map[string]RoleUsage `json:"servers"`
+	Timeline        []TimelinePoint      `json:"timeline"`
+	Intervals       []*Period            `json:"intervals"`
 	// The fields below belong to a scenario. Each of its events starts a phase.
 	Phases      []*Period    `json:"phases,omitempty"`
 	Completions []Completion `json:"completions,omitempty"`
@@ -88,6 +92,8 @@ func (r *Report) MergeReport(other *Report) {
 	}
 	r.AuditedKeyCount += other.AuditedKeyCount
 	r.GeneratorCores += other.GeneratorCores
+	r.Generators = append(r.Generators, other.Generators...)
+	r.FailureMessages = r.FailureMessages.mergeCounts(other.FailureMessages)
 	r.ViolationCount += other.ViolationCount
 	r.Violations = append(r.Violations, other.Violations...)
 }
@@ -127,6 +133,8 @@ func (r *Report) WriteTable(destination io.Writer) error {
 		}
 		text.WriteString("\n")
 	}
+	r.FailureMessages.writeCounts(&text)
+	r.writeReferences(&text)
 	r.writeUsage(&text)
 	writePhases(&text, r.Phases)
 	if r.CapacityRate > 0 {

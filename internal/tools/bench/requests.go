@@ -114,7 +114,8 @@ func (r *runner) sendSearch(search *searchRequest) (searchAnswer, error) {
 	var answer searchAnswer
 	answer.startSequence, answer.isFirstTouch = model.startRead()
 	err := r.client.sendRequest(&apiRequest{
-		path: model.Path + "/query", key: r.data.TenantKeys[model.Tenant], body: *body, isRepeatable: true, endpointIndex: search.avoidedEndpoint,
+		path: model.Path + "/query", key: r.data.TenantKeys[model.Tenant], body: *body,
+		isRepeatable: true, isRead: true, endpointIndex: search.avoidedEndpoint,
 	}, response)
 	if err != nil {
 		return answer, err

@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nerola/logvec/internal/placement/routetable"
 	"github.com/nerola/logvec/internal/platform/clock"
 )
 
@@ -44,7 +43,7 @@ func Run(ctx context.Context, options *Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	client, err := newAPIClient(options.Endpoints)
+	client, err := newAPIClient(options.Endpoints, options.IsRouted)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +51,7 @@ func Run(ctx context.Context, options *Options) (*Report, error) {
 	if options.IsRouted {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		if client.routes, err = routetable.StartFollower(ctx, options.Endpoints, options.AdminKey); err != nil {
+		if err := client.startRouting(ctx, options.Endpoints, options.AdminKey); err != nil {
 			return nil, err
 		}
 	}
@@ -182,12 +181,29 @@ func getProcessCPU() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+// waitForWarmup returns the start of the measurement, once its warm-up is due.
+func (r *runner) waitForWarmup(ctx context.Context) (time.Time, error) {
+	startTime := r.options.StartTime
+	if startTime.IsZero() {
+		return time.Now().Add(r.options.Warmup), nil
+	}
+	if delay := time.Since(startTime); delay > 0 {
+		return startTime, fmt.Errorf("the data was ready %v after --start-time", delay.Round(time.Second))
+	}
+	clock.SleepUntil(ctx, startTime.Add(-r.options.Warmup))
+	// The result has a monotonic reading, so that a step of the clock moves no event.
+	return time.Now().Add(time.Until(startTime)), ctx.Err()
+}
+
 func (r *runner) runTraffic(ctx context.Context) error {
 	if r.options.Scenario != nil {
 		defer runtime.KeepAlive(reserveBacklogMemory())
 		r.client.openConnections()
 	}
-	startTime := time.Now().Add(r.options.Warmup)
+	startTime, err := r.waitForWarmup(ctx)
+	if err != nil {
+		return err
+	}
 	r.recorder = newRecorder(startTime)
 	r.loads.setInitialValues(r.options.Scenario)
 	trafficContext, cancel := context.WithCancel(ctx)
@@ -195,6 +211,7 @@ func (r *runner) runTraffic(ctx context.Context) error {
 	var generators sync.WaitGroup
 	generators.Go(func() { r.runRankedTraffic(trafficContext) })
 	generators.Go(func() { r.runLargeTraffic(trafficContext) })
+	generators.Go(func() { r.runFloorProbe(trafficContext) })
 	r.startHotTraffic(trafficContext, &generators)
 
 	stopProgress := runPeriodically(func() { r.recordInterval(nil) })
@@ -224,7 +241,8 @@ func (r *runner) runTraffic(ctx context.Context) error {
 	}
 
 	r.report.Latency, r.report.Servers = r.recorder.total, monitor.finishUsage(duration)
-	r.report.DurationSeconds = duration.Seconds()
+	r.report.StartTime, r.report.DurationSeconds = startTime, duration.Seconds()
+	r.report.Generators, r.report.FailureMessages = []GeneratorSummary{r.summarizeGenerator()}, r.recorder.failureMessages
 	r.report.Intervals = r.recorder.summarizeIntervals(int(duration/time.Second), r.options.IntervalSeconds)
 	scenario.reportPhases()
 	for name, recordCount := range r.recorder.recordCounts {

@@ -56,7 +56,7 @@ func TestRequestsCountForTheSecondInWhichTheyWereScheduled(t *testing.T) {
 		if expected := [...]float64{2.5, 1, 0.5, 0.5}; rates != expected || period.RecoverySeconds != 1 {
 			t.Errorf("rates=%v recovery_seconds=%d, expected %v and 1", rates, period.RecoverySeconds, expected)
 		}
-		if p99 := period.getP99(seriesAnswered); p99 < 1500 || p99 > 1520 {
+		if p99 := period.Latency.getP99(seriesAnswered); p99 < 1500 || p99 > 1520 {
 			t.Errorf("answered_p99=%g ms, expected that of the late query", p99)
 		}
 		if intervals := r.summarizeIntervals(2, 1); intervals[0].meetsLatencyTarget() || !intervals[1].meetsLatencyTarget() {

@@ -57,7 +57,14 @@ func generateVariableArrivals(ctx context.Context, random *rand.Rand, getRate fu
 
 // startRequest runs send on its own goroutine, or records a failure in series.
 func (r *runner) startRequest(scheduledTime time.Time, series string, send func()) {
-	if !r.requests.TryGo(func() error { send(); return nil }) {
+	isStarted := r.requests.TryGo(func() error {
+		if rand.IntN(latenessSamplePeriod) == 0 {
+			r.recorder.recordReference(scheduledTime, seriesLateness)
+		}
+		send()
+		return nil
+	})
+	if !isStarted {
 		r.recorder.recordLatency(scheduledTime, errGeneratorFull, series)
 	}
 }
