@@ -14,10 +14,16 @@ const (
 	// work, such as a garbage collection, a scan or an index build, which must not starve requests.
 	maxRequestCycle = 6 * time.Millisecond
 	maxBudgetFactor = 4
-	// More than targetBudgetCount budgets of requests in progress, forwarded ones included, queue behind each other. The
-	// budget then does not grow, and in an overload it falls to a minBudgetDivisor-th. That does not apply while most
-	// processors are idle: the requests then wait for a disk or a peer, and a long cycle is the wake-up of a thread.
+	// A request is active from its admission until it ends, but for at most maxActiveCycleCount cycles. The CPU serves it
+	// within those, so one that takes longer waits for the log, a load or a peer.
+	maxActiveCycleCount = 8
+	// More than targetBudgetCount budgets of active requests, forwarded ones included, queue behind each other. The
+	// budget then does not grow, and in an overload it falls to a minBudgetDivisor-th. That does not apply with
+	// CPUSpare, when a long cycle is the wake-up of a thread.
 	targetBudgetCount, minBudgetDivisor = 6, 6
+	// The CPU counts as saturated for saturationHold after such a measurement, because the limit on a dominant tenant
+	// keeps its use near the threshold. It is too short for one measurement to cause a standing queue.
+	saturationHold = maxBurstDuration / 2
 	// maxUnmeasuredCycle is the time after which a half-used budget is renewed without waiting for a poll.
 	maxUnmeasuredCycle = 50 * time.Millisecond
 	// blockedCycleInterval is the length of a cycle whose waiters are all held by the limit on requests in progress.
@@ -31,7 +37,8 @@ const (
 // The Go runtime polls the network when a processor has no runnable goroutine. The time between two such polls is a
 // poll cycle, and the gate admits a budget of requests per cycle. A Raft message, or a reply that an admitted
 // request needs, therefore waits for at most one budget, however many requests arrive. The excess waits here, where
-// its delay is known and its body is unread. A request that waits for a disk or a peer uses no budget.
+// its delay is known and its body is unread. A request that waits for a disk or a peer uses no budget, and a queue
+// counts as an overload only while the CPU is saturated (journal/decisions/saturation.md).
 //
 // An account's usage is its admissions in the current dispatch, so tenants that exceed their share alternate.
 type gate struct {
@@ -39,11 +46,14 @@ type gate struct {
 	dominance
 	controller                   *Controller
 	waitForPoll                  func()
-	areProcessorsIdle            func() bool
+	measureCPU                   func() CPUState
 	cycleBudget, maxRequestCount int
 
-	remainingBudget, requestCount int
-	cycleStartTime                time.Time
+	remainingBudget, requestCount  int
+	cycleStartTime, saturationTime time.Time
+	cycleNumber                    uint64
+	// activeCounts holds the active requests by the number of the cycle that admitted them, modulo its length.
+	activeCounts [maxActiveCycleCount]int
 	// isCycling is set while runCycles runs, which it does at least while a request waits.
 	isCycling bool
 	// budgetRequested ends a blockedCycleInterval, which would otherwise limit the rate of all other tenants.
@@ -65,6 +75,12 @@ type arrival struct {
 	isRefused bool
 }
 
+// admission is a request in progress.
+type admission struct {
+	owner       *account
+	cycleNumber uint64
+}
+
 func (g *gate) initialize(waitForPoll func(), processorCount, maxRequestCount int) {
 	g.fairQueue.initialize(g.tryAdmitWaiterLocked)
 	g.waitForPoll, g.maxRequestCount = waitForPoll, maxRequestCount
@@ -84,10 +100,11 @@ func (g *gate) tryStartLocked(owner *account) bool {
 	owner.requestCount++
 	g.requestCount++
 	g.admissionCount++
+	g.activeCounts[g.cycleNumber%maxActiveCycleCount]++
 	return true
 }
 
-func (g *gate) tryAdmitWaiterLocked(owner *account, _ *waiter) decision {
+func (g *gate) tryAdmitWaiterLocked(owner *account, next *waiter) decision {
 	if g.remainingBudget <= 0 {
 		return decisionStop
 	}
@@ -99,6 +116,7 @@ func (g *gate) tryAdmitWaiterLocked(owner *account, _ *waiter) decision {
 		return decisionSkip
 	}
 	g.remainingBudget--
+	next.cycleNumber = g.cycleNumber
 	if owner.usage == 0 {
 		g.chargedAccounts = append(g.chargedAccounts, owner)
 	}
@@ -113,11 +131,12 @@ type admissionOptions struct {
 	queueTimeout time.Duration
 }
 
-// admitRequest returns the account for finishRequest.
-func (g *gate) admitRequest(ctx context.Context, tenant string, options admissionOptions) (*account, error) {
+// admitRequest returns the argument of finishRequest.
+func (g *gate) admitRequest(ctx context.Context, tenant string, options admissionOptions) (admission, error) {
 	g.controller.CountRequest()
 	g.mutex.Lock()
-	owner, err := g.openAccountLocked(tenant), errTimeout
+	defer g.mutex.Unlock()
+	owner, cycleNumber, err := g.openAccountLocked(tenant), g.cycleNumber, errTimeout
 	g.recordTenant(tenant)
 	switch {
 	case options.isForwarded:
@@ -128,20 +147,37 @@ func (g *gate) admitRequest(ctx context.Context, tenant string, options admissio
 		g.spendBudgetLocked()
 		err = nil
 	default:
-		err = g.waitForAdmissionLocked(ctx, owner, options.queueTimeout)
+		cycleNumber, err = g.waitForAdmissionLocked(ctx, owner, options.queueTimeout)
 	}
 	if err == nil {
-		g.mutex.Unlock()
-		return owner, nil
+		return admission{owner, cycleNumber}, nil
 	}
-	tenantCount, totalCount := owner.requestCount+len(owner.waiters), g.requestCount+g.waiterCount
-	g.closeAccountLocked(owner)
-	g.mutex.Unlock()
 	if errors.Is(err, errTimeout) {
-		err = newOverloadedError("query node is overloaded: tenant %q has %d of its %d requests in progress or waiting",
-			tenant, tenantCount, totalCount)
+		err = g.createRefusalLocked(owner)
 	}
-	return nil, err
+	g.closeAccountLocked(owner)
+	return admission{}, err
+}
+
+// createRefusalLocked names the resource that a request of owner has waited for, and the tenant only if it is the cause.
+func (g *gate) createRefusalLocked(owner *account) error {
+	const prefix = "query node is overloaded: "
+	switch {
+	case g.isAtRequestLimitLocked(owner):
+		return newOverloadedError(prefix+"tenant %q has %d requests in progress, and %d of max_request_count=%d are free",
+			owner.tenant, owner.requestCount, g.maxRequestCount-g.requestCount, g.maxRequestCount)
+	case !g.isCPUSaturatedLocked(time.Now()):
+		return newOverloadedError(prefix+"the request reached its queue timeout or deadline while the node worked off a burst or a pause, with queue_length=%d",
+			g.waiterCount)
+	case g.hasLargeBacklogLocked(owner):
+		return newOverloadedError(prefix+"its CPU is saturated, and tenant %q has sent %d of the %d waiting requests",
+			owner.tenant, len(owner.waiters), g.waiterCount)
+	}
+	return newOverloadedError(prefix+"its CPU is saturated, with queue_length=%d", g.waiterCount)
+}
+
+func (g *gate) isCPUSaturatedLocked(now time.Time) bool {
+	return now.Sub(g.saturationTime) < saturationHold
 }
 
 // spendBudgetLocked asks for the next poll at half of the budget, so that no request waits while a processor is idle.
@@ -151,13 +187,13 @@ func (g *gate) spendBudgetLocked() {
 		return
 	}
 	if now := time.Now(); now.Sub(g.cycleStartTime) > maxUnmeasuredCycle {
-		g.startCycleLocked(now, 0, false)
+		g.startCycleLocked(now, 0, CPUUnmeasured)
 	} else {
 		g.requestCyclesLocked()
 	}
 }
 
-func (g *gate) waitForAdmissionLocked(ctx context.Context, owner *account, timeout time.Duration) error {
+func (g *gate) waitForAdmissionLocked(ctx context.Context, owner *account, timeout time.Duration) (cycleNumber uint64, _ error) {
 	waiting := &arrival{owner: owner, startTime: time.Now()}
 	waiting.priority, waiting.granted = g.takeSequenceLocked(), make(chan struct{})
 	g.addWaiterLocked(owner, &waiting.waiter)
@@ -184,20 +220,24 @@ func (g *gate) waitForAdmissionLocked(ctx context.Context, owner *account, timeo
 	g.mutex.Lock()
 	switch {
 	case waiting.isRefused:
-		return errTimeout
+		return 0, errTimeout
 	case waiting.isQueued:
 		g.removeWaiterLocked(owner, &waiting.waiter)
 		if now := time.Now(); now.Sub(waiting.startTime) >= targetDelay {
 			g.timeoutCount, g.timeoutTime = g.timeoutCount+1, now
 		}
-		return err
+		return 0, err
 	}
-	return nil
+	return waiting.cycleNumber, nil
 }
 
-func (g *gate) finishRequest(owner *account) {
+func (g *gate) finishRequest(admitted admission) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if g.cycleNumber-admitted.cycleNumber < maxActiveCycleCount {
+		g.activeCounts[admitted.cycleNumber%maxActiveCycleCount]--
+	}
+	owner := admitted.owner
 	owner.requestCount--
 	g.requestCount--
 	if g.hasDeferredTenant && len(owner.waiters) > 0 {
@@ -224,10 +264,13 @@ func (g *gate) runCycles() {
 		}
 		startTime := time.Now()
 		g.waitForPoll()
-		areProcessorsIdle := cycleCount > 0 && g.areProcessorsIdle() // The first cycle usually has no waiter.
+		cpuState := CPUUnmeasured
+		if cycleCount > 0 { // The first cycle usually has no waiter.
+			cpuState = g.measureCPU()
+		}
 		g.mutex.Lock()
 		now := time.Now()
-		g.startCycleLocked(now, now.Sub(startTime), areProcessorsIdle)
+		g.startCycleLocked(now, now.Sub(startTime), cpuState)
 		switch hasWaiters = g.waiterCount > 0; {
 		case g.remainingBudget <= 0:
 			interval = 0
@@ -241,22 +284,31 @@ func (g *gate) runCycles() {
 	}
 }
 
-func (g *gate) computeBudgetLocked(pollDelay time.Duration, areProcessorsIdle bool) int {
+func (g *gate) computeBudgetLocked(pollDelay time.Duration, cpuState CPUState) int {
 	factor := min(max(1, float64(pollDelay)/float64(maxRequestCycle)), maxBudgetFactor)
 	minBudget, maxBudget := g.cycleBudget, int(factor*float64(g.cycleBudget))
-	if areProcessorsIdle {
+	if cpuState == CPUSpare {
 		return maxBudget
 	}
 	if g.monitor.state >= QueueGrowing {
 		minBudget /= minBudgetDivisor
 	}
-	return max(minBudget, min(maxBudget, targetBudgetCount*g.cycleBudget-g.requestCount))
+	budget := targetBudgetCount * g.cycleBudget
+	for _, activeCount := range g.activeCounts {
+		budget -= activeCount
+	}
+	return max(minBudget, min(maxBudget, budget))
 }
 
 // startCycleLocked renews the budget, admits waiters, and refuses the old ones of a standing queue.
-func (g *gate) startCycleLocked(now time.Time, pollDelay time.Duration, areProcessorsIdle bool) {
-	g.adjustDominantLimitLocked(now, areProcessorsIdle || pollDelay <= maxIdlePollDelay)
-	g.remainingBudget, g.cycleStartTime = g.computeBudgetLocked(pollDelay, areProcessorsIdle), now
+func (g *gate) startCycleLocked(now time.Time, pollDelay time.Duration, cpuState CPUState) {
+	if cpuState == CPUSaturated {
+		g.saturationTime = now
+	}
+	g.adjustDominantLimitLocked(now, cpuState == CPUSpare || pollDelay <= maxIdlePollDelay)
+	g.remainingBudget, g.cycleStartTime = g.computeBudgetLocked(pollDelay, cpuState), now
+	g.cycleNumber++
+	g.activeCounts[g.cycleNumber%maxActiveCycleCount] = 0
 	g.dispatchLocked()
 	for _, owner := range g.chargedAccounts {
 		g.addUsageLocked(owner, -owner.usage)
@@ -270,7 +322,7 @@ func (g *gate) startCycleLocked(now time.Time, pollDelay time.Duration, areProce
 	if g.isNewestFirst {
 		g.minRankedUsage = 1 // Every usage is 0, so the order of the accounts stays valid.
 	}
-	if state == QueueStanding {
+	if state == QueueStanding && g.isCPUSaturatedLocked(now) {
 		g.refuseOldWaitersLocked(now)
 	}
 }
@@ -282,6 +334,9 @@ func (g *gate) observeQueueLocked(now time.Time, delay time.Duration) QueueState
 		delay = max(delay, targetDelay)
 	} else {
 		g.timeoutCount = 0
+	}
+	if !g.isCPUSaturatedLocked(now) {
+		delay = 0
 	}
 	return g.monitor.ObserveQueue(now, delay, g.waiterCount+g.timeoutCount)
 }

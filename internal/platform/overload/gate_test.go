@@ -3,7 +3,6 @@ package overload
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -326,7 +325,7 @@ func TestLongCyclesOfRequestsDoNotRaiseTheirNumber(t *testing.T) {
 // On a contended hypervisor, a thread needs milliseconds to wake up.
 func TestSlowLogDoesNotReduceTheBudgetOfIdleProcessors(t *testing.T) {
 	config := saturatedConfig
-	config.AreProcessorsIdle = func() bool { return true }
+	config.MeasureCPU = func() CPUState { return CPUSpare }
 	runWithScheduler(t, config, func(t *testing.T, s *Scheduler) {
 		inProgressCount, stop := runSlowClients(t, s, 2000, formatTenant)
 		defer stop()
@@ -335,21 +334,6 @@ func TestSlowLogDoesNotReduceTheBudgetOfIdleProcessors(t *testing.T) {
 			t.Errorf("in_progress_count=%d, expected at least 900", count)
 		}
 	})
-}
-
-func TestProcessorsAreIdleOnlyWithoutRunnableGoroutines(t *testing.T) {
-	const processorCount = 8
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorCount))
-	for deadline := time.Now().Add(time.Minute); !areMostProcessorsIdle(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("are_idle=false for a minute without work")
-		}
-	}
-	defer runWorkers(t, 2*processorCount, func(context.Context, int) {})()
-	time.Sleep(50 * time.Millisecond)
-	if areMostProcessorsIdle() {
-		t.Error("are_idle=true beside spinning goroutines")
-	}
 }
 
 func TestQueueTimeoutEndsTheWaitInABurst(t *testing.T) {

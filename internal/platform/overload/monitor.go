@@ -22,9 +22,6 @@ type delaySample struct {
 }
 
 func newDelayMonitor(measureDelay func() time.Duration) *delayMonitor {
-	if measureDelay == nil {
-		measureDelay = measureRunDelay
-	}
 	m := &delayMonitor{measureDelay: measureDelay}
 	m.latest.Store(&delaySample{})
 	return m
@@ -43,8 +40,12 @@ func (m *delayMonitor) getSample() *delaySample {
 	return sample
 }
 
-func measureRunDelay() time.Duration {
+// measureRunDelay returns 0 with CPUSpare. A long poll is then the wake-up of a thread, which less work would not shorten.
+func (g *gate) measureRunDelay() time.Duration {
+	if g.measureCPU() == CPUSpare {
+		return 0
+	}
 	startTime := time.Now()
-	waitForNetworkPoll()
+	g.waitForPoll()
 	return time.Since(startTime)
 }

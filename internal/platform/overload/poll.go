@@ -3,7 +3,6 @@ package overload
 import (
 	"os"
 	"runtime"
-	"runtime/metrics"
 	"sync"
 	"syscall"
 )
@@ -41,15 +40,4 @@ func waitForNetworkPoll() {
 		isWritten = true
 		return err != nil
 	})
-}
-
-// areMostProcessorsIdle reports whether over half of the processors have no goroutine at this moment.
-func areMostProcessorsIdle() bool {
-	samples := [...]metrics.Sample{
-		{Name: "/sched/goroutines/running:goroutines"},
-		{Name: "/sched/goroutines/runnable:goroutines"},
-		{Name: "/sched/gomaxprocs:threads"},
-	}
-	metrics.Read(samples[:])
-	return 2*(samples[0].Value.Uint64()+samples[1].Value.Uint64()) < samples[2].Value.Uint64()
 }

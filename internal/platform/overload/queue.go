@@ -51,6 +51,8 @@ type waiter struct {
 	amount, heldAmount int64
 	// held belongs to a memoryPool.
 	held *reservation
+	// cycleNumber belongs to a gate, which sets it at the grant.
+	cycleNumber uint64
 	// The waiter of an account with the lowest priority value is served first.
 	priority int64
 	granted  chan struct{}

@@ -12,8 +12,8 @@ type Request struct {
 	context.Context
 	scheduler *Scheduler
 	tenant    string
-	// admitted is nil after FinishProcessing.
-	admitted *account
+	// admitted is zero after FinishProcessing.
+	admitted admission
 	memory   reservation
 	// cpuTime is a time.Duration.
 	cpuTime, scannedRowCount atomic.Int64
@@ -215,9 +215,9 @@ func (r *Request) GetMaxMemoryBytes() int {
 
 // FinishProcessing releases everything but retainedBytes of memory, which the response holds until it is sent.
 func (r *Request) FinishProcessing(retainedBytes int) {
-	if r.admitted != nil {
+	if r.admitted.owner != nil {
 		r.scheduler.gate.finishRequest(r.admitted)
-		r.admitted = nil
+		r.admitted = admission{}
 	}
 	r.scheduler.memory.shrinkReservation(&r.memory, int64(retainedBytes))
 }

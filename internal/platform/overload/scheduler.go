@@ -3,8 +3,8 @@
 // Every resource is a fairQueue: what a tenant uses is charged to it, and what becomes free goes to the waiting
 // tenant that has the least. A Request holds its admission and its memory. A Meter charges the CPU time of
 // one computation, and a Limiter counts work that runs elsewhere.
-// Admission follows the delay of runnable goroutines, so waiting for a disk or a network never causes a refusal. See
-// load-controller.md and tenant-scheduling.md in journal/decisions.
+// Admission follows the delay of runnable goroutines, and refuses only while the CPU is saturated. See
+// load-controller.md, saturation.md and tenant-scheduling.md in journal/decisions.
 //
 // The Scheduler serves requests, and the Controller background work.
 //
@@ -42,8 +42,8 @@ type Config struct {
 	MeasureRunDelay func() time.Duration
 	// WaitForPoll replaces the wait until a processor has no runnable goroutine and polls the network.
 	WaitForPoll func()
-	// AreProcessorsIdle reports whether most processors are idle after WaitForPoll. It is used only with WaitForPoll.
-	AreProcessorsIdle func() bool
+	// MeasureCPU replaces the measurement of the CPU's use. With WaitForPoll or MeasureRunDelay, it defaults to CPUSaturated.
+	MeasureCPU func() CPUState
 	// Controller, if not nil, is told of the requests and their wait for admission.
 	Controller *Controller
 }
@@ -61,13 +61,22 @@ type Scheduler struct {
 // NewScheduler returns an idle Scheduler.
 func NewScheduler(config Config, registerer prometheus.Registerer) *Scheduler {
 	processorCount := cmp.Or(config.ProcessorCount, runtime.GOMAXPROCS(0))
-	s := &Scheduler{monitor: newDelayMonitor(config.MeasureRunDelay), metrics: promauto.With(registerer)}
-	if config.WaitForPoll == nil {
-		config.WaitForPoll, config.AreProcessorsIdle = waitForNetworkPoll, areMostProcessorsIdle
-	} else if config.AreProcessorsIdle == nil {
-		config.AreProcessorsIdle = func() bool { return false }
+	switch {
+	case config.MeasureCPU != nil:
+	case config.WaitForPoll != nil || config.MeasureRunDelay != nil:
+		config.MeasureCPU = func() CPUState { return CPUSaturated }
+	default:
+		config.MeasureCPU = (&cpuMonitor{processorCount: processorCount, readTimes: readCPUTimes}).measureState
 	}
-	s.gate.controller, s.gate.areProcessorsIdle = config.Controller, config.AreProcessorsIdle
+	if config.WaitForPoll == nil {
+		config.WaitForPoll = waitForNetworkPoll
+	}
+	s := &Scheduler{metrics: promauto.With(registerer)}
+	if config.MeasureRunDelay == nil {
+		config.MeasureRunDelay = s.gate.measureRunDelay
+	}
+	s.monitor = newDelayMonitor(config.MeasureRunDelay)
+	s.gate.controller, s.gate.measureCPU = config.Controller, config.MeasureCPU
 	s.gate.initialize(config.WaitForPoll, processorCount, cmp.Or(config.MaxRequestCount, defaultMaxRequestCount))
 	s.memory.initialize(cmp.Or(config.MemoryBytes, defaultMemoryBytes))
 	s.processors.initialize(max(1, processorCount/2))
@@ -75,6 +84,9 @@ func NewScheduler(config Config, registerer prometheus.Registerer) *Scheduler {
 	s.registerMetrics()
 	return s
 }
+
+// WaitForPoll returns once the goroutines that are runnable now have run, and the network has been polled.
+func (s *Scheduler) WaitForPoll() { s.gate.waitForPoll() }
 
 // GetReservedBytes returns the memory that requests in progress hold.
 func (s *Scheduler) GetReservedBytes() int64 { return s.memory.getTotalUsage() }

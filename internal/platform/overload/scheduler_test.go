@@ -150,8 +150,9 @@ func TestRequestsThatGrowTheirMemoryAllFinishWithinTheLimit(t *testing.T) {
 }
 
 func TestRunDelayIsHighOnlyWhileProcessorsAreBusy(t *testing.T) {
+	s := NewScheduler(Config{MeasureCPU: func() CPUState { return CPUSaturated }}, nil)
 	waitForSample := func(isSaturated bool) {
-		for deadline := time.Now().Add(time.Minute); (measureRunDelay() >= 10*time.Millisecond) != isSaturated; {
+		for deadline := time.Now().Add(time.Minute); (s.gate.measureRunDelay() >= 10*time.Millisecond) != isSaturated; {
 			if time.Now().After(deadline) {
 				t.Fatalf("no sample had is_saturated=%t", isSaturated)
 			}
