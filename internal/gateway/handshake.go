@@ -6,6 +6,8 @@ import (
 	"errors"
 	"net"
 	"time"
+
+	"github.com/nerola/logvec/internal/platform/rawsocket"
 )
 
 // processorsPerHandshake limits TLS handshakes to a quarter of the processors. A handshake precedes
@@ -18,9 +20,9 @@ const processorsPerHandshake = 4
 type handshakeSocket struct {
 	net.Conn
 	// queue is nil after the handshake.
-	queue              *handshakeQueue
-	evicted            <-chan struct{}
-	hasSlot, isStarted bool
+	queue                          *handshakeQueue
+	evicted                        <-chan struct{}
+	hasSlot, isStarted, hasWritten bool
 	// isDrained says that the last read took all available input. arrivalCount counts the reads that followed such a read.
 	isDrained    bool
 	arrivalCount uint64
@@ -45,12 +47,19 @@ func (h *handshakeSocket) Read(buffer []byte) (int, error) {
 			}
 			return 0, net.ErrClosed
 		}
+		// A client may close its sending side after its last message, which follows the server's first.
+		if !h.hasWritten && rawsocket.IsClosedByPeer(h.Conn) {
+			return 0, net.ErrClosed
+		}
 	}
 	return count, err
 }
 
 func (h *handshakeSocket) Write(buffer []byte) (int, error) {
-	h.releaseSlot()
+	if h.hasWritten = true; h.hasSlot {
+		h.hasSlot = false
+		h.queue.releaseSlotAfterComputation()
+	}
 	return h.Conn.Write(buffer)
 }
 

@@ -14,6 +14,9 @@ import (
 //
 // A connection has at most one waiter, so MaxConnections bounds the queue.
 type handshakeQueue struct {
+	// waitForPoll, if not nil, separates two computations in one slot.
+	waitForPoll func()
+
 	mutex sync.Mutex // guards the fields below
 	// freeSlotCount is positive only without waiters.
 	freeSlotCount int
@@ -82,6 +85,19 @@ func (q *handshakeQueue) removeWaiter(prefix netip.Prefix, isStarted bool, grant
 		}
 	}
 	return false
+}
+
+// releaseSlotAfterComputation lets requests run before the next handshake does. The Go runtime would otherwise run one
+// handshake after another on their processor, and not poll the network meanwhile (journal/bugs/tls-handshake-collapse.md).
+func (q *handshakeQueue) releaseSlotAfterComputation() {
+	if q.waitForPoll == nil {
+		q.releaseSlot()
+		return
+	}
+	go func() {
+		q.waitForPoll()
+		q.releaseSlot()
+	}()
 }
 
 func (q *handshakeQueue) releaseSlot() {
