@@ -430,6 +430,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [Finding the top tenants](decisions/top-tenants.md)
 - Decision: [Charging work to the tenant that causes it](decisions/tenant-scheduling.md)
 - Decision: [One controller for admission and background work](decisions/load-controller.md)
+- Decision: [Refuse only while the CPU is saturated](decisions/saturation.md)
 - Decision: [The tail near and above capacity](decisions/overload-tail.md)
 - Decision: [One controller for background work](decisions/background-controller.md)
 - Bug: [A7: a deleted tenant's key reached the next tenant of that name](bugs/a7-tenant-incarnations.md)
@@ -451,6 +452,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [E14: other nodes followed a stale `max_collections`](bugs/e14-stale-quota.md)
 - Bug: [E15: a paused server delayed a key's revocation on healthy ones](bugs/e15-paused-aggregator.md)
 - Bug: [E17: a flood of TLS handshakes delays other clients of its address](bugs/e17-handshakes-of-one-address.md)
+- Bug: [TLS handshakes turned a short pause into a lasting outage](bugs/tls-handshake-collapse.md)
 - Bug: [E18: with many writing tenants, `max_stored_bytes` was enforced late](bugs/e18-storage-quota-with-many-tenants.md)
 - Bug: [E19: each restarted query node admitted a write above the storage quota](bugs/e19-first-write-above-storage-quota.md)
 - Bug: [E20: a tenant below its rate quota got 429 after a pause of the system shard's leader](bugs/e20-rate-quota-after-leader-pause.md)

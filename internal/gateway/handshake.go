@@ -10,10 +10,10 @@ import (
 	"github.com/nerola/logvec/internal/platform/rawsocket"
 )
 
-// processorsPerHandshake limits TLS handshakes to a quarter of the processors. A handshake precedes
+// processorsPerHandshake limits TLS handshakes to half of the processors. A handshake precedes
 // authentication, so no quota covers it, and it costs as much CPU as many queries. Without the limit, requests
 // on established connections wait in the scheduler behind a burst of handshakes (journal/decisions/tenant-limits.md).
-const processorsPerHandshake = 4
+const processorsPerHandshake = 2
 
 // handshakeSocket holds a handshake slot from the end of a read until the next read or write, so a client
 // that stalls holds none.

@@ -25,9 +25,6 @@ func TestHandshakeOfAClientThatHasLeftIsNotComputed(t *testing.T) {
 		return nil, errors.New("no certificate")
 	}}}, listenOnLoopback(t), &http.Transport{})
 	server := &s.gateway.server
-	if server.handshakes.waitForPoll == nil {
-		t.Error("waitForPoll=nil with one processor, expected handshakes that yield to requests")
-	}
 	waitUntil := func(description string, isSatisfied func() bool) {
 		for deadline := time.Now().Add(time.Minute); !isSatisfied(); time.Sleep(time.Millisecond) {
 			if time.Now().After(deadline) {

@@ -14,7 +14,7 @@ import (
 //
 // A connection has at most one waiter, so MaxConnections bounds the queue.
 type handshakeQueue struct {
-	// waitForPoll, if not nil, separates two computations in one slot.
+	// waitForPoll separates two computations in one slot.
 	waitForPoll func()
 
 	mutex sync.Mutex // guards the fields below
@@ -90,10 +90,6 @@ func (q *handshakeQueue) removeWaiter(prefix netip.Prefix, isStarted bool, grant
 // releaseSlotAfterComputation lets requests run before the next handshake does. The Go runtime would otherwise run one
 // handshake after another on their processor, and not poll the network meanwhile (journal/bugs/tls-handshake-collapse.md).
 func (q *handshakeQueue) releaseSlotAfterComputation() {
-	if q.waitForPoll == nil {
-		q.releaseSlot()
-		return
-	}
 	go func() {
 		q.waitForPoll()
 		q.releaseSlot()

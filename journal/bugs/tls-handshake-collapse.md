@@ -1,0 +1,18 @@
+# TLS handshakes turned a short pause into a lasting outage
+
+**Symptom.** Three servers of one core answered 6,000 requests/s on keep-alive connections, with an RSA-2048 certificate. After a pause of 0.5 s they answered nearly none until the run ended.
+A client opens a connection whenever it has no idle one, and closes it at its timeout. Handshakes took 92% of the CPU.
+
+**Cause.** A handshake passed its slot to the next one by closing a channel. The Go runtime runs such a goroutine next, and polls the network only when it has nothing to run, or after 10 ms.
+On one core, requests therefore got one poll per 10 ms of handshakes, and their clients opened further connections. Handshakes were also computed for clients that had left.
+
+**Fix.** The slot passes only after a network poll, so all runnable requests run between two handshakes. A handshake whose socket the client has closed is dropped before the server signs.
+Handshakes now yield to requests, so they get half of the processors instead of a quarter. With a quarter, one server of four cores used 2.1 of them, and 6,500 to 8,000 requests still timed out.
+
+| Option | Verdict |
+|---|---|
+| Close a handshake that has waited for 200 ms, and serve the newest first | A prototype recovered in 1 to 4 s. It fails every burst of connections that takes over 200 ms, and Chroma's clients do not retry |
+| Pause for three times each handshake's duration | It cuts the rate of handshakes to a quarter on an idle node too |
+| **Yield until the next poll** | Chosen. It takes only the time that requests leave |
+
+[E17](e17-handshakes-of-one-address.md) remains: the clients of that flood stay connected, and nothing distinguishes them from the others.
