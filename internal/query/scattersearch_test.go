@@ -112,8 +112,14 @@ func TestSearchBeyondThePredictedDistanceTakesASecondRound(t *testing.T) {
 					t.Fatalf("round_count=%v within the predicted distance, expected 1", roundCount)
 				}
 			}
-			if first, second := search(100), search(100); first != 2 || second != 1 {
-				t.Errorf("two distant searches took %v and %v rounds, expected 2 and 1", first, second)
+			// The history disregards the first distant searches as outliers.
+			outlierCount := 1 + min(nearCount, distanceWindowLength)/distancesPerOutlier
+			var roundCounts []float64
+			for range outlierCount + 2 {
+				roundCounts = append(roundCounts, search(100))
+			}
+			if expected := append(slices.Repeat([]float64{2}, outlierCount+1), 1); !slices.Equal(roundCounts, expected) {
+				t.Errorf("distant searches took round_counts=%v, expected %v", roundCounts, expected)
 			}
 		}
 	})
