@@ -162,7 +162,7 @@ func (d *dataset) buildReflectedPart(b *testing.B, seed uint64) Part {
 		return nil
 	}
 	output := bytes.NewBuffer(mapHugePages(b, (d.rowCount*(d.dimension+64)/hugePageBytes+1)*hugePageBytes)[:0])
-	_, buildError := Build(b.Context(), BuildInput{Space: collection.SpaceCosine, Dimension: d.dimension, RowCount: d.rowCount, Fetch: fetch}, output)
+	_, buildError := Build(b.Context(), BuildInput{Space: collection.SpaceCosine, Dimension: d.dimension, RowCount: d.rowCount, Fetch: fetch, RotationSeed: uint32(seed + 1)}, output)
 	x, err := Open(output.Bytes())
 	if err != nil {
 		b.Error(buildError, err)

@@ -39,6 +39,8 @@ type codeQuery struct {
 	// transformError bounds the norm of the error of query - row in the code space, for a row near the query.
 	transformError float64
 
+	narrowDeviationCounts deviationCounts
+
 	tables     vector.SignTables
 	secondBits vector.SecondBitQuery
 	bytes      []int8
@@ -51,7 +53,7 @@ type codeQuery struct {
 func (c *codeQuery) prepareQuery(q *quantizer, values []float32, needsTables, isCopyLookup bool) bool {
 	scale := getRowScale(q.space, q.inputScale, values)
 	c.isInnerProduct, c.distanceScale = q.space == collection.SpaceInnerProduct, 1
-	c.distanceError = 0
+	c.distanceError, c.narrowDeviationCounts = 0, wideDeviationCounts
 	switch q.space {
 	case collection.SpaceL2:
 		c.distanceScale = 2 / (scale * scale)
@@ -109,9 +111,13 @@ func (c *codeQuery) convertToScore(distance float64) float64 {
 // centroidTerms are the parts of a row's score bounds that depend only on the query and the centroid.
 type centroidTerms struct {
 	base, roundingError float64
-	// These bound the errors of the estimates, per unit of the row's scale. Only an Index without lists has twoBitMargin.
-	signMargin, twoBitMargin, nibbleMargin float64
+	// codeMargins are the wide margins. narrow equals them unless codeQuery.narrowDeviationCounts are lower.
+	codeMargins
+	narrow codeMargins
 }
+
+// codeMargins bound the errors of the estimates, per unit of the row's scale. Only an Index without lists has twoBitMargin.
+type codeMargins struct{ signMargin, twoBitMargin, nibbleMargin float64 }
 
 func (c *codeQuery) computeCentroidTerms(centroid []float32) centroidTerms {
 	base := c.scoreCentroid(centroid)
@@ -125,26 +131,30 @@ func (c *codeQuery) computeCentroidTerms(centroid []float32) centroidTerms {
 // deriveTerms returns the terms of a centroid with the score base, at squaredDistance from the query. redundancy is
 // the vector.EstimateRedundancy of their difference.
 func (c *codeQuery) deriveTerms(base, squaredDistance, redundancy float64) centroidTerms {
-	marginScale := math.Sqrt(redundancy)
-	return centroidTerms{
+	terms := centroidTerms{
 		base:          base,
 		roundingError: c.distanceError + relativeRoundingError*math.Abs(base) + c.transformError*(c.transformError+math.Sqrt(squaredDistance)),
-		signMargin:    marginScale * computeMargin(signErrorFactor, squaredDistance, c.tables.GetErrorDeviation()),
-		nibbleMargin:  marginScale * computeMargin(getNibbleErrorFactor(float64(len(c.transformed))/redundancy), squaredDistance, c.byteErrorDeviation),
 	}
+	marginScale, nibbleFactor := math.Sqrt(redundancy), getNibbleErrorFactor(float64(len(c.transformed))/redundancy)
+	terms.signMargin, terms.narrow.signMargin =
+		computeMargins(signErrorFactor, squaredDistance, c.tables.GetErrorDeviation(), marginScale, c.narrowDeviationCounts.scan)
+	terms.nibbleMargin, terms.narrow.nibbleMargin =
+		computeMargins(nibbleFactor, squaredDistance, c.byteErrorDeviation, marginScale, c.narrowDeviationCounts.nibble)
+	return terms
 }
 
-// computeMargin bounds the error of a code, for a query at squaredDistance from the centroid, and that of the query.
-func computeMargin(errorFactor, squaredDistance, queryDeviation float64) float64 {
-	deviation := math.Sqrt(errorFactor*errorFactor*squaredDistance + queryDeviation*queryDeviation)
-	return max(marginDeviationCount*deviation, queryDeviationCount*queryDeviation)
+// computeMargins bounds the error of a code, for a query at squaredDistance from the centroid, and that of the query.
+func computeMargins(errorFactor, squaredDistance, queryDeviation, marginScale, narrowDeviationCount float64) (wide, narrow float64) {
+	deviation, minMargin := math.Sqrt(errorFactor*errorFactor*squaredDistance+queryDeviation*queryDeviation), queryDeviationCount*queryDeviation
+	return marginScale * max(marginDeviationCount*deviation, minMargin), marginScale * max(narrowDeviationCount*deviation, minMargin)
 }
 
 // computeSecondBitTerms is computeCentroidTerms for an Index without lists, whose centroid is zero.
 func (c *codeQuery) computeSecondBitTerms(x *Index) centroidTerms {
 	terms, norm, tableDeviation := c.computeCentroidTerms(x.getCentroid(0)), vector.ComputeNorm(c.transformed), c.tables.GetErrorDeviation()
 	queryDeviation := math.Hypot(vector.FirstBitLevel*tableDeviation, vector.SecondBitLevel*c.byteErrorDeviation/nibbleMagnitude)
-	terms.twoBitMargin = math.Sqrt(vector.EstimateRedundancy(c.transformed, x.getCentroid(0))) * computeMargin(twoBitErrorFactor, norm*norm, queryDeviation)
+	marginScale := math.Sqrt(vector.EstimateRedundancy(c.transformed, x.getCentroid(0)))
+	terms.twoBitMargin, terms.narrow.twoBitMargin = computeMargins(twoBitErrorFactor, norm*norm, queryDeviation, marginScale, c.narrowDeviationCounts.scan)
 	return terms
 }
 
@@ -156,12 +166,12 @@ func (c *codeQuery) getScoreLimit(terms *centroidTerms, threshold float64) float
 }
 
 // boundDistance returns bounds on the distance of a row from its factors and its nibble product.
-func (c *codeQuery) boundDistance(terms *centroidTerms, factors []byte, product float32) (lower, upper float64) {
+func (c *codeQuery) boundDistance(terms *centroidTerms, nibbleMargin float64, factors []byte, product float32) (lower, upper float64) {
 	scale, bias := readFloat(factors), readFloat(factors[4:])
 	if bias < -math.MaxFloat32 {
 		return -infinity, infinity
 	}
 	distance := c.distanceScale * (terms.base + bias - scale*(c.byteStep*float64(product)-c.nibbleOffset))
-	margin := c.distanceScale * (scale*terms.nibbleMargin + terms.roundingError)
+	margin := c.distanceScale * (scale*nibbleMargin + terms.roundingError)
 	return distance - margin, distance + margin
 }

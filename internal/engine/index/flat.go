@@ -25,7 +25,8 @@ const (
 
 // FlatCodes holds the flat record of each row of an index.
 type FlatCodes struct {
-	// Quantizer is the float64 input scale, the float64 row norm, and the float32 centre.
+	// Quantizer is the float64 input scale, the float64 row norm, and the float32 centre. From format version 4 it
+	// ends with the uint32 rotation seed.
 	Quantizer []byte
 	// Records has GetFlatRecordSize bytes per row.
 	Records []byte
@@ -37,12 +38,20 @@ func GetFlatRecordSize(dimension int) int {
 }
 
 // GetQuantizerSize returns the length of FlatCodes.Quantizer.
-func GetQuantizerSize(dimension int) int { return quantizerFactorBytes + 4*dimension }
+func GetQuantizerSize(dimension int, hasSeed bool) int {
+	if hasSeed {
+		dimension++
+	}
+	return quantizerFactorBytes + 4*dimension
+}
 
 // fillFlatCodes follows the serialization of x, whose codes it may overwrite.
 func (b *builder) fillFlatCodes(ctx context.Context, x *Index) error {
 	factors := wire.AppendUint64(wire.AppendUint64(nil, math.Float64bits(x.inputScale)), math.Float64bits(x.rowNorm))
 	*b.FlatCodes = FlatCodes{append(factors, wire.CastToBytes(x.center)...), x.records}
+	if !b.UsesThirdFormat {
+		b.FlatCodes.Quantizer = wire.AppendUint32(b.FlatCodes.Quantizer, x.rotationSeed)
+	}
 	if !x.HasLists() {
 		return nil
 	}
@@ -67,8 +76,11 @@ func (s *search) refineFlatRecords(ctx context.Context) error {
 		}
 		s.zeroCentroid = resizeSlice(s.zeroCentroid, c.quantizer.paddedDimension)
 		c.flatTerms = c.query.computeCentroidTerms(s.zeroCentroid)
-		flat := &s.parts[c.partIndex].FlatRecords
-		for index, row := range c.filter.rows {
+		flat, allowedRows, index := &s.parts[c.partIndex].FlatRecords, s.parts[c.partIndex].AllowedRows, 0
+		for _, row := range c.filter.rows {
+			for allowedRows[index] < row { // omitLaterTies has removed it.
+				index++
+			}
 			s.fileRows = append(s.fileRows, scoredRow{partIndex: int32(c.partIndex), row: row})
 			s.locations = append(s.locations, RecordLocation{flat.File, flat.Positions[index]})
 		}
@@ -95,8 +107,12 @@ func NewFlatScorer(space collection.Space, encodedQuantizer []byte, query []floa
 	readFactor := func(position int) float64 {
 		return math.Float64frombits(binary.LittleEndian.Uint64(encodedQuantizer[position:]))
 	}
-	center := wire.CastFromBytes[float32](slices.Clone(encodedQuantizer[quantizerFactorBytes:]))
-	q := newQuantizer(space, readFactor(0), readFactor(8), center)
+	centerEnd, rotationSeed := GetQuantizerSize(len(query), false), uint32(0)
+	if len(encodedQuantizer) > centerEnd {
+		rotationSeed = binary.LittleEndian.Uint32(encodedQuantizer[centerEnd:])
+	}
+	center := wire.CastFromBytes[float32](slices.Clone(encodedQuantizer[quantizerFactorBytes:centerEnd]))
+	q := newQuantizer(space, readFactor(0), readFactor(8), center, rotationSeed)
 	scorer := &FlatScorer{recordSize: q.getRecordSize()}
 	if !scorer.query.prepareQuery(q, query, false, false) {
 		return nil
@@ -109,6 +125,6 @@ func NewFlatScorer(space collection.Space, encodedQuantizer []byte, query []floa
 func (f *FlatScorer) BoundDistance(record []byte) (lower, estimate float64) {
 	var products [1]float32
 	vector.ComputeNibbleProducts(products[:], f.query.bytes, record, f.recordSize, recordIndexes[:1])
-	lower, upper := f.query.boundDistance(&f.terms, getRecordFactors(record, f.recordSize, 0), products[0])
+	lower, upper := f.query.boundDistance(&f.terms, f.terms.nibbleMargin, getRecordFactors(record, f.recordSize, 0), products[0])
 	return lower, estimateDistance(lower, upper)
 }

@@ -114,6 +114,24 @@ func (f *rowFilter) getWord(wordIndex int) uint64 {
 	return word & f.bitmap[wordIndex]
 }
 
+// allowsRow takes a row below rowCount, and disregards isExcluded.
+func (f *rowFilter) allowsRow(row uint32) bool {
+	if f.rows != nil {
+		_, isFound := slices.BinarySearch(f.rows, row)
+		return isFound
+	}
+	return f.bitmap == nil || hasBit(f.bitmap, row)
+}
+
+func (f *rowFilter) excludesRow(row uint32) bool { return f.isExcluded != nil && f.isExcluded(row) }
+
+// hasBit returns false beyond the end of bitmap.
+func hasBit(bitmap []uint64, index uint32) bool {
+	return int(index/64) < len(bitmap) && bitmap[index/64]>>(index%64)&1 != 0
+}
+
+func setBit(bitmap []uint64, index uint32) { bitmap[index/64] |= 1 << (index % 64) }
+
 // getLowBits returns a word whose lowest count bits are set; count is clamped to [0, 64].
 func getLowBits(count int) uint64 { return 1<<uint(max(count, 0)) - 1 }
 

@@ -65,7 +65,7 @@ func (s *Set) encodeByteRecords(startRow, endRow uint32) {
 func (s *Set) encodeTiles(startRow, endRow int) {
 	storage := s.storage.Load()
 	if s.encoder == nil {
-		s.encoder, startRow = newRowEncoder(trainQuantizer(s.space, s.sampleRows(0, endRow, 4*centroidSampleRowCount))), 0
+		s.encoder, startRow = newRowEncoder(trainQuantizer(s.space, s.sampleRows(0, endRow, 4*centroidSampleRowCount), 0)), 0
 	}
 	tiles, q := storage.tiles, s.encoder.quantizer
 	for row := startRow; row < endRow; row++ {

@@ -84,7 +84,7 @@ func TestZeroPaddedVectorsFindAllNeighbors(t *testing.T) {
 
 func TestMarginsFollowTheDifferenceFromACentroid(t *testing.T) {
 	const dimension, usedDimension = 4096, 384
-	random, q := rand.New(rand.NewPCG(1, 2)), newQuantizer(collection.SpaceL2, 1, 1, make([]float32, dimension))
+	random, q := rand.New(rand.NewPCG(1, 2)), newQuantizer(collection.SpaceL2, 1, 1, make([]float32, dimension), 0)
 	category, centroid := make([]float32, dimension), make([]float32, dimension)
 	addGaussian(random, category, 3)
 	newRowEncoder(q).transformRow(centroid, category)

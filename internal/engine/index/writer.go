@@ -30,10 +30,12 @@ func (w *indexWriter) finishSection(data []byte) {
 	w.writeBytes(sectionPadding[:-w.sizeBytes&(sectionAlignment-1)])
 }
 
-// writePagedIndex writes an index that was built in version 1 as version 3.
+// writePagedIndex writes an index that was built in version 1 as version 4 if it has marked its similar rows, and otherwise as version 3.
 func (w *indexWriter) writePagedIndex(header indexHeader, x *Index, twoBitScales []float32, checksumSeed uint32) {
 	offsets := header.getSectionOffsets()
-	header.Version = pagedFormatVersion
+	if header.Version = pagedFormatVersion; x.similarBitmap != nil {
+		header.Version, header.seededHeader = seededFormatVersion, seededHeader{x.rotationSeed, uint32(len(x.copies)), uint32(x.copyGroupCount)}
+	}
 	var encodedHeader []byte
 	encodedHeader, w.err = binary.Append(nil, binary.LittleEndian, &header)
 	w.finishSection(encodedHeader)
@@ -47,10 +49,14 @@ func (w *indexWriter) writePagedIndex(header indexHeader, x *Index, twoBitScales
 			}
 			w.finishSection(packed.data)
 		}
-		w.finishSection(x.blocks)
 	} else {
 		w.finishSection(wire.CastToBytes([]float64{infinity}))
-		w.finishSection(x.blocks)
+	}
+	w.finishSection(wire.CastToBytes(x.similarBitmap))
+	w.finishSection(wire.CastToBytes(x.shortestRows))
+	w.finishSection(wire.CastToBytes(x.copies))
+	w.finishSection(x.blocks)
+	if !x.HasLists() {
 		secondBits := make([]byte, vector.GetSecondBitSize(x.paddedDimension))
 		x.visitRecords(func(position int, record []byte) {
 			block, blockRow := x.locateSigns(position)

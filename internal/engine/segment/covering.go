@@ -21,7 +21,9 @@ import (
 //	quantizer    index.FlatCodes.Quantizer
 //	key fences   uint64: the sort key of every keyFenceInterval-th entry
 //	ID fences    uint64: every idFenceInterval-th entry of the ID index
-const sectionCoveringIndex sectionType = 6
+//
+// sectionSeededCoveringIndex replaces it from version.ScaleOut. Its quantizer has a rotation seed.
+const sectionCoveringIndex, sectionSeededCoveringIndex sectionType = 6, 8
 
 const (
 	keyFenceInterval, idFenceInterval = 64, 512
@@ -32,6 +34,7 @@ const (
 // coveringSection has a zero entryCount in a segment without sectionCoveringIndex.
 type coveringSection struct {
 	extent
+	kind                               sectionType
 	fieldName                          string
 	fieldNumber, entryCount, entrySize int
 }
@@ -54,8 +57,12 @@ func (d *directory) resolveCoveringSection() (sizeBytes int) {
 	for column := ColumnDocument; column <= ColumnID; column++ {
 		c.entrySize += d.getLocatorSize(column)
 	}
-	return c.entryCount*c.entrySize + index.GetQuantizerSize(d.dimension) +
+	return c.entryCount*c.entrySize + d.getQuantizerSize() +
 		8*countFences(c.entryCount, keyFenceInterval) + 8*countFences(d.countValues(ColumnID), idFenceInterval)
+}
+
+func (d *directory) getQuantizerSize() int {
+	return index.GetQuantizerSize(d.dimension, d.covering.kind == sectionSeededCoveringIndex)
 }
 
 func countFences(entryCount, interval int) int { return (entryCount + interval - 1) / interval }

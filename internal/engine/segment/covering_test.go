@@ -9,6 +9,8 @@ import (
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/record"
+	"github.com/nerola/logvec/internal/engine/vector"
+	"github.com/nerola/logvec/internal/platform/version"
 )
 
 func TestCoveringIndexSelectsTheLikelyFilterKey(t *testing.T) {
@@ -52,9 +54,25 @@ func makeUserRecords() recordList {
 	return records
 }
 
+func TestSeededCodesWaitForTheirClusterVersion(t *testing.T) {
+	for active, expected := range map[version.Version][2]int{version.ScaleOut - 1: {3, 6}, version.ScaleOut: {4, 8}} {
+		entry, data := writeSegmentAtVersion(t, makeUserRecords(), active)
+		s, err := OpenBytes(&entry, data)
+		requireNoError(t, err)
+		if formats := [2]int{int(data[s.directory.vectorIndex.position+4]), int(s.directory.covering.kind)}; formats != expected {
+			t.Errorf("cluster_version=%d: index version and covering section type=%v, expected %v", active, formats, expected)
+		}
+	}
+}
+
 func TestCoveringIndexFixture(t *testing.T) {
+	checkCoveringFixture(t, "testdata/v2-covering.segment.gz")
+	checkCoveringFixture(t, "testdata/v2-seeded-covering.segment.gz")
+}
+
+func checkCoveringFixture(t *testing.T, path string) {
 	records, user := makeUserRecords(), record.AppendIntValue(nil, 7)
-	s, source := openCompressedFixture(t, "testdata/v2-covering.segment.gz", records)
+	s, source := openCompressedFixture(t, path, records)
 	checkContents(t, s, records)
 	builder, err := OpenExcerptBuilder(t.Context(), &s.file.entry, source)
 	requireNoError(t, err)
@@ -63,6 +81,10 @@ func TestCoveringIndexFixture(t *testing.T) {
 	var locators []RowLocator
 	var rows []uint32
 	for _, candidate := range candidates {
+		distance := vector.ComputeRankingDistance(s.directory.space, records[7].Vector, records[candidate.getRow()].Vector)
+		if candidate.MinDistance > distance || candidate.EstimatedDistance > distance+0.1 {
+			t.Errorf("path=%s: candidate=%+v has distance=%g", path, candidate, distance)
+		}
 		locators, rows = append(locators, candidate.RowLocator), append(rows, candidate.getRow())
 	}
 	requireNoError(t, builder.AddRows(t.Context(), locators, []HashPrefix{ComputeHashPrefix(records[4095].ID)}))

@@ -115,7 +115,10 @@ func (w *indexedWriter) writeCoveringIndex(ctx context.Context) error {
 	for _, entry := range w.integers {
 		idEntries[uint32(entry)] = entry
 	}
-	d.covering = coveringSection{extent: extent{position: w.output.bodySize}, fieldName: b.fieldName}
+	d.covering = coveringSection{extent: extent{position: w.output.bodySize}, kind: sectionCoveringIndex, fieldName: b.fieldName}
+	if w.hasSeededCodes() {
+		d.covering.kind = sectionSeededCoveringIndex
+	}
 	d.covering.length = d.resolveCoveringSection()
 	recordSize, fences := index.GetFlatRecordSize(d.dimension), []uint64(nil)
 	var entry []byte

@@ -72,7 +72,7 @@ func appendTypedSections(destination []byte, d *directory) []byte {
 		appendSection(sectionWriteOffsets, d.writeOffsets.extent, []byte{byte(d.writeOffsets.elementSize)})
 	}
 	if d.covering.entryCount > 0 {
-		appendSection(sectionCoveringIndex, d.covering.extent, []byte(d.covering.fieldName))
+		appendSection(d.covering.kind, d.covering.extent, []byte(d.covering.fieldName))
 	}
 	for _, section := range d.optionalSections {
 		appendSection(section.kind, section.extent, section.parameters)
@@ -93,8 +93,8 @@ func (d *directory) readTypedSections(reader *wire.Reader, bodySize int) {
 			d.hasValueChecksums, d.checksumSalt = true, parameters.ReadUint32()
 		case kind == sectionWriteOffsets:
 			d.writeOffsets = writeOffsetSection{location, int(parameters.ReadUint8())}
-		case kind == sectionCoveringIndex:
-			d.covering = coveringSection{extent: location, fieldName: string(parameters.PeekRemaining())}
+		case kind == sectionCoveringIndex || kind == sectionSeededCoveringIndex:
+			d.covering = coveringSection{extent: location, kind: kind, fieldName: string(parameters.PeekRemaining())}
 		case kind == sectionOverflowPostings:
 			d.fields = append(d.fields, fieldSection{overflowFieldName, location, parameters.ReadBool()})
 		case kind == sectionTextPostings || kind == sectionSparsePostings || kind == sectionDocumentSignatures:

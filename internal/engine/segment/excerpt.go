@@ -51,7 +51,7 @@ func OpenExcerptBuilder(ctx context.Context, entry *collection.Segment, source S
 		return b, err
 	}
 	c := &s.directory.covering
-	entryBytes, quantizerSize := c.entryCount*c.entrySize, index.GetQuantizerSize(s.directory.dimension)
+	entryBytes, quantizerSize := c.entryCount*c.entrySize, s.directory.getQuantizerSize()
 	summary, err := readExtent(extent{c.position + entryBytes, c.length - entryBytes})
 	if err != nil {
 		return nil, err

@@ -30,8 +30,8 @@ type RowReader interface {
 type Contents struct {
 	// ClusterVersion selects the newest format that every node reads.
 	ClusterVersion version.Version
-	// ChecksumSalt should differ between segments, so that the values of one fail their checksums in the file of
-	// another.
+	// ChecksumSalt must differ between segments, so that the values of one fail their checksums in the file of
+	// another. It is also the index.BuildInput.RotationSeed.
 	ChecksumSalt uint32
 	Space        collection.Space
 	Dimension    int
@@ -232,6 +232,8 @@ func (w *indexedWriter) writeIDIndex() {
 	w.directory.idIndex = w.writeIntegers(w.integers)
 }
 
+func (w *indexedWriter) hasSeededCodes() bool { return w.contents.ClusterVersion >= version.ScaleOut }
+
 func (w *indexedWriter) writeVectorIndex(ctx context.Context) error {
 	w.output.alignBody(maxSectionPadBytes)
 	position, reader := w.output.bodySize, w.contents.Rows
@@ -243,7 +245,8 @@ func (w *indexedWriter) writeVectorIndex(ctx context.Context) error {
 		FlatCodes: flatCodes,
 		Space:     w.directory.space, Dimension: w.directory.dimension, RowCount: w.directory.rowCount, Trials: w.contents.Trials,
 		UsesFirstFormat: w.contents.ClusterVersion < version.PagedIndexes,
-		ChecksumSeed:    getInitialChecksum(w.directory.checksumSalt, position),
+		UsesThirdFormat: !w.hasSeededCodes(), RotationSeed: w.contents.ChecksumSalt,
+		ChecksumSeed: getInitialChecksum(w.directory.checksumSalt, position),
 		Fetch: func(_ context.Context, rows []uint32, destination []float32) error {
 			output := wire.CastToBytes(destination)
 			for _, row := range rows {

@@ -18,7 +18,7 @@ func isClose[T float32 | float64](actual, expected, tolerance T) bool {
 
 func TestRotationIsOrthogonalAndSpreadsOneComponent(t *testing.T) {
 	for _, dimension := range paddedDimensions {
-		rotation, random := NewRotation(dimension), rand.New(rand.NewPCG(1, 2))
+		rotation, random := NewRotation(dimension, 0), rand.New(rand.NewPCG(1, 2))
 		dense, unit := generateValues(random, dimension), make([]float32, dimension)
 		unit[dimension/3] = 1
 		var expected []float32
@@ -128,7 +128,7 @@ func TestAssignRowsFindsTheNearestCentroid(t *testing.T) {
 func BenchmarkKernels(b *testing.B) {
 	const dimension, rowCount = 384, 4096
 	random := rand.New(rand.NewPCG(1, 7))
-	values, output, rotation := slices.Clone(generateValues(random, dimension)), make([]float32, dimension), NewRotation(dimension)
+	values, output, rotation := slices.Clone(generateValues(random, dimension)), make([]float32, dimension), NewRotation(dimension, 0)
 	blockSize, masks := GetSignBlockSize(dimension), slices.Repeat([]uint64{math.MaxUint64}, rowCount/BlockRowCount)
 	blocks, records, products := make([]byte, len(masks)*blockSize), make([]byte, 64*400), make([]float32, 64)
 	rows, nearest := make([]uint32, 64), make([]uint32, panelBatchRowCount)

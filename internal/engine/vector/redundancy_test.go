@@ -18,7 +18,7 @@ func TestRedundancyFollowsThePartOfTheComponentsThatDiffers(t *testing.T) {
 				right[index] = left[index]
 			}
 		}
-		rotation := NewRotation(test.dimension)
+		rotation := NewRotation(test.dimension, 0)
 		rotation.Rotate(left, slices.Clone(left))
 		rotation.Rotate(right, slices.Clone(right))
 		if ratio := EstimateRedundancy(left, right) / test.expected; ratio < 0.85 || ratio > 1.2 {
@@ -36,7 +36,7 @@ func TestRedundancyCoversRowsThatAreMoreConcentratedThanTheQuery(t *testing.T) {
 			query[index] *= 2.65
 		}
 	}
-	NewRotation(dimension).Rotate(query, slices.Clone(query))
+	NewRotation(dimension, 0).Rotate(query, slices.Clone(query))
 	if redundancy := EstimateRedundancy(query, nil); redundancy < 0.85*expected {
 		t.Errorf("redundancy=%.2f, expected about %.1f", redundancy, expected)
 	}
