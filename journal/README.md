@@ -337,6 +337,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [Cells of three or of nine](decisions/cell-size.md)
 - Decision: [Spreading a lost or slow server's load](decisions/spreading-a-loss.md)
 - Decision: [A node reports its own faults](decisions/node-faults.md)
+- Decision: [Warm handovers](decisions/warm-handovers.md)
 - Decision: [One attempt loop for reads](decisions/read-attempts.md)
 - Decision: [Replacing a lost node in seconds](decisions/fast-replacement.md)
 - Decision: [Cluster identity](decisions/cluster-identity.md)

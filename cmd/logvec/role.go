@@ -156,6 +156,9 @@ func (p *roleProcess) runRole(ctx context.Context, start func(context.Context, *
 		// After a failed write, nothing more may be written: recovery starts from what is on disk.
 		return fmt.Errorf("node %s failed: %w", p.name, err)
 	}
+	if member, isNode := role.(*node.Node); isNode {
+		member.HandOverShards(context.WithoutCancel(ctx))
+	}
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
 	err = role.Shutdown(shutdownContext)

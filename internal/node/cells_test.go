@@ -31,13 +31,13 @@ func runCellCluster(t *testing.T, serverCount, shardCount int, test func(c *cell
 }
 
 func runCellClusterWithDelay(t *testing.T, serverCount, shardCount int, delay time.Duration, test func(c *cellCluster)) {
+	runCellClusterWithOptions(t, nodetest.Options{ServerCount: serverCount, ShardCount: shardCount}, delay, test)
+}
+
+func runCellClusterWithOptions(t *testing.T, options nodetest.Options, delay time.Duration, test func(c *cellCluster)) {
+	options.ConfigureLog = func(config *node.LogConfig) { config.Policy.FlushAge, config.ReplacementDelay = 2*time.Second, delay }
 	synctest.Test(t, func(t *testing.T) {
-		c := &cellCluster{t: t, Cluster: nodetest.Start(t, nodetest.Options{
-			ServerCount: serverCount, ShardCount: shardCount,
-			ConfigureLog: func(config *node.LogConfig) {
-				config.Policy.FlushAge, config.ReplacementDelay = 2*time.Second, delay
-			},
-		})}
+		c := &cellCluster{t: t, Cluster: nodetest.Start(t, options)}
 		client, err := logclient.Connect(t.Context(), logclient.Config{Seeds: c.GetSeeds(), Network: c.Network.GetHost("client")})
 		if err != nil {
 			t.Fatal(err)

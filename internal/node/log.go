@@ -45,6 +45,9 @@ type LogConfig struct {
 	// pollSchedule is shared with the gateway of a server.
 	pollSchedule *rawsocket.PollSchedule
 	Clocks       wallclock.Machine
+	// The next two are those of lognode.Config, and set by a server.
+	warmSuccessor func(ctx context.Context, shard statemachine.ShardID, machine string)
+	isQueryReady  func() bool
 }
 
 // StartLog recovers a log node and starts serving. It does not wait for a quorum. With a directory that has no
@@ -112,7 +115,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		Directory: config.Directory, FS: config.FS, Network: config.Network, ObjectStore: config.Store,
 		WALBytes: config.WALBytes, CacheBytes: config.CacheBytes, CheckpointInterval: config.CheckpointInterval, ReplacementDelay: config.ReplacementDelay,
 		RetentionPeriod: config.RetentionPeriod, PurgeInterval: purgeInterval, BatchInterval: config.BatchInterval, PollSchedule: config.pollSchedule,
-		GetCPUTime: config.GetCPUTime,
+		GetCPUTime: config.GetCPUTime, WarmSuccessor: config.warmSuccessor, IsQueryReady: config.isQueryReady,
 		Controller: config.controller, Logger: config.Logger, Registerer: config.Registerer,
 		Clocks: config.Clocks,
 		Services: []statemachine.Service{
@@ -131,7 +134,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		return node.abortStart(err)
 	}
 	startedLog.Store(logNode)
-	node.isReady, node.hasRecovered = logNode.IsReady, logNode.HasRecovered
+	node.isReady, node.hasRecovered, node.handOverShards = logNode.IsReady, logNode.HasRecovered, logNode.HandOverShards
 	node.addStop(logNode.Shutdown)
 	node.addStop(node.waitForWritableStore)
 	node.startTask(func(ctx context.Context) {

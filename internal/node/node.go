@@ -24,6 +24,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/version"
+	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 	"github.com/nerola/logvec/internal/storage/identity"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -81,6 +82,11 @@ type Node struct {
 	clusterBinding
 	// hasRecovered is lognode.Node.HasRecovered, or nil on another role.
 	hasRecovered func() bool
+	// handOverShards is set on a log node, warmSuccessor and hasRecentViews on a query node, and roles on a server with both.
+	handOverShards func(context.Context)
+	warmSuccessor  func(ctx context.Context, shard statemachine.ShardID, machine string)
+	hasRecentViews func() bool
+	roles          *serverRoles
 	// cache is nil on a log node.
 	cache *blobcache.Cache
 	// statusPage is nil except on a query node.
@@ -119,7 +125,7 @@ func (n *Node) WaitForFailure(ctx context.Context) error {
 // over leaderships and leaves the cluster. Later calls return the first result.
 func (n *Node) Shutdown(ctx context.Context) error {
 	n.stopOnce.Do(func() {
-		n.isStopping.Store(true)
+		n.HandOverShards(ctx)
 		for _, stop := range slices.Backward(n.stopFunctions) {
 			if err := stop(ctx); !errors.Is(err, context.Canceled) {
 				n.stopErr = errors.Join(n.stopErr, err)

@@ -99,6 +99,12 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	service := query.NewService(settings)
 	startedService.Store(service)
 	node.addClose(service.Close)
+	node.hasRecentViews = func() bool { return tenants.IsVersionActive(version.ScaleOut) && service.HasRecentViews() }
+	node.warmSuccessor = func(ctx context.Context, shard statemachine.ShardID, machine string) {
+		if tenants.IsVersionActive(version.ScaleOut) {
+			service.WarmSuccessor(ctx, shard, machine)
+		}
+	}
 	service.GetRecorder().RegisterHandler(server)
 	server.Serve(listener)
 	node.addClose(server.Close)

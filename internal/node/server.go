@@ -50,12 +50,14 @@ func StartServer(ctx context.Context, config ServerConfig) (*Node, error) {
 	} else {
 		config.Log.pollSchedule = &rawsocket.PollSchedule{}
 		config.Query.Gateway.PollSchedule = config.Log.pollSchedule
+		server.roles = &serverRoles{}
+		config.Log.warmSuccessor, config.Log.isQueryReady = server.roles.warmSuccessor, server.roles.isQueryReady
 		log, err := startLog(ctx, config.Log)
 		if err != nil {
 			return server.abortStart(err)
 		}
 		server.addRole(log)
-		server.clusterBinding = log.clusterBinding
+		server.clusterBinding, server.roles.log = log.clusterBinding, log
 		config.Query.hasLogRecovered, clientConfig.Seeds = log.hasRecovered, append([]string{common.Address}, common.Seeds...)
 	}
 
@@ -71,7 +73,9 @@ func StartServer(ctx context.Context, config ServerConfig) (*Node, error) {
 		return server.abortStart(err)
 	}
 	server.statusPage = query.statusPage
-	server.isReady = query.IsReady
+	if server.isReady = query.IsReady; server.roles != nil {
+		server.roles.query.Store(query)
+	}
 	server.startCompactor(CompactorConfig{
 		Config: clientConfig.deriveRole(CompactorSuffix, "", ""), Compactor: config.Compactor,
 		queryCache: query.cache, queryAddress: config.Query.Address,

@@ -18,6 +18,8 @@ const (
 	congestionPeriod = 10 * time.Second
 	// minDownSilence distinguishes a node that is down from one whose first heartbeat has yet to reach a new leader.
 	minDownSilence = 5 * time.Second
+	// A node may lag in one of maxLaggingDivisor of its shards, as one bulk load makes it do, and still lead the others.
+	maxLaggingDivisor = 8
 	// noLoadLevel is the Backoff.Level of a slow node.
 	noLoadLevel = 4
 )
@@ -69,7 +71,12 @@ func (d *draft) recordNodeLoads(newWeight float64) {
 // mayBeLive differs from IsLive only after a change of the system shard's leader.
 func (n *draftNode) mayBeLive() bool { return n.IsLive || n.Silence < minDownSilence }
 
-func (n *draftNode) isHealthy() bool { return n.mayBeLive() && !n.IsSlow }
+// isLagging reports whether the node is catching up, which takes the link and the disk that its leaderships would need.
+func (n *draftNode) isLagging() bool { return n.laggingCount*maxLaggingDivisor > n.replicaCount }
+
+func (n *draftNode) isHealthy() bool {
+	return n.mayBeLive() && !n.IsSlow && !n.IsStopping && !n.isLagging()
+}
 
 // isSaturated reports whether load, and no fault, delays the node's requests.
 func (n *draftNode) isSaturated() bool {

@@ -152,17 +152,23 @@ func TestEvenSaturationMovesNothing(t *testing.T) {
 	}
 }
 
-func TestStandbysAvoidASlowNodeAndSpreadAgain(t *testing.T) {
+// A new standby downloads its shard, so an episode must leave each shard with the two nodes that have cached it.
+func TestSlowEpisodeChangesNoPairOfLeaderAndStandby(t *testing.T) {
 	stalledIndexes := []int{0}
 	c := newStallingCluster(t, 3, 3, &stalledIndexes)
-	countStandbys := func() int {
-		return countMatches(c.layout.Targets, func(target []string) bool { return target[1] == c.observed.Nodes[0].Name })
+	initialTargets := c.layout.Targets
+	requireInitialPairs := func() {
+		t.Helper()
+		for id, target := range c.layout.Targets[1:] {
+			if target[2] != initialTargets[id+1][2] {
+				t.Errorf("shard=%d has target=%v after %v", id+1, target, initialTargets[id+1])
+			}
+		}
 	}
-	if c.runPlans(time.Second); countStandbys() > 0 {
-		t.Errorf("the slow node has standby_count=%d, expected 0", countStandbys())
-	}
+	c.runPlans(time.Minute)
+	requireInitialPairs()
 	stalledIndexes = nil
-	if c.runPlans(time.Minute); countStandbys() < 9 || countStandbys() > 12 {
-		t.Errorf("the recovered node has standby_count=%d, expected 9 to 12", countStandbys())
-	}
+	c.runPlans(2 * time.Minute)
+	requireInitialPairs()
+	c.checkLeaderSpread(1)
 }

@@ -11,6 +11,7 @@ import (
 
 // A handover moves a shard's leadership, and with it the shard's views and routes. The successor first becomes the
 // standby, which keeps copies of the busy views, and is preferred as leader only if the reason outlasts warmUpPeriod.
+// The leader then lets it load the shard's other recent views, and transfers the leadership (package handover).
 
 const (
 	// warmUpPeriod exceeds the interval at which an owner tells its standby about each busy view.
@@ -19,6 +20,8 @@ const (
 	maxHandoverCount = 2
 	// minLeadershipPeriod separates two handovers of one shard for balance.
 	minLeadershipPeriod = 30 * time.Second
+	// transferTimeout is how long a planned leader stays preferred without leading. It exceeds the loads of its views.
+	transferTimeout = 20 * time.Second
 	// rateTimeConstant smooths request rates over the bursts of single collections.
 	rateTimeConstant = 3 * time.Second
 	// idleNodeLoad is the load, in requests per second, of a node's even share of idle shards. It balances the counts of
@@ -32,11 +35,9 @@ const (
 	minRateMargin      = 300
 	// uncongestedMarginFactor widens that margin for a leader whose requests are fast, because a handover causes cold loads.
 	uncongestedMarginFactor = 4
-	// The margin is not widened for refillPeriod after a node of the cell had no leadership, as after a replacement.
-	refillPeriod      = time.Minute
-	loadRoundingError = 1e-6
-	// substituteMarginFactor narrows the margin for a handover to a substitute, which ends an imbalance that is no noise.
-	substituteMarginFactor = 0.25
+	// unevenMarginFactor narrows it for a handover that evens out the counts of leaderships. Noise cannot undo that.
+	unevenMarginFactor = 0.25
+	loadRoundingError  = 1e-6
 )
 
 // shardHistory is what a Planner remembers of one shard.
@@ -45,6 +46,8 @@ type shardHistory struct {
 	// successor is the node that has been warming up since warmUpStartTime, or empty.
 	successor       string
 	warmUpStartTime statemachine.Time
+	// transferEndTime is the end of transferTimeout, or 0 once the preferred leader leads.
+	transferEndTime statemachine.Time
 	// previousLeader still has most of the shard in its disk cache.
 	previousLeader string
 	// substitute holds the replica of evacuatedNode, which gets it back if it returns: its disk has most of the shard.
@@ -77,8 +80,6 @@ type leaderBalancer struct {
 	margin float64
 	// leaderCost is the CPU usage that leading adds to a replica, for each request per second.
 	leaderCost float64
-	// isRefilling is set during refillPeriod.
-	isRefilling bool
 	// leaders holds the node that is charged with each shard's load, parallel to cell.shards.
 	leaders []*draftNode
 }
@@ -90,12 +91,8 @@ func newLeaderBalancer(cell *draftCell, now statemachine.Time) *leaderBalancer {
 		weight := float64(shard.getWeight())
 		shard.leaderLoad = weight * (shard.smoothedRate + idleNodeLoad*nodeCount/float64(len(cell.shards)))
 		totalRate += weight * shard.smoothedRate
-		leader := shard.target[0]
-		if index := slices.IndexFunc(shard.target, func(node *draftNode) bool { return node.Name == shard.Leader }); index > 0 && !leader.IsLive {
-			leader = shard.target[index]
-		}
-		leader.chargeShard(shard, 1)
-		b.leaders = append(b.leaders, leader)
+		shard.target[0].chargeShard(shard, 1)
+		b.leaders = append(b.leaders, shard.target[0])
 	}
 	cell.chargeExcessReplicas()
 	if len(cell.shards) > 0 {
@@ -134,9 +131,7 @@ func (c *draftCell) chargeExcessReplicas() {
 func (d *draft) moveLeaders() {
 	var balancers []*leaderBalancer
 	for _, cell := range d.cells {
-		b := newLeaderBalancer(cell, d.now)
-		b.isRefilling = d.updateRefillPeriod(cell)
-		balancers = append(balancers, b)
+		balancers = append(balancers, newLeaderBalancer(cell, d.now))
 	}
 	for _, b := range balancers {
 		b.continueHandovers()
@@ -146,24 +141,25 @@ func (d *draft) moveLeaders() {
 		for index, shard := range b.cell.shards {
 			b.updateTarget(shard, b.leaders[index])
 		}
-		b.cell.spreadStandbys(b.isRefilling)
+		b.cell.spreadStandbys((*draftShard).canChangeStandby)
 	}
 }
 
-// updateRefillPeriod reports whether cell is within refillPeriod.
-func (d *draft) updateRefillPeriod(cell *draftCell) bool {
-	endTime := d.previous.refillEndTimes[cell.id]
-	for _, node := range cell.nodes {
-		isSuitable := func(shard *draftShard) bool {
-			return slices.Contains(shard.target, node) && shard.getLeaderRank(node) == 0
+// adoptElectedLeaders prefers the leader that a shard has got without a plan, unless its rank is worse. The previous one becomes
+// the standby. So a node that returns gets its shards as any other node does: caught up, warm, and a few at a time.
+func (d *draft) adoptElectedLeaders() {
+	for _, shard := range d.shards {
+		preferred := shard.target[0]
+		index := slices.IndexFunc(shard.target, func(node *draftNode) bool { return node.Name == shard.Leader })
+		if index == 0 || !preferred.mayBeLive() || d.now >= shard.transferEndTime {
+			shard.transferEndTime = 0
 		}
-		isIdle := node.chargedShardCount == 0 && node.isAvailable() && len(cell.shards) > len(cell.nodes)
-		if isIdle && slices.ContainsFunc(cell.shards, isSuitable) {
-			endTime = d.now + statemachine.Time(refillPeriod)
+		if index > 0 && shard.transferEndTime == 0 &&
+			(!preferred.mayBeLive() || shard.getLeaderRank(shard.target[index]) <= shard.getLeaderRank(preferred)) {
+			shard.moveToIndex(shard.target[index], 0)
+			shard.previousLeader, shard.successor = preferred.Name, ""
 		}
 	}
-	d.next.refillEndTimes[cell.id] = endTime
-	return d.now < endTime
 }
 
 // getUtilization returns the node's load with addedLoad.
@@ -179,7 +175,7 @@ func (n *draftNode) chargeShard(shard *draftShard, sign int) {
 // getLeaderRank is 0 for a node that suits the shard as its leader, and otherwise higher for a worse node.
 func (s *draftShard) getLeaderRank(node *draftNode) int {
 	switch {
-	case !node.IsActive:
+	case !node.IsActive, node.IsStopping && s.id != statemachine.SystemShard: // A new planner would interrupt the handovers.
 		return 3
 	case node.IsSlow && s.hasHealthyMajority():
 		return 2
@@ -194,19 +190,22 @@ func (s *draftShard) isSubstitute(node *draftNode) bool {
 	return s.hasLostNode && node.cellID != s.cellID
 }
 
-// canHandOver reports whether the shard at index has no handover yet. An active node that is merely down keeps its
-// preference, so that it leads the same shards after a restart, and finds them in its disk cache.
+// canHandOver reports whether the shard at index has no handover yet, and a running leader.
 func (b *leaderBalancer) canHandOver(index int) bool {
 	return b.leaders[index] == b.cell.shards[index].target[0] && b.leaders[index].IsLive
 }
 
-func (s *draftShard) canBeLedBy(node *draftNode) bool { return node.isAvailable() && s.hasVoter(node) }
+// canBeLedBy reports whether node may take the shard over. The present leader may always keep it.
+func (s *draftShard) canBeLedBy(node *draftNode) bool {
+	isCaughtUp := !node.isLagging() && !slices.Contains(s.LaggingVoters, node.Name)
+	return node.isAvailable() && s.hasVoter(node) && (isCaughtUp || node.Name == s.Leader)
+}
 
 // isHandoverUrgent reports whether a warm-up would cost more than it saves: the preferred leader is slow, or so
-// overloaded that a slow successor is better, or it carries the load of a replica that is down.
+// overloaded that a slow successor is better, or it carries the load of a replica that is down, or it stops.
 func (s *draftShard) isHandoverUrgent(successor *draftNode) bool {
 	hasInheritedLoad := s.getLeaderRank(s.target[0]) == 0 && countMatches(s.target, (*draftNode).mayBeLive) < len(s.target)
-	return s.target[0].IsSlow && s.hasHealthyMajority() || successor.IsSlow || hasInheritedLoad
+	return s.target[0].IsSlow && s.hasHealthyMajority() || successor.IsSlow || hasInheritedLoad || s.target[0].IsStopping
 }
 
 func (s *draftShard) canWarmUpOn(node *draftNode) bool {
@@ -249,7 +248,7 @@ func (b *leaderBalancer) sumIncomingLoad(node *draftNode) (load float64) {
 	return load
 }
 
-// startRequiredHandovers takes leaderships from nodes that drain, are slow, or belong to another cell.
+// startRequiredHandovers takes leaderships from nodes that drain, stop, are slow, or belong to another cell.
 func (b *leaderBalancer) startRequiredHandovers() {
 	for index, shard := range b.cell.shards {
 		if !b.canHandOver(index) || shard.getLeaderRank(shard.target[0]) == 0 {
@@ -265,7 +264,7 @@ func (b *leaderBalancer) startRequiredHandovers() {
 // a shard that no other can carry.
 func (b *leaderBalancer) selectSuccessor(shard *draftShard) *draftNode {
 	leader, best := shard.target[0], shard.target[0]
-	isOptional := leader.IsActive && (leader.cellID == shard.cellID || shard.isSubstitute(leader))
+	isOptional := leader.IsActive && !leader.IsStopping && (leader.cellID == shard.cellID || shard.isSubstitute(leader))
 	for _, node := range shard.target[1:] {
 		if isOptional && node.Name == shard.Leader && shard.getLeaderRank(node) == 0 {
 			return node // The slow node has handed over by itself.
@@ -293,14 +292,17 @@ type handover struct {
 }
 
 func (b *leaderBalancer) listBalancingHandovers() (handovers []handover) {
-	// A restart suspends balancing, unless another node has no load.
-	awaitsRestart := slices.ContainsFunc(b.cell.nodes, (*draftNode).isRestarting) && !b.isRefilling
+	// A restart suspends the handovers that only request rates justify.
+	awaitsRestart := slices.ContainsFunc(b.cell.nodes, func(node *draftNode) bool { return node.isRestarting() || node.IsStopping })
 	for index, shard := range b.cell.shards {
 		if !b.canHandOver(index) || shard.leaderLoad == 0 || shard.HasBulkLoad || shard.getLeaderRank(shard.target[0]) > 0 ||
-			b.now < shard.nextHandoverTime || awaitsRestart && !slices.ContainsFunc(shard.target, shard.isSubstitute) {
+			b.now < shard.nextHandoverTime {
 			continue
 		}
 		for followerIndex, node := range shard.target[1:] {
+			if node.IsStarting || awaitsRestart && !shard.target[0].leadsMoreThan(node) {
+				continue
+			}
 			if shard.canBeLedBy(node) && shard.getLeaderRank(node) == 0 && shard.canWarmUpOn(node) &&
 				b.acceptsForBalance(shard, shard.target[0], node) {
 				coldTierCount := min(followerIndex, 1)
@@ -353,11 +355,16 @@ func (b *leaderBalancer) startRelay(first, second handover, handovers []handover
 	b.chargeSuccessor(first.shardIndex, first.successor)
 }
 
+// leadsMoreThan reports whether a handover to other would even out their counts of leaderships.
+func (n *draftNode) leadsMoreThan(other *draftNode) bool {
+	return n.chargedShardCount > other.chargedShardCount+1
+}
+
 func (b *leaderBalancer) getMargin(leader, successor *draftNode) float64 {
-	if leader.cellID == b.cell.id && successor.cellID != b.cell.id {
-		return max(substituteMarginFactor*b.margin, minRateMargin)
+	if leader.leadsMoreThan(successor) {
+		return unevenMarginFactor * b.margin
 	}
-	if leader.isCongested || b.isRefilling {
+	if leader.isCongested {
 		return b.margin
 	}
 	return uncongestedMarginFactor * b.margin
@@ -383,7 +390,7 @@ func (b *leaderBalancer) updateTarget(shard *draftShard, leader *draftNode) {
 			shard.nextHandoverTime = b.now + statemachine.Time(minLeadershipPeriod)
 		}
 		shard.moveToIndex(leader, 0)
-		shard.previousLeader = previous.Name
+		shard.previousLeader, shard.transferEndTime = previous.Name, b.now+statemachine.Time(transferTimeout)
 	}
 	shard.successor = ""
 }
@@ -415,5 +422,7 @@ func (c *draftCell) placeInitialLeaders() {
 			shard.moveToIndex(standby, 1)
 			pairCounts[[2]*draftNode{leader, standby}] += shard.getWeight()
 		}
+	}
+	for c.spreadStandbys(func(*draftShard) bool { return true }) {
 	}
 }

@@ -46,9 +46,9 @@ func (c *modelCluster) addNodes(nodeCount int) (nodes []Node) {
 // runPlans returns whether the layout changed.
 func (c *modelCluster) runPlans(duration time.Duration) (hasChanged bool) {
 	for range duration / planInterval {
-		isDown := map[string]bool{}
+		isDown, isStopping := map[string]bool{}, map[string]bool{}
 		for _, node := range c.observed.Nodes {
-			isDown[node.Name] = !node.IsLive
+			isDown[node.Name], isStopping[node.Name] = !node.IsLive, node.IsStopping
 		}
 		for id, target := range c.layout.Targets {
 			c.observed.Shards[id].Leader, c.observed.Shards[id].Voters = target[0], target
@@ -68,7 +68,7 @@ func (c *modelCluster) runPlans(duration time.Duration) (hasChanged bool) {
 			c.replicaMoveCount += countMatches(target, func(name string) bool { return !slices.Contains(previous, name) })
 			if target[0] != previous[0] {
 				c.handoverCount++
-				isUrgent := next.Backoffs[previous[0]].Level+next.Backoffs[target[0]].Level > 0
+				isUrgent := next.Backoffs[previous[0]].Level+next.Backoffs[target[0]].Level > 0 || isStopping[previous[0]]
 				if len(previous) > 1 && target[0] != previous[1] && !isUrgent && !isDown[previous[1]] {
 					c.Fatalf("shard=%d moved from %v to a leader that was not its standby: %v", id, previous, target)
 				}

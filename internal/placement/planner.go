@@ -78,12 +78,16 @@ type NodeObservation struct {
 	CPUUsage float64
 	// IsSlow is the node's report of a fault of its own. It is ignored unless IsLive.
 	IsSlow bool
+	// IsStarting is set from a start until the node is ready, and IsStopping from SIGTERM until the next start.
+	IsStarting, IsStopping bool
 }
 
 // ShardObservation is the report of a shard's leader. It is zero if no live node leads the shard.
 type ShardObservation struct {
 	Leader           string
 	Voters, Learners []string
+	// LaggingVoters are silent, or lack entries that were committed a second ago.
+	LaggingVoters []string
 	// RequestRate is the commands and read barriers per second, or nil if that is unknown.
 	RequestRate *float64
 	// HasBulkLoad keeps the shard with a busy leader, which hands over its other shards instead. The load would saturate a successor too.
@@ -107,8 +111,6 @@ type histories struct {
 	imbalanceStartTimes map[CellID]statemachine.Time
 	// slowMajorityStartTimes has at most one cell. emptyStartTimes has the healthy cells without a shard.
 	slowMajorityStartTimes, emptyStartTimes map[CellID]statemachine.Time
-	// refillEndTimes holds when refillPeriod ends.
-	refillEndTimes map[CellID]statemachine.Time
 }
 
 // PlanLayout returns the next layout. In order of priority it keeps replicas on active nodes, in distinct zones,
@@ -121,6 +123,7 @@ func (p *Planner) PlanLayout(current *Layout, observed *Observation) Layout {
 	d.formCells(observed.CellSize)
 	d.recordNodeLoads(newWeight)
 	d.assignShardsToCells()
+	d.adoptElectedLeaders()
 	d.moveReplicas()
 	d.moveLeaders()
 	return d.buildLayout()
@@ -166,6 +169,8 @@ type draftNode struct {
 	// replicaCount, leaderCount and leaderLoad omit the system shard, whose load is negligible.
 	replicaCount, leaderCount int
 	leaderLoad                float64
+	// laggingCount is the number of shards whose ShardObservation.LaggingVoters has the node.
+	laggingCount int
 	// chargedShardCount and leaderRate describe the data shards in leaderLoad.
 	chargedShardCount int
 	leaderRate        float64
@@ -208,7 +213,6 @@ func newDraft(current *Layout, observed *Observation, shardHistories []shardHist
 	d.next = histories{
 		nodes:                  make(map[string]nodeHistory, len(observed.Nodes)),
 		imbalanceStartTimes:    map[CellID]statemachine.Time{},
-		refillEndTimes:         map[CellID]statemachine.Time{},
 		slowMajorityStartTimes: map[CellID]statemachine.Time{},
 		emptyStartTimes:        map[CellID]statemachine.Time{},
 	}
@@ -235,6 +239,15 @@ func newDraft(current *Layout, observed *Observation, shardHistories []shardHist
 		}
 		for _, name := range names {
 			shard.appendReplica(nodesByName[name])
+		}
+		// The followers of a slow leader lag because of that leader.
+		if leader := nodesByName[shard.Leader]; leader != nil && leader.IsSlow {
+			shard.LaggingVoters = nil
+		}
+		for _, node := range shard.target {
+			if slices.Contains(shard.LaggingVoters, node.Name) {
+				node.laggingCount++
+			}
 		}
 		d.shards = append(d.shards, shard)
 	}

@@ -142,11 +142,18 @@ func TestRandomMembershipChangesConverge(t *testing.T) {
 	}
 }
 
-func TestStoppedNodeKeepsItsShards(t *testing.T) {
+func TestStoppedNodeKeepsItsReplicasAndBecomesTheStandby(t *testing.T) {
 	c := newModelCluster(t, 6, 3, 60, 3, 6)
+	initialTargets, name := c.layout.Targets, c.observed.Nodes[2].Name
 	c.observed.Nodes[2].IsLive = false
-	if c.runPlans(time.Minute) {
-		t.Error("the layout changed")
+	c.runPlans(time.Minute)
+	for id, target := range c.layout.Targets {
+		if initialTargets[id][0] == name && target[1] != name {
+			t.Errorf("shard=%d has target=%v, expected node=%s as its standby", id, target, name)
+		}
+	}
+	if c.replicaMoveCount > 0 {
+		t.Errorf("replica_move_count=%d, expected 0", c.replicaMoveCount)
 	}
 }
 

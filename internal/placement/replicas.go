@@ -131,7 +131,8 @@ func (s *draftShard) listCells() []CellID {
 
 // isAwaitingHandover reports whether moveLeaders will take the leadership from node, with a warm-up.
 func (s *draftShard) isAwaitingHandover(node *draftNode) bool {
-	return node == s.target[0] && node.IsLive && len(s.target) > 1 && s.Leader != ""
+	isLeading := node == s.target[0] || node.Name == s.Leader && s.transferEndTime != 0
+	return isLeading && node.IsLive && len(s.target) > 1 && s.Leader != ""
 }
 
 // findLeaderInCell returns the first replica that suits the shard as its leader, or nil.
@@ -149,6 +150,9 @@ func (s *draftShard) canMoveReplica(source *draftNode) bool {
 	leader := s.target[0]
 	if unavailableCount := len(s.target) - countMatches(s.target, (*draftNode).isAvailable); unavailableCount > 0 {
 		return unavailableCount == 1 && !source.IsLive && source.cellID != s.cellID
+	}
+	if s.transferEndTime != 0 { // A snapshot would block the transfer.
+		return false
 	}
 	return leader.cellID == s.cellID || !s.isAwaitingHandover(leader) || (source != leader && s.findLeaderInCell() == nil)
 }

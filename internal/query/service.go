@@ -106,6 +106,7 @@ type Service struct {
 	prefetcher *prefetcher
 	mutations  *mutation.Coordinator
 	metrics    *metrics
+	warmUpRate *overload.RateLimit
 }
 
 // NewService starts a Service and registers its methods with config.Server.
@@ -124,7 +125,7 @@ func NewService(config Config) *Service {
 		}),
 		searcher:  index.NewSearcher(index.SearcherConfig{}),
 		scheduler: scheduler,
-		metrics:   newMetrics(config.Registerer),
+		metrics:   newMetrics(config.Registerer), warmUpRate: newWarmUpRateLimit(),
 	}
 	s.views = view.NewCache(view.Config{
 		Shards: config.Shards, Blobs: config.Blobs, Searcher: s.searcher, IsOwner: s.router.IsOwner, IsLeaving: s.router.IsLeaving,
@@ -172,6 +173,7 @@ func NewService(config Config) *Service {
 			})
 		}
 		config.Server.HandleBlocking(methodProbe, s.executor.handleProbe)
+		config.Server.HandleBlocking(methodWarmUp, s.handleWarmUp)
 		config.Server.Handle(methodPush, s.handlePush)
 		config.Server.Handle(methodHints, func(call *rpc.ServerCall) {
 			defer panics.Recover(new(error))

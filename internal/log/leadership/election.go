@@ -33,7 +33,8 @@ type Candidate struct {
 	HasLostLeader bool
 	// SuccessionRank is the number of desired nodes, other than the lost leader, that precede this one.
 	SuccessionRank int64
-	// IsSlow is Faults.IsSlow. Such a node campaigns after all others.
+	// IsSlow is Faults.IsSeverelySlow. Such a node campaigns after all others. A moderately slow one keeps its turn: a quorum
+	// without the lost leader usually needs it anyway, and its peer would otherwise get all groups.
 	IsSlow bool
 	// IsVoteUnsynced is set until the WAL has synced the vote that it received at VoteTick.
 	IsVoteUnsynced bool

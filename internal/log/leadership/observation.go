@@ -144,6 +144,21 @@ func (o *Observation) mustYield() bool {
 	return o.Leader.Faults.IsSeverelySlow && (o.hasHealthyMajority() || o.hasResponsiveMajority())
 }
 
+// GetTransferReason names the cause of a transfer that the Policy has selected.
+func (o *Observation) GetTransferReason() string {
+	switch faults := o.Leader.Faults; {
+	case faults.IsDraining:
+		return "shutdown"
+	case o.mustYield():
+		return "severely_slow"
+	case faults.IsDiskFull, faults.IsCheckpointDamaged, faults.IsWALStalled, o.Leader.Rank == PreferredRank:
+		return "disk"
+	case faults.IsSlow:
+		return "slow"
+	}
+	return "placement"
+}
+
 // mustTransfer reports whether any follower is a better leader.
 func (o *Observation) mustTransfer() bool {
 	faults := o.Leader.Faults

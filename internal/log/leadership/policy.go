@@ -20,7 +20,10 @@ const (
 	// Admission control refuses the writes of a leader whose WAL budget is nearly used. From handoverDiskUsage it
 	// therefore yields to a follower at successorDiskUsage or less, and gets leadership back at returnDiskUsage.
 	handoverDiskUsage, returnDiskUsage, successorDiskUsage = 0.8, 0.7, 0.6
-	// preferenceDelayTicks is how long the preferred leader must be healthy before it gets leadership back.
+	// lagPeriodTicks exceeds the stalls and the batches of a follower that keeps up.
+	lagPeriodTicks = 20
+	// preferenceDelayTicks is how long the preferred leader must be healthy before it gets leadership back. A new leader waits
+	// as long, so that the planner can prefer it instead.
 	preferenceDelayTicks = 40
 )
 
@@ -36,7 +39,9 @@ type Decision struct {
 
 // Policy moves leadership away from a node that should not lead, or to the preferred one. It belongs to one replica.
 type Policy struct {
-	nextTransferTick int64
+	lastTick, leaderChangeTick, nextTransferTick int64
+	// committedIndexes holds the commit index at the start of the current and of the previous lagPeriodTicks.
+	committedIndexes [2]uint64
 	// proposalPauseEndTick ends the pause in which a slow leader lets replica handoverID catch up.
 	proposalPauseEndTick int64
 	handoverID           uint64
@@ -51,14 +56,28 @@ type Policy struct {
 
 // ObserveLog must be called at every tick, also on a follower, and before SelectAction.
 func (p *Policy) ObserveLog(tick int64, lastIndex uint64, isWALStalled bool) {
-	p.recentLastIndexes[tick%MaxSuccessorLagTicks] = lastIndex
+	p.lastTick, p.recentLastIndexes[tick%MaxSuccessorLagTicks] = tick, lastIndex
 	if !isWALStalled {
 		p.lastIndexBeforeStall = lastIndex
 	}
 }
 
 // ObserveLeaderChange ends any handover.
-func (p *Policy) ObserveLeaderChange() { p.proposalPauseEndTick, p.forcedHandoverTick = 0, 0 }
+func (p *Policy) ObserveLeaderChange() {
+	p.proposalPauseEndTick, p.forcedHandoverTick, p.leaderChangeTick = 0, 0, p.lastTick
+}
+
+// ObserveCommitIndex must be called at every tick of a leader.
+func (p *Policy) ObserveCommitIndex(tick int64, commitIndex uint64) {
+	if tick%lagPeriodTicks == 0 {
+		p.committedIndexes = [2]uint64{commitIndex, p.committedIndexes[0]}
+	}
+}
+
+// IsLagging reports whether f is silent, or lacks an entry that has been committed for one to two lagPeriodTicks. A new leader does not know that yet.
+func (p *Policy) IsLagging(tick int64, f Follower) bool {
+	return tick-p.leaderChangeTick >= raftgroup.HeartbeatTicks*2 && (!f.IsLive || f.MatchIndex < p.committedIndexes[1])
+}
 
 // HasRecentEntries reports whether matchIndex covers the entries that the log had MaxSuccessorLagTicks ago.
 func (p *Policy) HasRecentEntries(matchIndex uint64) bool {
@@ -115,7 +134,8 @@ func (p *Policy) selectSuccessor(o *Observation) (best Follower, needsEntry bool
 		if !o.acceptsLeadership(f) || f.Rank == UndesiredRank || o.hasFasterMajority(f) {
 			continue
 		}
-		isStable, isCurrent := o.Tick-f.LastRefusalTick >= preferenceDelayTicks, p.HasRecentEntries(f.MatchIndex)
+		isSettled := leader.Faults.IsSlow || o.Tick-p.leaderChangeTick >= preferenceDelayTicks
+		isStable, isCurrent := isSettled && o.Tick-f.LastRefusalTick >= preferenceDelayTicks, p.HasRecentEntries(f.MatchIndex)
 		isPreferred := f.Rank == PreferredRank && f.DiskUsage <= max(returnDiskUsage, leader.DiskUsage)
 		if isPreferred && isStable && !isCurrent {
 			p.pauseForHandover(o, f)

@@ -211,3 +211,29 @@ func TestTransfersAndPausesAreBoundedUnderRandomFaults(t *testing.T) {
 		t.Errorf("transfer_count=%d and pause_count=%d, expected some of both", transferCount, pauseCount)
 	}
 }
+
+func TestNewLeaderWaitsBeforeItReturnsTheGroup(t *testing.T) {
+	g := newTestGroup()
+	g.runTick()
+	g.policy.ObserveLeaderChange()
+	g.preferFollower(3)
+	for tickCount := 1; tickCount <= preferenceDelayTicks; tickCount++ {
+		if isTransferred := g.runTick().SuccessorID != 0; isTransferred != (tickCount == preferenceDelayTicks) {
+			t.Fatalf("is_transferred=%t after tick_count=%d, expected a transfer after %d", isTransferred, tickCount, preferenceDelayTicks)
+		}
+	}
+}
+
+func TestFollowerLagsOnceItLacksAnOldCommittedEntry(t *testing.T) {
+	for lagTicks, expectsLag := range map[uint64]bool{lagPeriodTicks: false, 2 * lagPeriodTicks: true} {
+		g := newTestGroup()
+		follower := g.Followers[0]
+		for tick := int64(firstTick); tick < firstTick+5*lagPeriodTicks; tick++ { // One entry commits at each tick.
+			g.policy.ObserveCommitIndex(tick, uint64(tick))
+			follower.MatchIndex = uint64(tick) - lagTicks
+			if isLagging := g.policy.IsLagging(tick, follower); tick >= firstTick+2*lagPeriodTicks && isLagging != expectsLag {
+				t.Fatalf("lag_ticks=%d: is_lagging=%t at tick=%d", lagTicks, isLagging, tick)
+			}
+		}
+	}
+}

@@ -63,6 +63,7 @@ func (n *Node) runMembership() {
 	// The client closes first, because that is what interrupts an ambiguous proposal.
 	client.Close()
 	member.Close()
+	n.handovers.WaitForWarmUps()
 }
 
 // shutdownAnnouncementTimeout exceeds an election of the system shard.
@@ -83,20 +84,25 @@ func (n *Node) announceShutdown(ctx context.Context) {
 func listDesiredNodes(current *placement.Map) map[statemachine.ShardID][]multiraft.Node {
 	groups := map[statemachine.ShardID][]multiraft.Node{}
 	for shard := range statemachine.ShardID(len(current.Shards)) {
-		for _, node := range current.Shards[shard].Replicas {
-			groups[shard] = append(groups[shard], multiraft.Node{Name: node.Name, Address: node.Address})
+		if replicas := current.Shards[shard].Replicas; len(replicas) > 0 {
+			groups[shard] = convertMembers(replicas)
 		}
 	}
 	return groups
+}
+
+func convertMembers(members []*placement.Member) (nodes []multiraft.Node) {
+	for _, member := range members {
+		nodes = append(nodes, multiraft.Node{Name: member.Name, Address: member.Address})
+	}
+	return nodes
 }
 
 func (n *Node) applyMap(current *placement.Map) {
 	if n.recordShardCount(current.GetFoundingShardCount()) != nil {
 		return
 	}
-	for shard, nodes := range listDesiredNodes(current) {
-		n.host.SetDesiredReplicas(shard, nodes)
-	}
+	n.handovers.ApplyMap(n.ctx, current)
 	n.currentMap.Store(current)
 }
 

@@ -232,6 +232,9 @@ func TestCommandHeldAcrossTermsIsNeverApplied(t *testing.T) {
 		cluster.Network.Isolate(cluster.GetAddress(leader))
 		cluster.appendValue("later")
 		cluster.Network.Reconnect(cluster.GetAddress(leader))
+		// The first leader is now the standby, which gets the shard from a leader that shuts down.
+		time.Sleep(3 * time.Second)
+		cluster.ShutDownNode(cluster.FindLeader(dataShard))
 		cluster.WaitUntil("the first leader leads again", func() bool { return cluster.FindLeader(dataShard) == leader })
 		cluster.Network.Heal()
 		time.Sleep(time.Second)

@@ -25,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/nerola/logvec/internal/log/handover"
 	"github.com/nerola/logvec/internal/log/logclient"
 	"github.com/nerola/logvec/internal/log/multiraft"
 	"github.com/nerola/logvec/internal/log/staging"
@@ -102,6 +103,9 @@ type Config struct {
 	SyncsCommitRecords bool
 	// Controller, if not nil, paces catch-up, checkpoints, scrubs and the log reads of compactors.
 	Controller *overload.Controller
+	// WarmSuccessor is that of handover.Config. IsQueryReady, if not nil, reports whether the process's query role can own shards.
+	WarmSuccessor func(ctx context.Context, shard statemachine.ShardID, machine string)
+	IsQueryReady  func() bool
 	// GetStatistics returns values that the node's heartbeats add to the cluster status.
 	GetStatistics func() map[string]float64
 	Logger        *slog.Logger
@@ -113,6 +117,7 @@ type Node struct {
 	config    Config
 	server    *rpc.Server
 	host      *multiraft.Host
+	handovers *handover.Gate
 	metrics   *metrics
 	wallClock *wallclock.Clock
 	// memberAddresses caches the result of listMemberAddresses.
@@ -243,7 +248,7 @@ func newNode(config Config) *Node {
 	if len(config.InitialCluster.LogNodes) > 0 {
 		node.initialMap = config.InitialCluster.ComputeMap()
 	}
-	node.metrics = newMetrics(node)
+	node.metrics, node.handovers = newMetrics(node), node.newHandoverGate()
 	node.closeNode = sync.OnceValue(func() error {
 		node.cancel()
 		node.server.Close()

@@ -46,6 +46,7 @@ func (n *Node) collectLogReport() membership.LogReport {
 	health := n.host.GetHealth()
 	logReport := membership.LogReport{Delay: health.Delay, CPUUsage: health.CPUUsage, SlowCause: string(health.SlowCause)}
 	logReport.Process = placement.Process(n.host.GetProcess())
+	logReport.IsStarting = n.config.IsQueryReady != nil && !n.config.IsQueryReady()
 	logReport.AwaitsEarlierDisk = !n.host.HasReplacedEarlierDisks()
 	for shard, replica := range n.getReplicas() {
 		if int64(shard) > n.shardCount.Load() {
@@ -56,6 +57,7 @@ func (n *Node) collectLogReport() membership.LogReport {
 			continue
 		}
 		report := membership.ShardReport{Shard: shard, Term: status.Term, Version: replica.versions.GetVersion()}
+		report.LaggingVoters = replica.handle.GetLaggingVoters()
 		if leadership := replica.leadership.Load(); leadership != nil {
 			report.RequestRate = leadership.requests.measureRate(time.Since(leadership.startTime))
 		}

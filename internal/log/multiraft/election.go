@@ -60,7 +60,7 @@ func (r *Replica) tickElection() {
 	candidate := leadership.Candidate{
 		Tick: s.tickCount, HasLostLeader: r.leaderID != raft.None, SuccessionRank: r.getSuccessionRank(),
 		IsVoteUnsynced: r.voteSequence > s.wal.GetSyncedSequence(), VoteTick: r.voteTick,
-		IsSlow:       s.getFaults().IsSlow,
+		IsSlow:       s.getFaults().IsSeverelySlow,
 		CanCampaign:  r.config.IsVoter(r.id) && r.canCampaign(),
 		SkipsTimeout: r.deferredCount == 0 && (len(r.config.Members) == 1 || isFirstOfNewGroup),
 	}

@@ -63,6 +63,28 @@ func (r *Replica) observeGroup(desired []Node) *leadership.Observation {
 	return o
 }
 
+// publishLaggingVoters takes the result of observeGroup at each tick of a leader.
+func (r *Replica) publishLaggingVoters(o *leadership.Observation) {
+	r.policy.ObserveCommitIndex(o.Tick, r.commitIndex)
+	var names []string
+	for _, follower := range o.Followers {
+		if r.policy.IsLagging(o.Tick, follower) {
+			names = append(names, r.getNode(follower.ReplicaID).Name)
+		}
+	}
+	if !slices.Equal(names, r.GetLaggingVoters()) {
+		r.laggingVoters.Store(new(names))
+	}
+}
+
+// GetLaggingVoters returns the names of a leader's voters that have not caught up. The result is immutable.
+func (r *Replica) GetLaggingVoters() []string {
+	if names := r.laggingVoters.Load(); names != nil {
+		return *names
+	}
+	return nil
+}
+
 func (r *Replica) executeDecision(decision leadership.Decision) {
 	if decision.ProposesEmptyEntry && !r.isChangingConfig() && r.getRawNode().Propose(nil) == nil {
 		r.processReady() // buildProposal expects every entry to be in the log
@@ -73,7 +95,7 @@ func (r *Replica) executeDecision(decision leadership.Decision) {
 		r.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &r.id, To: new(id), Term: &r.term})
 		r.becomeFollower(r.term + 1)
 	case id != 0:
-		logger.Info("transferring leadership", "group", r.group, "successor", r.getNode(id).Name)
+		logger.Info("transferring leadership", "group", r.group, "successor", r.getNode(id).Name, "reason", r.session.observation.GetTransferReason())
 		r.getRawNode().TransferLeader(id)
 	}
 }

@@ -38,6 +38,7 @@ func (r *Replica) isChangingConfig() bool { return r.appliedIndex < r.configChan
 func (r *Replica) reconcileMembers() {
 	desired := r.session.host.getDesiredNodes(r.group)
 	observation := r.observeGroup(desired)
+	r.publishLaggingVoters(observation)
 	r.hasSuccessor.Store(observation.HasSuccessor())
 	r.mayHaveSuccessor.Store(observation.MayHaveSuccessor())
 	if !r.isChangingConfig() && (r.addMissingReplica(desired) || r.changeExistingReplica(desired)) {

@@ -28,7 +28,7 @@ func (s *session) electSuccessors(target string) {
 	s.runLocked(func() {
 		for _, r := range s.replicas {
 			if leader := r.remotes[r.leaderID]; leader != nil && leader.peer.getTarget() == target {
-				if r.getSuccessionRank() == 0 && !s.getFaults().IsSlow {
+				if r.getSuccessionRank() == 0 && !s.getFaults().IsSeverelySlow {
 					firstSuccessors = append(firstSuccessors, r)
 				}
 				r.election.ObserveLeaderExit()

@@ -27,6 +27,8 @@ type Replica struct {
 	hasProposal atomic.Bool
 	// hasSuccessor is set on a leader while another voter accepts leadership.
 	hasSuccessor atomic.Bool
+	// laggingVoters is the result of GetLaggingVoters.
+	laggingVoters atomic.Pointer[[]string]
 	// mayHaveSuccessor is also set while a full disk delays the handover.
 	mayHaveSuccessor atomic.Bool
 	// hasRecordingVoter is as of the last tick before this node's first commit record.

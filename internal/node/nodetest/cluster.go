@@ -48,6 +48,7 @@ type Options struct {
 	ConfigureLog       func(*node.LogConfig)
 	ConfigureQuery     func(*node.QueryConfig)
 	ConfigureCompactor func(*node.CompactorConfig)
+	ConfigureServer    func(*node.ServerConfig)
 	Logger             *slog.Logger
 	// Store defaults to an empty one.
 	Store *objectstore.Memory
@@ -210,7 +211,7 @@ func (c *Cluster) startRole(machine *host, common node.Config) (*node.Node, erro
 			return node.StartQuery(ctx, config)
 		}
 		config.Address = common.Name + queryPort
-		return node.StartServer(ctx, node.ServerConfig{Log: c.createLogConfig(machine, common), Query: config})
+		return node.StartServer(ctx, applyEdit(node.ServerConfig{Log: c.createLogConfig(machine, common), Query: config}, c.options.ConfigureServer))
 	default:
 		common.Address = ""
 		return node.StartCompactor(ctx, applyEdit(node.CompactorConfig{Config: common}, c.options.ConfigureCompactor))

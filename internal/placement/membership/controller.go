@@ -169,6 +169,7 @@ func (m *machine) encodePlanLocked(now statemachine.Time, clusterVersion version
 	for _, report := range reports {
 		if report.Term > m.state.Leaders[report.Shard].Term {
 			plan.Leaders[report.Shard] = leaderRecord{Name: report.leader, Term: report.Term}
+			m.observations.nextLayoutTime = now
 		}
 	}
 	if now >= m.observations.nextLayoutTime {
@@ -237,12 +238,14 @@ func (m *machine) buildObservationLocked(reports []leaderReport, now statemachin
 				MayBeSuccessor: m.mayBeSuccessorLocked(registered, now),
 				Silence:        m.observations.getSilenceLocked(registered, now), Delay: m.observations.heartbeats[name].Delay,
 				CPUUsage: m.observations.heartbeats[name].CPUUsage, IsSlow: m.observations.heartbeats[name].SlowCause != "",
+				IsStarting: m.observations.heartbeats[name].IsStarting, IsStopping: m.observations.heartbeats[name].IsStopping,
 			})
 		}
 	}
 	for _, report := range reports {
 		observed.Shards = append(observed.Shards, placement.ShardObservation{
 			Leader: report.leader, Voters: report.Voters, Learners: report.Learners, RequestRate: report.RequestRate,
+			LaggingVoters: report.LaggingVoters,
 		})
 	}
 	slots := m.state.getSlotTable()

@@ -57,9 +57,10 @@ type Member struct {
 	uplink     *uplink.Client
 	// heartbeatTime is that of the last successful heartbeat, or nil.
 	heartbeatTime atomic.Pointer[time.Time]
-	// sequence is that of the last heartbeat. It and isStopping belong to the goroutine that sends one.
+	// isStopping is sent in heartbeats. hasHandedOver is set by a reply to one of those that awaits no handover.
+	isStopping, hasHandedOver atomic.Bool
+	// sequence is that of the last heartbeat. It belongs to the goroutine that sends one.
 	sequence   uint64
-	isStopping bool
 	joined     chan struct{}
 	lastError  atomic.Pointer[error]
 	cancel     context.CancelFunc
@@ -113,10 +114,16 @@ func (m *Member) Leave(ctx context.Context) error {
 	return proposeCommand(ctx, m.config.Client, commandLeave, m.config.Node)
 }
 
+// RequestHandovers makes the next heartbeats of a log node ask the planner to move all its leaderships.
+func (m *Member) RequestHandovers() { m.isStopping.Store(true) }
+
+// AwaitsHandovers reports whether the planner may still move a leadership after RequestHandovers.
+func (m *Member) AwaitsHandovers() bool { return !m.hasHandedOver.Load() && m.HasRecentHeartbeat() }
+
 // AnnounceShutdown stops the heartbeats of a log node, with a last one that postpones its replacement.
 func (m *Member) AnnounceShutdown(ctx context.Context) error {
 	m.Close()
-	m.isStopping = true
+	m.isStopping.Store(true)
 	_, err := m.exchangeHeartbeat(ctx, m.config.Client.ReadHint)
 	return err
 }
@@ -230,7 +237,7 @@ func (m *Member) sendHeartbeat(ctx context.Context, read statemachine.ReadFunc) 
 func (m *Member) exchangeHeartbeat(ctx context.Context, read statemachine.ReadFunc) (heartbeatReply, error) {
 	m.sequence++
 	message := heartbeat{Node: m.config.Node, Sequence: m.sequence, MapVersion: m.GetMap().Version, Build: m.config.Build}
-	message.IsStopping = m.isStopping
+	message.IsStopping = m.isStopping.Load()
 	if m.config.GetStatistics != nil {
 		message.Statistics = m.config.GetStatistics()
 	}
@@ -244,6 +251,9 @@ func (m *Member) exchangeHeartbeat(ctx context.Context, read statemachine.ReadFu
 	body, err := read(ctx, getAddress(readHeartbeat), wire.Marshal(&message))
 	if err == nil && len(body) > 0 {
 		err = wire.Unmarshal(body, &reply)
+	}
+	if err == nil && message.IsStopping && !reply.AwaitsHandovers {
+		m.hasHandedOver.Store(true)
 	}
 	return reply, err
 }

@@ -71,7 +71,9 @@ type ShardReport struct {
 	Shard            statemachine.ShardID
 	Term             uint64
 	Voters, Learners []string
-	Version          version.Version `cbor:",omitempty"`
+	// LaggingVoters is that of placement.ShardObservation.
+	LaggingVoters []string        `cbor:",omitempty"`
+	Version       version.Version `cbor:",omitempty"`
 	// RequestRate is the commands and read barriers per second, or nil before a new leader has measured it.
 	RequestRate *float64 `cbor:",omitempty"`
 }
@@ -90,4 +92,6 @@ type LogReport struct {
 	CPUUsage float64       `cbor:",omitempty"`
 	// SlowCause names the node's fault, or is empty.
 	SlowCause string `cbor:",omitempty"`
+	// IsStarting is that of placement.NodeObservation.
+	IsStarting bool `cbor:",omitempty"`
 }

@@ -79,6 +79,8 @@ type heartbeat struct {
 
 type heartbeatReply struct {
 	NeedsJoin bool
+	// AwaitsHandovers tells a stopping node that it leads a shard that another node can take over.
+	AwaitsHandovers bool `cbor:",omitempty"`
 }
 
 // mapRequest identifies the map that a member has.

@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/placement"
@@ -92,7 +93,7 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	return reply, err
 }
 
-// recordHeartbeatLocked returns the encoded heartbeatReply, or nil if the sender is registered.
+// recordHeartbeatLocked returns the encoded heartbeatReply, or nil for a zero one.
 func (m *machine) recordHeartbeatLocked(message heartbeat, now statemachine.Time) []byte {
 	if registered := m.state.Nodes[message.Node.Name]; registered.Node != message.Node || registered.State == StateDead {
 		return wire.Marshal(heartbeatReply{NeedsJoin: true})
@@ -101,12 +102,29 @@ func (m *machine) recordHeartbeatLocked(message heartbeat, now statemachine.Time
 		message.Statistics = nil
 	}
 	if lag := m.observations.heartbeats[message.Node.Name].Sequence - message.Sequence; lag == 0 || lag > maxOvertakingCount {
-		if message.SlowCause != "" && m.observations.heartbeats[message.Node.Name].SlowCause == "" {
+		previous := m.observations.heartbeats[message.Node.Name]
+		if message.SlowCause != "" && previous.SlowCause == "" || message.IsStopping && !previous.IsStopping {
 			m.observations.nextLayoutTime = now
 		}
 		m.observations.heartbeats[message.Node.Name] = receivedHeartbeat{heartbeat: message, receiveTime: now}
 	}
+	if message.IsStopping && m.awaitsHandoversLocked(&message, now) {
+		return wire.Marshal(heartbeatReply{AwaitsHandovers: true})
+	}
 	return nil
+}
+
+// awaitsHandoversLocked reports whether the stopping sender of message leads a data shard that keeps a quorum without it.
+func (m *machine) awaitsHandoversLocked(message *heartbeat, now statemachine.Time) bool {
+	return slices.ContainsFunc(message.Shards, func(report ShardReport) bool {
+		remainingCount := 0
+		for _, name := range report.Voters {
+			if !m.observations.heartbeats[name].IsStopping && !m.observations.isDownLocked(m.state.Nodes[name], now) {
+				remainingCount++
+			}
+		}
+		return report.Shard != statemachine.SystemShard && 2*remainingCount > len(report.Voters)
+	})
 }
 
 // startLeadershipLocked restarts the finalization delay, because nodes may have been downgraded under another leader.

@@ -1,5 +1,6 @@
 // Package cachesync makes a node's disk cache follow the segment feeds of the shards that it owns or has cached. It
-// erases the segments that manifests have dropped, and on a query node it fetches the new segments that the node owns.
+// erases the segments that manifests have dropped, and on a query node it fetches the new segments that the node owns, or would
+// inherit as a standby.
 //
 // Invariants:
 //  1. Nothing here changes an answer: readers fetch what the cache lacks, and verify what it has.
@@ -52,6 +53,8 @@ type Ownership interface {
 	GetShardOwnership(shardID statemachine.ShardID) uint64
 	// AppendOwnedSegments appends those segments of a collection whose partition this node owns.
 	AppendOwnedSegments(destination []collection.Segment, id collection.ID, partitionBits uint8, segments []collection.Segment) []collection.Segment
+	// IsStandby reports whether this node is the next owner of an unpartitioned collection.
+	IsStandby(id collection.ID) bool
 }
 
 // Views is the memory cache of a query node.
@@ -173,8 +176,11 @@ func (f *follower) hasOwnershipChanged() bool {
 func (f *follower) fetchPendingSegments(ctx context.Context) (err error) {
 	now, pending := time.Now(), &f.pending
 	pending.resumeDeferred(f.config.Views.GetResidentOffset, now)
-	if pending.recent, err = f.filler.fetchSegments(ctx, pending.recent, true, now.Add(fetchDuration)); len(pending.recent) == 0 {
-		pending.speculative, err = f.filler.fetchSegments(ctx, pending.speculative, false, now.Add(fetchDuration))
+	for priority := range priorityCount {
+		queue := &pending.queues[priority]
+		if *queue, err = f.filler.fetchSegments(ctx, *queue, priority, now.Add(fetchDuration)); len(*queue) > 0 {
+			break
+		}
 	}
 	return err
 }
@@ -220,21 +226,25 @@ func (f *follower) queueOwnedSegments(change *shardclient.SegmentChange) {
 		})
 	}
 	f.owned = f.config.Ownership.AppendOwnedSegments(f.owned[:0], change.ID, change.PartitionBits, change.Added)
-	if len(f.owned) == 0 || (len(pending.recent)+len(pending.speculative))*f.config.Shards.GetShardCount() >= maxQueuedCount {
+	segments, priority := f.owned, prioritySpeculative
+	if len(segments) == 0 && change.PartitionBits == 0 && f.config.Ownership.IsStandby(change.ID) {
+		segments, priority = change.Added, priorityStandby
+	} else if wasDeferred || f.replacesCachedSegments(change) {
+		priority = priorityRecent
+	}
+	if len(segments) == 0 || pending.countQueued()*f.config.Shards.GetShardCount() >= maxQueuedCount {
 		return
 	}
-	residentOffset, queue := f.config.Views.GetResidentOffset(change.ID), &pending.speculative
-	if wasDeferred || f.replacesCachedSegments(change) {
-		queue = &pending.recent
-	}
-	shared := segment.FindSharedObjects(change.Added)
-	for _, entry := range f.owned {
+	residentOffset, shared := f.config.Views.GetResidentOffset(change.ID), segment.FindSharedObjects(change.Added)
+	for _, entry := range segments {
+		// A merge soon replaces most deltas, and a standby seldom needs them before that.
+		isTransient := priority == priorityStandby && entry.Kind == collection.SegmentDelta
 		switch {
 		case f.filler.isCached(entry), slices.Contains(shared, entry.Object):
-		case segment.IsSmall(&entry) && entry.Offsets.End <= residentOffset:
-			pending.deferSegment(change.ID, entry, f.mergeDelay)
+		case isTransient, segment.IsSmall(&entry) && entry.Offsets.End <= residentOffset:
+			pending.deferSegment(change.ID, entry, f.mergeDelay, priority)
 		default:
-			*queue = append(*queue, entry)
+			pending.queues[priority] = append(pending.queues[priority], entry)
 		}
 	}
 }

@@ -26,14 +26,18 @@ const (
 	maxGapBytes = 32 << 10
 	// maxFillUsage is the share of the disk cache above which a speculative fill would only evict what queries have read.
 	maxFillUsage = 0.9
+	// standbyRateDivisor leaves a standby 4 MiB/s per core by default, about twice what it needs at the full load. No query
+	// waits for its segments, so it spreads a backlog over minutes.
+	standbyRateDivisor = 8
 )
 
 // filler fetches segments within limits that all shards share.
 type filler struct {
-	blobs                    *blobcache.Cache
-	rateLimit                overload.RateLimit
-	window                   *semaphore.Weighted
-	fetchCount, fetchedBytes prometheus.Counter
+	blobs                       *blobcache.Cache
+	rateLimit, standbyRateLimit overload.RateLimit
+	window                      *semaphore.Weighted
+	fetchCount, fetchedBytes    prometheus.Counter
+	standbyBytes                prometheus.Counter
 }
 
 func newFiller(config *Config, metrics promauto.Factory) *filler {
@@ -43,8 +47,10 @@ func newFiller(config *Config, metrics promauto.Factory) *filler {
 		})
 	return &filler{
 		blobs: config.Blobs, rateLimit: overload.RateLimit{BytesPerSecond: config.FillRate}, window: semaphore.NewWeighted(windowBytes),
-		fetchCount:   metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_fill_fetches_total", Help: "Runs of segments fetched by the background fill."}),
-		fetchedBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_fill_bytes_total", Help: "Bytes fetched by the background fill."}),
+		standbyRateLimit: overload.RateLimit{BytesPerSecond: max(1, config.FillRate/standbyRateDivisor)},
+		standbyBytes:     metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_fill_standby_bytes_total", Help: "Bytes that the background fill has fetched for a standby."}),
+		fetchCount:       metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_fill_fetches_total", Help: "Runs of segments fetched by the background fill."}),
+		fetchedBytes:     metrics.NewCounter(prometheus.CounterOpts{Name: "logvec_cache_fill_bytes_total", Help: "Bytes fetched by the background fill."}),
 	}
 }
 
@@ -52,14 +58,27 @@ func (f *filler) isCached(entry collection.Segment) bool {
 	return f.blobs.ContainsRange(entry.Object, int64(entry.Position), int64(entry.Length))
 }
 
-func (f *filler) hasSpace(sizeBytes uint64) bool {
-	occupancy := f.blobs.GetOccupancy()
-	return float64(occupancy.PrimaryBytes)+float64(sizeBytes) < maxFillUsage*float64(occupancy.CapacityBytes)
+func (f *filler) hasSpace(sizeBytes uint64, priority fillPriority) bool {
+	keptBytes, capacityBytes := f.blobs.GetUsage()
+	if priority == prioritySpeculative {
+		keptBytes = f.blobs.GetOccupancy().PrimaryBytes
+	}
+	return priority == priorityRecent || float64(keptBytes)+float64(sizeBytes) < maxFillUsage*float64(capacityBytes)
+}
+
+// waitForRate fails only if ctx ends.
+func (f *filler) waitForRate(ctx context.Context, sizeBytes uint64, priority fillPriority) error {
+	if priority == priorityStandby {
+		if err := f.standbyRateLimit.WaitForBytes(ctx, int(sizeBytes)); err != nil {
+			return err
+		}
+	}
+	return f.rateLimit.WaitForBytes(ctx, int(sizeBytes))
 }
 
 // fetchSegments starts fetches until deadline, and returns the segments to try again. It skips those that a merge has
-// deleted, and unless mayEvict is set, those that do not fit.
-func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segment, mayEvict bool, deadline time.Time) (remaining []collection.Segment, lastErr error) {
+// deleted, and those that do not fit at priority.
+func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segment, priority fillPriority, deadline time.Time) (remaining []collection.Segment, lastErr error) {
 	var mutex sync.Mutex // guards remaining and lastErr
 	postponeRun := func(run collection.SegmentRun, err error) {
 		mutex.Lock()
@@ -75,11 +94,17 @@ func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segmen
 		switch {
 		case time.Now().After(deadline):
 			postponeRun(run, nil)
-		case (len(run) == 1 && f.isCached(run[0])) || (!mayEvict && !f.hasSpace(run.GetLength())):
-		case f.rateLimit.WaitForBytes(ctx, int(chargedBytes)) == nil && f.window.Acquire(ctx, windowShare) == nil:
+		case (len(run) == 1 && f.isCached(run[0])) || !f.hasSpace(run.GetLength(), priority):
+		case f.waitForRate(ctx, chargedBytes, priority) == nil && f.window.Acquire(ctx, windowShare) == nil:
 			fetches.Go(func() {
 				defer f.window.Release(windowShare)
 				err := f.fetchRun(ctx, run)
+				if priority == priorityStandby {
+					f.standbyBytes.Add(float64(run.GetLength()))
+					for _, entry := range run {
+						f.blobs.SetSecondary(entry.Object, int64(entry.Position), int64(entry.Length), true)
+					}
+				}
 				if code := errcode.GetCode(err); err != nil && code != errcode.NotFound && code != errcode.Corruption && !errors.Is(err, blobcache.ErrFull) {
 					postponeRun(run, err)
 				}

@@ -11,19 +11,31 @@ import (
 // by default. Most flushes are merged by then, and the limit bounds what a restart leaves uncached.
 const deferralMultiple = 2
 
-// pendingSegments holds the owned segments of one shard that the cache lacks.
+// fillPriority orders the queued segments of a shard, and decides what they may evict.
+type fillPriority int
+
+const (
+	// priorityRecent may evict any segment: its collection was just in memory, or it replaces cached segments.
+	priorityRecent fillPriority = iota
+	// prioritySpeculative evicts no owned segment. Each is tried once, so eviction causes no fetch.
+	prioritySpeculative
+	// priorityStandby is for the segments of another owner. They evict nothing, and are evicted first.
+	priorityStandby
+	priorityCount
+)
+
+// pendingSegments holds the segments of one shard that the cache should have, and lacks.
 type pendingSegments struct {
-	// recent segments may evict others: their collection was just in memory, or they replace cached segments.
-	recent []collection.Segment
-	// speculative segments are fetched only into free space. Each is tried once, so eviction causes no fetch.
-	speculative []collection.Segment
-	// deferred holds the segments of collections that are in memory, or were at their last flush.
+	queues [priorityCount][]collection.Segment
+	// deferred holds the segments of collections that are in memory, or were at their last flush, and the deltas of a standby.
 	deferred map[collection.ID][]deferredSegment
 }
 
 type deferredSegment struct {
 	entry   collection.Segment
 	dueTime time.Time
+	// priority applies once the deferral has ended.
+	priority fillPriority
 }
 
 type segmentLocation struct {
@@ -35,11 +47,14 @@ func getLocation(entry *collection.Segment) segmentLocation {
 	return segmentLocation{entry.Object, entry.Position}
 }
 
-func (p *pendingSegments) deferSegment(id collection.ID, entry collection.Segment, mergeDelay time.Duration) {
+func (p *pendingSegments) deferSegment(id collection.ID, entry collection.Segment, mergeDelay time.Duration, priority fillPriority) {
+	if priority != priorityStandby {
+		priority = priorityRecent
+	}
 	if p.deferred == nil {
 		p.deferred = map[collection.ID][]deferredSegment{}
 	}
-	p.deferred[id] = append(p.deferred[id], deferredSegment{entry, time.Now().Add(deferralMultiple * mergeDelay)})
+	p.deferred[id] = append(p.deferred[id], deferredSegment{entry, time.Now().Add(deferralMultiple * mergeDelay), priority})
 }
 
 // removeDeferred removes the deferred segments of a collection for which shouldRemove returns true.
@@ -60,16 +75,23 @@ func (p *pendingSegments) resumeDeferred(getResidentOffset func(collection.ID) c
 		p.removeDeferred(id, func(deferred deferredSegment) bool {
 			isDue := now.After(deferred.dueTime) || (!hasDelta && residentOffset < deferred.entry.Offsets.End)
 			if isDue {
-				p.recent = append(p.recent, deferred.entry)
+				p.queues[deferred.priority] = append(p.queues[deferred.priority], deferred.entry)
 			}
 			return isDue
 		})
 	}
 }
 
-// removeQueued removes segments that no manifest lists from the two queues.
+func (p *pendingSegments) countQueued() (segmentCount int) {
+	for _, queue := range p.queues {
+		segmentCount += len(queue)
+	}
+	return segmentCount
+}
+
+// removeQueued removes segments that no manifest lists from the queues.
 func (p *pendingSegments) removeQueued(removed []collection.Segment) {
-	if len(removed) == 0 || len(p.recent)+len(p.speculative) == 0 {
+	if len(removed) == 0 || p.countQueued() == 0 {
 		return
 	}
 	locations := make(map[segmentLocation]bool, len(removed))
@@ -77,5 +99,7 @@ func (p *pendingSegments) removeQueued(removed []collection.Segment) {
 		locations[getLocation(&removed[index])] = true
 	}
 	isRemoved := func(entry collection.Segment) bool { return locations[getLocation(&entry)] }
-	p.recent, p.speculative = slices.DeleteFunc(p.recent, isRemoved), slices.DeleteFunc(p.speculative, isRemoved)
+	for priority, queue := range p.queues {
+		p.queues[priority] = slices.DeleteFunc(queue, isRemoved)
+	}
 }

@@ -5,13 +5,15 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/pool"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // GetShardOwnership returns a value that changes with the ranges of a shard that this node owns. It is 0 if the node
-// has neither a range of the shard nor a slice of one of its large collections.
+// has neither a range of the shard nor a slice of one of its large collections, and is not its standby.
 func (r *Router) GetShardOwnership(shardID statemachine.ShardID) uint64 {
 	if r.config.GetMap == nil {
 		return 1
@@ -32,7 +34,24 @@ func (t *routingTable) computeShardOwnership() map[statemachine.ShardID]uint64 {
 	for index, assigned := range t.Ranges {
 		if assigned.Owners[0].Name == t.localName {
 			ownership[t.GetRangeShard(index)] += xxhash.Sum64(wire.AppendUint32(nil, uint32(index)))
+		} else if shard := t.GetRangeShard(index); t.isShardStandby(shard) {
+			ownership[shard] += xxhash.Sum64(wire.AppendUint32(nil, ^uint32(index)))
 		}
 	}
 	return ownership
+}
+
+// isShardStandby reports whether this node's machine has the next leader of shard. A third replica is not, also while that
+// machine is down: it would download the shard just when it has the most load.
+func (t *routingTable) isShardStandby(shardID statemachine.ShardID) bool {
+	machine, shard := t.Members[t.localName].Machine, &t.Shards[shardID]
+	index := slices.IndexFunc(shard.Replicas, func(replica *placement.Member) bool { return replica != shard.Leader })
+	return machine != "" && index >= 0 && shard.Replicas[index].Machine == machine
+}
+
+// IsStandby reports whether this node inherits a collection without an assignment from the leader of its shard.
+func (r *Router) IsStandby(id collection.ID) bool {
+	table := r.getTable()
+	return table.localName != "" && len(table.Shards) > 1 && table.Collections[id] == nil && table.isShardStandby(table.SelectShard(id)) &&
+		!r.RouteCollection(id).Owner.IsLocal
 }

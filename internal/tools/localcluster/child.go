@@ -24,8 +24,8 @@ import (
 const (
 	logDirectoryName = "logs"
 	logTailBytes     = 2048
-	// stopTimeout is the time between SIGTERM and SIGKILL. It exceeds a node's own shutdown timeout.
-	stopTimeout = 15 * time.Second
+	// stopTimeout is the time between SIGTERM and SIGKILL. It exceeds a server's timeouts for its handovers and its shutdown.
+	stopTimeout = 35 * time.Second
 	// A node that keeps failing within maxRestartDelay of its start is restarted after doubling delays.
 	minRestartDelay = 100 * time.Millisecond
 	maxRestartDelay = 5 * time.Second

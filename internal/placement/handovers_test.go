@@ -1,0 +1,79 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func (c *modelCluster) requireLeaderCounts(expectedCounts ...int) {
+	c.Helper()
+	if counts := c.listLeaderCounts(); !slices.Equal(counts, expectedCounts) {
+		c.Errorf("leader_counts=%v, expected %v", counts, expectedCounts)
+	}
+}
+
+func (c *modelCluster) reportLag(nodeIndex int, isLagging bool) {
+	for id := range c.observed.Shards {
+		if c.observed.Shards[id].LaggingVoters = nil; isLagging {
+			c.observed.Shards[id].LaggingVoters = []string{c.observed.Nodes[nodeIndex].Name}
+		}
+	}
+}
+
+func TestReturningNodeLeadsOnlyOnceItHasCaughtUpAndIsReady(t *testing.T) {
+	c := newStallingCluster(t, 3, 3, new([]int))
+	node := &c.observed.Nodes[0]
+	c.stopNode(0)
+	c.runPlans(time.Minute)
+	c.requireLeaderCounts(0, 15, 15)
+	node.IsLive, node.Silence = true, 0
+	c.reportLag(0, true)
+	c.runPlans(time.Minute)
+	c.requireLeaderCounts(0, 15, 15)
+	c.reportLag(0, false)
+	node.IsStarting = true
+	c.runPlans(time.Minute)
+	c.requireLeaderCounts(0, 15, 15)
+	node.IsStarting = false
+	c.runPlans(warmUpPeriod + time.Second)
+	c.requireLeaderCounts(maxHandoverCount, 14, 14)
+	c.runPlans(time.Minute)
+	c.requireLeaderCounts(10, 10, 10)
+}
+
+func TestSlowSurvivorKeepsItsShardsWhileTheThirdNodeCatchesUp(t *testing.T) {
+	var stalledIndexes []int
+	c := newStallingCluster(t, 3, 3, &stalledIndexes)
+	c.stopNode(0)
+	c.runPlans(time.Minute)
+	c.observed.Nodes[0].IsLive, c.observed.Nodes[0].Silence, stalledIndexes = true, 0, []int{1}
+	c.reportLag(0, true)
+	c.runPlans(time.Minute)
+	c.requireLeaderCounts(0, 15, 15)
+	c.reportLag(0, false)
+	c.runPlans(time.Second)
+	c.requireLeaderCounts(15, 0, 15)
+}
+
+func TestStoppingNodesShardsSpreadEvenlyInARollingRestart(t *testing.T) {
+	c := newStallingCluster(t, 3, 3, new([]int))
+	for index := range 3 {
+		c.observed.Nodes[index].IsStopping = true
+		c.runPlans(planInterval)
+		if counts := c.listLeaderCounts(); counts[index] > 0 || slices.Max(counts) > 16 {
+			t.Errorf("leader_counts=%v while node=%d stops, expected 0 for it and at most 16", counts, index)
+		}
+		c.observed.Nodes[index].IsStopping = false
+		c.runPlans(10 * time.Second)
+	}
+}
+
+func TestElectedLeaderStaysPreferred(t *testing.T) {
+	c := newStallingCluster(t, 3, 3, new([]int))
+	previous := c.layout.Targets[1]
+	c.observed.Shards[1].Leader = previous[2]
+	if target := c.planner.PlanLayout(&c.layout, &c.observed).Targets[1]; target[0] != previous[2] || target[1] != previous[0] {
+		t.Errorf("target=%v after node=%s won an election in %v, expected that node and then the previous leader", target, previous[2], previous)
+	}
+}
