@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nerola/logvec/internal/backup"
-	"github.com/nerola/logvec/internal/storage/identity"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 	"github.com/nerola/logvec/internal/tools/tenantrestore"
 )
@@ -61,17 +60,13 @@ func (f *restoreFlags) copyTenant(command *cobra.Command, cluster backup.Cluster
 	if err != nil {
 		return err
 	}
-	clusterID, err := identity.ReadClusterID(ctx, cluster.Store)
-	if err != nil {
-		return err
-	}
 	recoveryTime := manifest.StartTime.Format(time.RFC3339)
 	command.PrintErrf("Reading backup %d, recovery point %s. To resume after an interruption, repeat the command with --backup %d.\n",
 		manifest.ID, recoveryTime, manifest.ID)
 	bar := newProgressBar(command.ErrOrStderr())
 	result, err := tenantrestore.Restore(ctx, cluster.Log, tenantrestore.Request{
 		Source: source, Manifest: &manifest, Selection: f.selection, TargetTenant: f.targetTenant, TargetCollection: f.targetCollection,
-		DamagePolicy: backup.DamagePolicy(f.skipsDamaged), RetryTimeout: f.source.retries.Timeout, ClusterID: string(clusterID),
+		DamagePolicy: backup.DamagePolicy(f.skipsDamaged), RetryTimeout: f.source.retries.Timeout,
 		ReportProgress: bar.reportProgress, ReportRetry: bar.reportRetry,
 	})
 	bar.finishBar()

@@ -10,10 +10,8 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/tenant"
-	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -36,7 +34,6 @@ type validKeys struct {
 }
 
 // runKeyPublication stores the validKeys within pollInterval of each change of a tenant, once a backup has begun.
-// It waits for the finalization, because a return to 52382ff would leave a stale list that a restore trusts.
 func (s *service) runKeyPublication(ctx context.Context, cluster Cluster) {
 	var publishedVersion uint64
 	warning := rate.Sometimes{Interval: retryDelay}
@@ -55,11 +52,8 @@ func (s *service) runKeyPublication(ctx context.Context, cluster Cluster) {
 }
 
 func (c Cluster) isKeyPublicationDue(ctx context.Context) bool {
-	if result, err := callRegistry(ctx, c.Log.ReadHint, readRegistry, request{}); err != nil || result.Registry.LastID == 0 {
-		return false
-	}
-	active, err := statemachine.ReadVersion(ctx, c.Log, statemachine.SystemShard)
-	return err == nil && active > version.Base
+	result, err := callRegistry(ctx, c.Log.ReadHint, readRegistry, request{})
+	return err == nil && result.Registry.LastID != 0
 }
 
 // publishValidKeys reads the keys after the object's tag, so that a deposed leader cannot replace a later list.

@@ -21,7 +21,6 @@ import (
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
@@ -176,9 +175,6 @@ func (c Cluster) writeCheckpoints(ctx context.Context, manifest *Manifest, pause
 		return err
 	}
 	pinned, err := c.pinCut(ctx, replicas, manifest, pause)
-	if errors.Is(err, rpc.ErrNoHandler) {
-		return c.writeUnpinnedCheckpoints(ctx, replicas, manifest, pause)
-	}
 	if err != nil {
 		return err
 	}
@@ -194,9 +190,6 @@ func (c Cluster) writeCheckpoints(ctx context.Context, manifest *Manifest, pause
 
 // readSystemTime returns Manifest.SystemTime.
 func (c Cluster) readSystemTime(ctx context.Context) (statemachine.Time, error) {
-	if active, err := statemachine.ReadVersion(ctx, c.Log, statemachine.SystemShard); err != nil || active < version.StateValidation {
-		return 0, err
-	}
 	state, err := callRegistry(ctx, c.Log.Read, readRegistry, request{})
 	return state.Time, err
 }

@@ -17,7 +17,6 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/catalog"
 )
@@ -52,7 +51,7 @@ type cutShard struct {
 	release   context.CancelFunc
 }
 
-// pinCut returns rpc.ErrNoHandler if a replica is of an earlier release. The caller calls releasePins on the result.
+// pinCut pins a checkpoint of each shard. The caller calls releasePins on the result.
 func (c Cluster) pinCut(ctx context.Context, replicas replicaClient, manifest *Manifest, pause catalog.ForkPause) (*cut, error) {
 	// Nothing is paused while this waits for a shard without a leader.
 	if err := c.openHolds(ctx, manifest, nil); err != nil {
@@ -133,9 +132,7 @@ func (c *cut) pinReplicas(ctx context.Context, addresses []string, arguments che
 	err, isPinned := fmt.Errorf("no replica of shard=%d has pinned a checkpoint", arguments.Shard), map[string]bool{}
 	for range addresses {
 		result := <-results
-		if errors.Is(result.err, rpc.ErrNoHandler) {
-			return result.err
-		} else if result.err != nil {
+		if result.err != nil {
 			err = errors.Join(err, fmt.Errorf("address=%s: %w", result.address, result.err))
 		} else if isPinned[result.address] = true; len(isPinned) == len(addresses)/2+1 {
 			time.AfterFunc(minorityPinTimeout, cancel)

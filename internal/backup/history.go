@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -46,8 +45,7 @@ func (m *registryMachine) Admit(
 	if command.Kind != commandBegin || log.History <= m.getHistory() {
 		return statemachine.Admission{}, nil
 	}
-	err := version.CheckActive(command.Version, version.Histories, "a backup or export after an accepted loss")
-	return statemachine.Admission{Retry: true, Delay: pollInterval / 4}, err
+	return statemachine.Admission{Retry: true, Delay: pollInterval / 4}, nil
 }
 
 // startHistory is idempotent.

@@ -1,7 +1,7 @@
 package backup
 
 // The registry entry of an export or a manual backup has a lease, so that a killed command does not delay the purge of its shard. Renewals are
-// reads, which the leader records in memory. A new leader starts a full lease, and one of an earlier release waits for the deadline.
+// reads, which the leader records in memory. A new leader starts a full lease.
 
 import (
 	"context"

@@ -49,12 +49,12 @@ type Manifest struct {
 	// TenantVersion is tenant.ReadVersion before the first checkpoint, or 0 if unknown. A replica of an earlier release
 	// drops it from the registry, so no command may depend on it.
 	TenantVersion uint64 `json:"tenant_version,omitempty"`
-	// SystemTime is the system shard's time before the first checkpoint. It is 0 below version.StateValidation.
+	// SystemTime is the system shard's time before the first checkpoint. It is 0 in a backup of an earlier release.
 	SystemTime statemachine.Time `json:"system_time_ns,omitempty"`
-	// Slots and FoundingShardCount are set if a slot has moved, which needs version.SlotMoves.
+	// Slots and FoundingShardCount are set if a slot has moved.
 	Slots              slottable.Table `json:"slots,omitempty"`
 	FoundingShardCount int             `json:"founding_shard_count,omitempty"`
-	// TargetShardCount is 0 for an automatic count that equals the founding one. Any other needs version.SlotMoves.
+	// TargetShardCount is 0 for an automatic count that equals the founding one.
 	TargetShardCount   int  `json:"target_shard_count,omitempty"`
 	IsShardCountManual bool `json:"is_shard_count_manual,omitempty"`
 }

@@ -60,26 +60,3 @@ func (c Cluster) waitForUnfinishedReplacements(ctx context.Context, pause catalo
 		}
 	}
 }
-
-// writeUnpinnedCheckpoints is for a cluster with a log node of an earlier release, which can pin no cut. It returns
-// errConcurrentReplacement if the checkpoints may lack both a fork and its source.
-func (c Cluster) writeUnpinnedCheckpoints(ctx context.Context, replicas replicaClient, manifest *Manifest, pause catalog.ForkPause) error {
-	initialMarks, err := catalog.ReadReplacementMarks(ctx, c.Log, pause)
-	if err != nil {
-		return err
-	}
-	if err := c.takeCheckpoints(ctx, manifest, func(ctx context.Context, arguments checkpointRequest) (err error) {
-		manifest.Checkpoints[arguments.Shard], err = replicas.requestCheckpoint(ctx, arguments)
-		return err
-	}); err != nil {
-		return err
-	}
-	finalMarks, err := catalog.ReadReplacementMarks(ctx, c.Log, pause)
-	if err != nil {
-		return err
-	}
-	if finalMarks.HasReplacementSince(initialMarks) {
-		return errConcurrentReplacement
-	}
-	return c.sealHolds(ctx, manifest)
-}

@@ -35,8 +35,7 @@ func IsReadingShards(ctx context.Context, log statemachine.Client) bool {
 // one with slots.
 func (c Cluster) writeCheckpointsBetweenMoves(ctx context.Context, manifest *Manifest, base *Manifest, pause catalog.ForkPause) error {
 	growth, err := membership.NewClient(c.Log).GetGrowth(ctx, 0)
-	// A leader whose binary is below version.SlotMoves does not know the read.
-	if err != nil && errcode.GetCode(err) != errcode.InvalidArgument {
+	if err != nil {
 		return err
 	}
 	if target := growth.Target; target.IsManual || target.ShardCount != c.Log.GetShardCount() {

@@ -77,7 +77,7 @@ func LoadTenantImage(ctx context.Context, store objectstore.Store, manifest *Man
 	if err := loadSelectedShards(); err != nil {
 		return nil, err
 	}
-	clusterVersion := version.Base
+	var clusterVersion version.Version
 	for shardID := range isSelected {
 		clusterVersion = max(clusterVersion, cluster.shards[shardID].versions.GetVersion())
 	}

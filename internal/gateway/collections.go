@@ -6,7 +6,6 @@ import (
 
 	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/tenant"
 )
@@ -29,22 +28,13 @@ func (g *Gateway) createCollection(ctx context.Context, e *exchange) error {
 	if e.principal.GetScope() == tenant.ScopeCollection {
 		return e.newScopeError()
 	}
-	if request.ConfigurationWithoutSchema != nil {
-		// Earlier releases accept disabled indexes without effect, and so does an upgrade that is not finalized.
-		switch err := g.config.Shards.RequireVersion(ctx, e.reference, version.Search, "a schema"); {
-		case errcode.GetCode(err) == errcode.VersionNotActive:
-			request.Configuration, request.RestrictsFilters = request.ConfigurationWithoutSchema, false
-		case err != nil:
-			return err
-		}
-	}
 	if request.AddsStoredBytes() {
 		if err := g.config.Tenants.AdmitWrite(e.owner); err != nil {
 			return err
 		}
 	}
 	request.SkipsLookup = true
-	entry, err := g.config.Catalog.CreateWithCachedQuota(ctx, g.config.Tenants, e.owner, e.reference.Database, request.CreateRequest)
+	entry, err := g.config.Catalog.CreateWithCachedQuota(ctx, g.config.Tenants, e.owner, e.reference.Database, request)
 	if err == nil {
 		g.setCollectionResponse(e, &entry)
 	}

@@ -71,7 +71,7 @@ func startServerAtVersion(t testing.TB, active version.Version, config Config, l
 	requireNoError(t, err)
 	config.AdminKey, config.Shards, config.Catalog = testAdminKey, shardclient.NewClient(log), catalog.NewClient(log)
 	config.Tenants = tenant.NewClient(tenant.Config{Client: log, GetStoredBytes: config.Catalog.GetStoredBytes})
-	config.Usage = usage.NewMeter(log, func() bool { return config.Tenants.IsVersionActive(version.Usage) })
+	config.Usage = usage.NewMeter(log)
 	config.Queries = query.NewService(query.Config{Shards: config.Shards, Blobs: blobs})
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)

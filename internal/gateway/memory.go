@@ -6,7 +6,6 @@ import (
 
 	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/platform/overload"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/catalog"
 )
@@ -29,14 +28,11 @@ func decodeBody[T any](ctx context.Context, g *Gateway, e *exchange, parse func(
 }
 
 // checkRequirements checks the body that e.parser has decoded against the collection of e.reference.
-func (g *Gateway) checkRequirements(ctx context.Context, e *exchange) (err error) {
-	if required, feature := e.parser.GetRequiredVersion(); required > version.Base {
-		err = g.config.Shards.RequireVersion(ctx, e.reference, required, feature)
+func (g *Gateway) checkRequirements(ctx context.Context, e *exchange) error {
+	if catalog.MayRestrictFilters(e.reference.ID) && e.parser.HasFilter() {
+		return g.checkWithSchema(ctx, e, e.parser.CheckFilters)
 	}
-	if err == nil && catalog.MayRestrictFilters(e.reference.ID) && e.parser.HasFilter() {
-		err = g.checkWithSchema(ctx, e, e.parser.CheckFilters)
-	}
-	return err
+	return nil
 }
 
 // parseMetered calls parse as a metered computation. A body of short IDs decodes to 60 times its

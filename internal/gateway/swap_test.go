@@ -5,17 +5,13 @@ import (
 	"net/http"
 	"path"
 	"testing"
-
-	"github.com/nerola/logvec/internal/platform/version"
 )
 
 func TestSwapRefusesANameWithAnotherID(t *testing.T) {
-	s := startServerAtVersion(t, version.CreationFences, Config{}, listenOnLoopback(t), &http.Transport{})
+	s := startServerOn(t, Config{}, listenOnLoopback(t), &http.Transport{})
 	liveID, stagedID := path.Base(s.createFilledCollection("live")), path.Base(s.createFilledCollection("staged"))
 	const swapPath = defaultDatabasePath + "/swap_collections"
 	body := fmt.Sprintf(`{"names":["live","staged"],"ids":[%q,%q]}`, liveID, stagedID)
-	s.requireResponse(testAdminKey, "POST", swapPath, body, 501)
-	s.log.RaiseVersion(version.StateValidation)
 	s.requireResponse(testAdminKey, "POST", swapPath, `{"names":["live","staged"],"ids":["`+liveID+`"]}`, 400, "two collection IDs")
 	s.requireResponse(testAdminKey, "POST", swapPath, body, 200)
 	s.requireResponse(testAdminKey, "POST", swapPath, body, 409, "ConditionalWriteConflictError")

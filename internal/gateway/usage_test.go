@@ -3,13 +3,11 @@ package gateway
 import (
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"net/url"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/usage"
 )
 
@@ -119,19 +117,6 @@ func TestUsageOutlastsItsTenantWithoutTheName(t *testing.T) {
 			s.requireResponse(testAdminKey, "GET", apiPath+"/usage?"+query, "", 400)
 		}
 	})
-}
-
-func TestUsageStartsWithItsClusterVersion(t *testing.T) {
-	s := startServerAtVersion(t, version.Usage-1, Config{}, listenOnLoopback(t), &http.Transport{})
-	owner := s.createTenant("acme")
-	s.gateway.config.Usage.ReportCounts(t.Context())
-	s.requireResponse(testAdminKey, "GET", apiPath+"/usage", "", 501, "cluster finalize")
-	s.log.RaiseVersion(version.Binary)
-	s.requireResponse(owner.key, "GET", owner.path, "", 200) // This refreshes the node's version.
-	s.requireResponse(owner.key, "GET", owner.collectionPath+"/count", "", 200)
-	if records := s.listUsage(""); len(records) != 1 || records[0].Counts != (usage.Counts{ReadCount: 1}) {
-		t.Errorf("records=%+v, expected only the read", records)
-	}
 }
 
 func TestQueryOfSeveralCollectionsIsOneRead(t *testing.T) {

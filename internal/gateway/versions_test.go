@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -68,20 +67,12 @@ func TestTokensThatWereNotIssuedReadNothing(t *testing.T) {
 	}
 }
 
-func TestVersionsAcrossTheFinalization(t *testing.T) {
-	s := startServerAtVersion(t, version.CreationFences, Config{}, listenOnLoopback(t), &http.Transport{})
+// Release 7af6b8b gave clients plain offsets.
+func TestVersionsAndTokensOfAnEarlierReleaseAreRefused(t *testing.T) {
+	s := startServerOn(t, Config{}, listenOnLoopback(t), &http.Transport{})
 	notes := s.createFilledCollection("notes")
-	// Nodes of the previous release compare offsets.
-	if recordVersion, token := s.readVersion(notes), s.createReadToken(notes); recordVersion != 1 || token != "3" {
-		t.Fatalf("version=%d read_token=%s, expected 1 and 3", recordVersion, token)
-	}
-	s.requireResponse(testAdminKey, "POST", notes+"/update", formatVersionedUpdate(2), 409)
-	s.requireResponse(testAdminKey, "POST", notes+"/conditional/get", `{"read_token":3}`, 200)
-	cursor := s.readVersioned(notes+"/get", `{"limit":1,"cursor":""}`).NextCursor
-	s.log.RaiseVersion(version.StateValidation)
 	s.requireResponse(testAdminKey, "POST", notes+"/update", formatVersionedUpdate(1), 409)
 	s.requireResponse(testAdminKey, "POST", notes+"/conditional/commit", formatCommit("3"), 412, "StaleReadError")
-	s.requireResponse(testAdminKey, "POST", notes+"/get", `{"limit":1,"cursor":"`+cursor+`"}`, 200, `"ids":["b"]`)
 }
 
 func TestCommitWithoutOperationsChecksItsReads(t *testing.T) {

@@ -83,7 +83,6 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 		GetStoredBytes: collections.GetStoredBytes,
 	})
 	node.addClose(tenants.Close)
-	isUsageActive := func() bool { return tenants.IsVersionActive(version.Usage) }
 	shards, server, peers := shardclient.NewClient(client), rpc.NewServer(), rpc.NewClient(config.Network, rpc.ClientOptions{})
 	server.SetIdentity(config.Name, config.Address)
 	node.store.RegisterNonceHandler(server)
@@ -91,9 +90,8 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	settings := config.Query
 	settings.Address, settings.GetMap, settings.Server, settings.Peers = config.Address, member.GetMap, server, peers
 	settings.Shards, settings.Blobs, settings.Logger, settings.Registerer = shards, cache, config.Logger, config.Registerer
-	settings.Scheduling.Controller, settings.IsUsageActive = config.controller, isUsageActive
+	settings.Scheduling.Controller = config.controller
 	settings.Receipts = client
-	settings.IsReceiptForwardingActive = func() bool { return tenants.IsVersionActive(version.RecoveryEvidence) }
 	settings.BulkPeers = rpc.NewClient(config.Network, rpc.ClientOptions{IsPaced: true, Fallback: peers})
 	node.addClose(settings.BulkPeers.Close)
 	service := query.NewService(settings)
@@ -122,7 +120,7 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 
 	api := config.Gateway
 	api.Tenants, api.Catalog, api.Shards, api.Queries = tenants, collections, shards, service
-	api.Usage = node.startUsageMeter(client, isUsageActive)
+	api.Usage = node.startUsageMeter(client)
 	api.IsReady, api.Logger, api.Registerer = node.IsReady, config.Logger, config.Registerer
 	api.GetMap, api.NodeName = member.GetMap, routetable.GetNodeName(membership.Node{Name: config.Name, Machine: config.Machine})
 	httpServer, err := gateway.New(api)
@@ -150,9 +148,9 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 }
 
 // startUsageMeter sends a last report in a graceful shutdown, after the gateway has finished its requests.
-func (n *Node) startUsageMeter(client statemachine.Client, isActive func() bool) *usage.Meter {
+func (n *Node) startUsageMeter(client statemachine.Client) *usage.Meter {
 	const lastReportTimeout = 2 * time.Second
-	meter := usage.NewMeter(client, isActive)
+	meter := usage.NewMeter(client)
 	n.addStop(func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, lastReportTimeout)
 		defer cancel()

@@ -186,8 +186,5 @@ func (e *executor) handleExecute(ctx context.Context, method rpc.Method, body []
 	if err != nil {
 		return nil, err
 	}
-	if e.config.IsUsageActive == nil || !e.config.IsUsageActive() {
-		answered.heldRowCount = 0
-	}
 	return encodeAnswer(&answered), nil
 }

@@ -29,9 +29,9 @@ type forwardedReceipt struct {
 }
 
 // appendForwardedReceipt returns the method that replaces method, which is methodExecute or methodHedge. It changes
-// nothing if the node has no receipt for the collection's shard, or if a receiver may lack the method.
+// nothing if the node has no receipt for the collection's shard.
 func (c *Config) appendForwardedReceipt(destination []byte, method rpc.Method, id collection.ID) ([]byte, rpc.Method) {
-	if c.IsReceiptForwardingActive == nil || !c.IsReceiptForwardingActive() {
+	if c.Receipts == nil {
 		return destination, method
 	}
 	shard := c.Shards.SelectShard(id)

@@ -58,7 +58,6 @@ func TestOwnerRecordsTheCPUTimeOfForwardedReads(t *testing.T) {
 
 func TestScannedRowsCoverAllPartitions(t *testing.T) {
 	options := partitionedOptions
-	options.query.IsUsageActive = func() bool { return true }
 	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
 		model := cluster.createCollection("tenant", 4)
 		cluster.growUntilSplit(model, 2, func() {})

@@ -23,7 +23,7 @@ const (
 	methodHedge rpc.Method = 0x0403
 	methodPush  rpc.Method = 0x0404
 	methodProbe rpc.Method = 0x0405
-	// These two need version.RecoveryEvidence. A forwardedReceipt precedes their operation.
+	// A forwardedReceipt precedes the operation of these two.
 	methodExecuteWithReceipt rpc.Method = 0x0406
 	methodHedgeWithReceipt   rpc.Method = 0x0407
 )
@@ -217,7 +217,6 @@ func decodeOperation(body []byte) (operation, error) {
 }
 
 // encodeAnswer returns: uint8 tier, uvarint count, the lists, uvarint heldRowCount, a reserved zero byte, and the summary.
-// Below version.Usage, heldRowCount must be 0.
 func encodeAnswer(answered *answer) []byte {
 	body := make([]byte, 0, answered.GetSizeBytes()+8*len(answered.Lists)+16)
 	body = appendByteStrings(wire.AppendUvarint(append(body, byte(answered.tier)), uint64(answered.RowCount)), answered.Lists)

@@ -10,7 +10,6 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/pool"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/query/poolagent"
 	"github.com/nerola/logvec/internal/query/view"
 	"github.com/nerola/logvec/internal/state/shard"
@@ -36,7 +35,7 @@ func (c *testCluster) planAssignments(context.Context) {
 			nodes = append(nodes, pool.Node{Name: name, IsPool: member.IsPool, Report: *report})
 		}
 	}
-	if changes := pool.PlanAssignments(current.Collections, nodes, restartingNames, version.Binary); len(changes) > 0 {
+	if changes := pool.PlanAssignments(current.Collections, nodes, restartingNames); len(changes) > 0 {
 		state := current.State
 		state.Collections = state.Collections.ApplyChanges(changes)
 		c.currentMap.CompareAndSwap(current, placement.NewMap(state, current))

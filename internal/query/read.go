@@ -36,9 +36,6 @@ func newScanLimiter(scheduler *overload.Scheduler) *overload.Limiter {
 
 // readTables answers op from tables, which belong to views.
 func (e *executor) readTables(ctx context.Context, views []*view.View, tables table.Group, op *operation) (answered answer, err error) {
-	if err := requireWriteOffsets(views, op); err != nil {
-		return answer{}, err
-	}
 	selector := table.Selector{
 		IDs: op.IDs, InsertionOffsets: op.InsertionOffsets, AtOffset: op.snapshot.HeadOffset, HasOffset: len(op.snapshot.Partitions) > 0,
 	}
@@ -92,17 +89,6 @@ func (e *executor) readTables(ctx context.Context, views []*view.View, tables ta
 	}
 	answered.heldRowCount = rowCount
 	return answered, nil
-}
-
-// requireWriteOffsets calls View.RequireWriteOffsets for all of views if op shows write offsets to a client.
-func requireWriteOffsets(views []*view.View, op *operation) (err error) {
-	isLastWrite := func(key table.OrderKey) bool { return key.Source == table.OrderByLastWrite }
-	if op.Include&IncludeVersion != 0 || op.Order != nil && slices.ContainsFunc(op.Order.Keys, isLastWrite) {
-		for _, cached := range views {
-			err = cmp.Or(cached.RequireWriteOffsets(), err)
-		}
-	}
-	return err
 }
 
 // convertTableError is View.ConvertTableError for an error that any of views may have caused.

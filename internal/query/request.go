@@ -74,7 +74,7 @@ type GetRequest struct {
 	Offset           int
 	Limit            int
 	Include          Include
-	// Token, if not 0, selects an earlier snapshot. It needs version.ConditionalWrites.
+	// Token, if not 0, selects an earlier snapshot.
 	Token mutation.ReadToken
 }
 

@@ -52,8 +52,6 @@ type scatter struct {
 	tier Tier
 	// heldRowCount is the largest sum over the answers of one round.
 	heldRowCount int
-	// hasRoundedDistances is set once a list of a search lacked ranking distances.
-	hasRoundedDistances bool
 	// isHedge gives every call the limits of a hedge. The calls are still hedged and fail over, because the node
 	// that delays the first coordinator's read can be the first for some partitions.
 	isHedge bool
@@ -146,13 +144,6 @@ func mergeAnswers(ctx context.Context, op *operation, answers []nodeAnswer, skip
 	return merged.Lists, err
 }
 
-func sumAnswerBytes(answers []nodeAnswer) (sizeBytes int) {
-	for index := range answers {
-		sizeBytes += answers[index].GetSizeBytes()
-	}
-	return sizeBytes
-}
-
 // gatherAnswers runs op on every partition that can have one of its rows, and fails if any of them fails.
 func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]nodeAnswer, error) {
 	hasIDs := make([]bool, len(s.routes))
@@ -180,9 +171,6 @@ func (s *scatter) gatherAnswers(ctx context.Context, op *operation) ([]nodeAnswe
 			return nil, errcode.Errorf(errcode.Internal, "a node returned %d lists, expected %d", listCount, op.GetListCount())
 		}
 		s.tier = max(s.tier, answered.tier)
-		if op.Vectors != nil && slices.ContainsFunc(answered.Lists, lacksRankingDistances) {
-			s.hasRoundedDistances = true
-		}
 	}
 	s.heldRowCount = max(s.heldRowCount, heldRowCount)
 	return answers, nil

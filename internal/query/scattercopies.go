@@ -11,6 +11,9 @@ import (
 	"github.com/nerola/logvec/internal/query/plan"
 )
 
+// rankingRoundBytes ends a round of lists whose vectors are read, because those count against MaxResultBytes.
+const rankingRoundBytes = 8 << 20
+
 // tiedRow is a row of a merged list that has the distance of another row.
 type tiedRow struct {
 	table.Row

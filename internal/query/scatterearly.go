@@ -84,9 +84,6 @@ func (e *executor) correctAnswer(
 		return early, true, nil
 	}
 	rows := early.Lists[0]
-	if lacksRankingDistances(rows) {
-		return answer{}, false, nil
-	}
 	changes, err := newChangeDetector(op, state.Space, rows)
 	for index := 0; index < len(batchParts) && err == nil; index++ {
 		err = changes.addBatches(batchParts[index])
@@ -98,7 +95,7 @@ func (e *executor) correctAnswer(
 	partitions, changed := e.createScatter(op, state), *op
 	changed.IDs = changes.ids
 	changedLists, err := partitions.searchPartitions(ctx, &changed)
-	if err != nil || lacksRankingDistances(changedLists[0]) {
+	if err != nil {
 		return answer{}, false, err
 	}
 	var unchanged table.Rows

@@ -153,7 +153,6 @@ func TestPartitionsReceiveTheRecordsOfSnapshotsThatNoQueryUsed(t *testing.T) {
 
 func TestCorrectedSearchCountsTheRowsOfAllPartitions(t *testing.T) {
 	options := partitionedOptions
-	options.query.IsUsageActive = func() bool { return true }
 	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {
 		model, query := cluster.createCollection("tenant", 4), []float32{1, 2, 3, 4}
 		cluster.growUntilSplit(model, 2, func() {})

@@ -2,13 +2,11 @@ package query
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/nerola/logvec/internal/engine/record"
-	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 )
 
@@ -76,32 +74,5 @@ func TestMergeOfNodesOrdersByUnroundedDistanceAndThenByInsertion(t *testing.T) {
 		ids := insertRankedRows(model, func(index int) []float32 { return []float32{1000, float32(200-index) / 2000, 0, 0} })
 		slices.Reverse(ids)
 		checkPages(ids)
-	})
-}
-
-func TestMergeRanksRowsOfANodeThatSendsNoRankingDistances(t *testing.T) {
-	runClusterTest(t, partitionedOptions, func(t *testing.T, cluster *testCluster) {
-		model := cluster.createCollection("tenant", 4)
-		cluster.growUntilSplit(model, 3, func() {})
-		cluster.waitUntilMoved(model)
-		coordinator, _ := cluster.findOwner(model)
-		coordinator.forwarder.executeLocally = func(ctx context.Context, op *operation) (answer, error) {
-			answered, err := coordinator.executor.executeOperation(ctx, op)
-			for index, rows := range answered.Lists {
-				answered.Lists[index] = nil
-				for row := range rows.IterateRows() {
-					row.HasRankingDistance = false
-					answered.Lists[index] = table.AppendRow(answered.Lists[index], &row)
-				}
-			}
-			return answered, err
-		}
-		expected := insertRankedRows(model, func(index int) []float32 {
-			return []float32{1000, float32(200-index) * 1e-30, 0, 0}
-		})
-		slices.Reverse(expected)
-		if ids := searchIDs(t, coordinator, model, []float32{1000, 0, 0, 0}, 30); !slices.Equal(ids, expected[:30]) {
-			t.Errorf("ids=%v, expected %v", ids, expected[:30])
-		}
 	})
 }

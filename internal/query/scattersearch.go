@@ -37,6 +37,15 @@ func getLastRow(rows table.Rows, limit int) table.Row {
 	return table.Row{Distance: float32(math.Inf(1))}
 }
 
+// searchPartitions returns the lists of the search op.
+func (s *scatter) searchPartitions(ctx context.Context, op *operation) ([]table.Rows, error) {
+	lists, err := s.searchByReportedDistances(ctx, op)
+	if err != nil {
+		return nil, err
+	}
+	return lists, s.addMissedCopies(ctx, op, lists)
+}
+
 // searchByReportedDistances asks each node for little more than its share of the result, because a returned row costs about five
 // random reads of the disk cache. It asks again for all rows of the lists of which a node may hold more than it returned.
 func (s *scatter) searchByReportedDistances(ctx context.Context, op *operation) ([]table.Rows, error) {

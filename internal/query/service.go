@@ -53,12 +53,8 @@ type Config struct {
 	Peers  *rpc.Client
 	// BulkPeers carries large requests and results, so that small ones do not wait behind them. The default is Peers.
 	BulkPeers *rpc.Client
-	// IsUsageActive, if not nil, reports whether the cluster has version.Usage.
-	IsUsageActive func() bool
-	// IsReceiptForwardingActive, if not nil, reports whether the cluster has version.RecoveryEvidence. It needs Receipts,
-	// which is the log client of Shards.
-	IsReceiptForwardingActive func() bool
-	Receipts                  ReceiptClient
+	// Receipts, if not nil, is the log client of Shards. Forwarded reads then carry its receipts.
+	Receipts ReceiptClient
 	// MemoryBytes is the budget of all views. The default is 1 GiB.
 	MemoryBytes int64
 	// WatchHeap, if not nil, registers a function for the size of the process's heap after each garbage collection.

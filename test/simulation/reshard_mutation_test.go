@@ -20,7 +20,7 @@ var scriptedMoveMutations = []mutation{
 	{"moved_tombstones", "state/shard/registry/transfer.go", []string{"r.tombstones.addTombstone(moved.ID, moved.Position)", ""}},
 	{"moved_fingerprints", "state/shard/registry/logmark.go", []string{"if b.movedFingerprint != 0 {", "if false {"}},
 	{"moved_database_marks", "state/shard/registry/databasemarks.go", []string{"if digest == *targetDigest {", "if true {"}},
-	{"moved_idempotency_keys", "state/shard/move.go", []string{"m.writeKeys.ImportKeys(&transfer.Keys, transfer.ListCollectionIDs(), shift, shardVersion)", ""}},
+	{"moved_idempotency_keys", "state/shard/move.go", []string{"m.writeKeys.ImportKeys(&transfer.Keys, transfer.ListCollectionIDs(), shift, rules.renewsKeyGenerations())", ""}},
 	{"delayed_key_page", "state/shard/movekeys.go", []string{"m.slots.CheckForeign(page.Order), ", ""}},
 	{"moved_usage", "state/shard/move.go", []string{"m.registry.ImportRecordsWritten(transfer.RecordsWritten)", ""}},
 	{"retained_copy", "state/shard/slots/slots.go", []string{"if installed.Tails.Length > 0 &&", "if false &&"}},

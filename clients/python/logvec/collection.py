@@ -22,7 +22,6 @@ from logvec.preparation import (
 from logvec.transport import (
     ConflictError,
     Json,
-    RequestError,
     Transport,
     encode_json,
     sleep_before_retry,
@@ -314,15 +313,9 @@ class Collection:
             )
         entries = [self._read_entry(), other._read_entry()]
         url = f"{self._database_url}/swap_collections"
-        body = {"names": [entry["name"] for entry in entries]}
-        try:
-            ids = [entry["id"] for entry in entries]
-            self._transport.send_once(url, body | {"ids": ids})
-        except RequestError as error:
-            # A cluster of an earlier release, or before the finalization, cannot check the IDs.
-            if error.status not in (400, 422, 501):
-                raise
-            self._transport.send_once(url, body)
+        names = [entry["name"] for entry in entries]
+        ids = [entry["id"] for entry in entries]
+        self._transport.send_once(url, {"names": names, "ids": ids})
 
     def add_records(self, **columns: Unpack[Columns]) -> None:
         self._transport.send_write(

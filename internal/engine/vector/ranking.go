@@ -6,12 +6,6 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 )
 
-const (
-	// minResolvedProduct is the product a.b of which 1 - a.b keeps three decimal digits in float32.
-	minResolvedProduct = 1e-4
-	minNormalFloat32   = 0x1p-126
-)
-
 // RankingQuery computes the ranking distances of one query vector. A ranking distance is the distance less
 // GetDistanceOffset, in float64. It is bit-identical on every instruction set, so equal vectors tie on all nodes.
 type RankingQuery struct {
@@ -75,14 +69,6 @@ func RoundRankingDistance(space collection.Space, rankingDistance float64) float
 		distance = max(distance, math.SmallestNonzeroFloat32)
 	}
 	return float32(max(-math.MaxFloat32, min(distance, math.MaxFloat32)))
-}
-
-// HasLostPrecision reports whether ranking distances that differ by more than about 0.1% can round to distance.
-func HasLostPrecision(space collection.Space, distance float64) bool {
-	if space == collection.SpaceInnerProduct && math.Abs(distance-1) < minResolvedProduct {
-		return true
-	}
-	return 0 < distance && distance < minNormalFloat32 || math.Abs(distance) == math.MaxFloat32
 }
 
 // laneSums defines the order of a float64 sum. Of the whole groups of laneCount terms, term i is added to lane

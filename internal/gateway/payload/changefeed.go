@@ -11,7 +11,6 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -45,7 +44,6 @@ func (p *Parser) ParseFeedRequest(body []byte) (FeedRequest, error) {
 		}
 		return true
 	})
-	p.requireVersion(version.ChangeFeed, "the change feed")
 	if err == nil && request.Limit == 0 {
 		err = newInvalidError("limit: expected at least 1, got 0")
 	}

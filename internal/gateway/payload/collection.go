@@ -10,17 +10,10 @@ import (
 	"github.com/nerola/logvec/internal/state/catalog"
 )
 
-// CreateRequest is the body that creates a collection.
-type CreateRequest struct {
-	catalog.CreateRequest
-	// ConfigurationWithoutSchema is nil unless Configuration has a schema, which needs version.Search.
-	ConfigurationWithoutSchema []byte
-}
-
 // ParseCreateCollection decodes the body that creates a collection. The catalog stores the metadata and
 // the configuration as the JSON text that responses contain.
-func (p *Parser) ParseCreateCollection(body []byte) (CreateRequest, error) {
-	var request CreateRequest
+func (p *Parser) ParseCreateCollection(body []byte) (catalog.CreateRequest, error) {
+	var request catalog.CreateRequest
 	var metadata record.Metadata
 	var fromConfiguration indexSettings
 	var fromSchema *indexSettings
@@ -58,7 +51,7 @@ func (p *Parser) ParseCreateCollection(body []byte) (CreateRequest, error) {
 	}
 	request.Space, request.Configuration = settings.getSpace(), settings.encodeStoredConfiguration()
 	if settings.schema != nil {
-		request.ConfigurationWithoutSchema, request.RestrictsFilters = settings.encodeConfiguration(), settings.schema.restrictsFilters()
+		request.RestrictsFilters = settings.schema.restrictsFilters()
 	}
 	if metadata != nil {
 		request.Metadata = p.encodeCollectionMetadata(metadata)

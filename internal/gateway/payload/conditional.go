@@ -6,7 +6,6 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/engine/table"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/query/mutation"
 )
 
@@ -26,7 +25,6 @@ func (p *Parser) readVersionsField(name []byte) bool {
 	if string(name) != ifVersionsName {
 		return false
 	}
-	p.requireVersion(version.ConditionalWrites, ifVersionsName)
 	p.preconditions = []mutation.Precondition{}
 	for index := range p.decoder.IterateArray() {
 		precondition := mutation.Precondition{Version: anyVersion}
@@ -58,7 +56,6 @@ var patchFieldNames = []string{"ids", "where", "where_document", "metadata", "in
 
 // ParsePatch decodes the body of a patch.
 func (p *Parser) ParsePatch(body []byte) (patch mutation.Patch, _ error) {
-	defer p.requireVersion(version.ConditionalWrites, "a patch")
 	var selection Selection
 	err := p.parseSelection(body, &selection, patchFieldNames, func(name []byte) bool {
 		switch string(name) {

@@ -4,7 +4,6 @@ import (
 	"strconv"
 
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/query"
 )
 
@@ -17,7 +16,6 @@ func (p *Parser) ParseCount(body []byte) (request query.CountRequest, err error)
 		if string(name) != "group_by" {
 			return false
 		}
-		p.requireVersion(version.QueryPlans, "a grouped count")
 		request.GroupKey = append([]byte{}, p.readText(maxMetadataKeyBytes)...)
 		if len(request.GroupKey) == 0 || request.GroupKey[0] == '#' {
 			p.decoder.Failf("expected a metadata key, got %.40q", request.GroupKey)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/catalog"
 )
 
@@ -44,7 +43,6 @@ func (p *Parser) checkReservedField(key []byte, value record.Value, validKey str
 		if p.hasReservedKey = true; !isTTL {
 			p.fields = append(p.fields, record.Field{Key: []byte(record.HiddenExpiryKey), Value: value})
 		}
-		p.requireVersion(version.Expiry, validKey)
 	}
 	return key
 }

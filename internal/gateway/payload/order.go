@@ -7,14 +7,12 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
 var orderSourcesByKey = map[string]table.OrderSource{"#id": table.OrderByID, "#inserted": table.OrderByInsertion, "#written": table.OrderByLastWrite}
 
 func (p *Parser) readOrderKeys() (keys []table.OrderKey) {
-	p.requireVersion(version.QueryPlans, "order_by")
 	for index := range p.decoder.IterateArray() {
 		if index == maxOrderKeyCount {
 			p.decoder.Failf("the order exceeds the limit of %d keys", maxOrderKeyCount)
@@ -34,8 +32,6 @@ func (p *Parser) readOrderKey() (key table.OrderKey) {
 			if key.Source = orderSourcesByKey[string(text)]; key.Source == table.OrderByMetadata {
 				p.checkMetadataKey(text)
 				key.MetadataKey = text
-			} else if key.Source == table.OrderByLastWrite {
-				p.requireVersion(version.WriteOrder, "order_by #written")
 			}
 		},
 		"direction": func() {
@@ -108,7 +104,7 @@ func (s *Selection) DecodeOrder(id collection.ID, scope []byte) (*table.Order, e
 	hasScope := func(scope []byte) bool {
 		return bytes.Equal(decoded[:cursorDigestBytes], s.computeCursorDigest(id, scope, decoded[cursorDigestBytes:]))
 	}
-	// A cursor from below version.StateValidation has no scope, and stays valid.
+	// A cursor of release 7af6b8b has no scope, and stays valid.
 	if err != nil || len(decoded) <= cursorDigestBytes || !hasScope(scope) && !hasScope(nil) {
 		return nil, newInvalidError("cursor: %.40q is not a next_cursor of this collection with these ids, where, where_document and order_by, "+
 			"or it precedes a restore of the cluster or an accepted loss", s.Cursor)

@@ -14,7 +14,6 @@ import (
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/query/mutation"
 )
 
@@ -30,10 +29,6 @@ type Parser struct {
 	fieldNames [][]byte
 	// omitsInvalidSettings is set for a stored configuration, which an earlier release may have accepted.
 	omitsInvalidSettings bool
-
-	// requiredVersion is the cluster version that the last request needs, because of requiredFeature.
-	requiredVersion version.Version
-	requiredFeature string
 
 	records []record.Record
 	ids     [][]byte
@@ -54,9 +49,7 @@ type Parser struct {
 	valueArena []byte
 
 	// isSearch allows the filters {} and #id.
-	isSearch bool
-	// textQueries is nil outside ParseSearch.
-	textQueries   []textQuery
+	isSearch      bool
 	indexUses     []indexUse
 	filterSize    filterSize
 	encodedFilter []byte
@@ -73,7 +66,7 @@ func (p *Parser) parseBody(body []byte, validNames []string, readField func(name
 	p.fieldNames, p.records, p.ids, p.vectors = p.fieldNames[:0], p.records[:0], p.ids[:0], p.vectors[:0]
 	p.values, p.encodedFilter, p.batch, p.filterSize = p.values[:0], p.encodedFilter[:0], p.batch[:0], filterSize{}
 	clear(p.indexUses)
-	p.requiredVersion, p.indexUses = version.Base, p.indexUses[:0]
+	p.indexUses = p.indexUses[:0]
 	p.resetArenas()
 	p.chargeWork(time.Duration(len(body)) * textByteCost)
 	p.preconditions, p.hasReservedKey = nil, false
@@ -103,18 +96,6 @@ func (p *Parser) readRequestObject(validNames []string, readField func(name []by
 		p.fieldNames = append(p.fieldNames, name)
 	}
 	p.fieldNames = p.fieldNames[:firstIndex]
-}
-
-// requireVersion records that the request uses feature, the subject of an error of version.CheckActive.
-func (p *Parser) requireVersion(required version.Version, feature string) {
-	if required > p.requiredVersion {
-		p.requiredVersion, p.requiredFeature = required, feature
-	}
-}
-
-// GetRequiredVersion returns the cluster version that the last request needs, and the feature that needs it.
-func (p *Parser) GetRequiredVersion() (version.Version, string) {
-	return p.requiredVersion, p.requiredFeature
 }
 
 // FormatAlternatives lists names for an error message, as in "a, b or c".

@@ -169,31 +169,18 @@ func (p *Parser) readVectorQuery() (dense []byte, sparse *text.Query) {
 	}
 }
 
-// textQuery is the operand of one $bm25.
-type textQuery struct {
-	text  []byte
-	query *text.Query
-}
-
 func (p *Parser) readTextQuery() *text.Query {
-	read := textQuery{p.readText(maxQueryTextBytes), new(text.Query)}
-	if !p.decoder.HasFailed() {
-		p.textQueries = append(p.textQueries, read)
-		p.analyzeText(read, text.AnalyzerCaseFold)
+	queryText, query := p.readText(maxQueryTextBytes), &text.Query{Analyzer: text.AnalyzerCaseFold}
+	if p.decoder.HasFailed() {
+		return query
 	}
-	return read.query
-}
-
-func (p *Parser) analyzeText(read textQuery, analyzer text.Analyzer) {
-	query, isListed := read.query, map[text.Term]bool{}
-	query.Terms, query.Analyzer, query.LowerCaseTerms = query.Terms[:0], analyzer, nil
-	for term := range analyzer.IterateTerms(read.text) {
+	isListed := map[text.Term]bool{}
+	for term := range query.Analyzer.IterateTerms(queryText) {
 		if p.chargeWork(stringCost); !isListed[term] {
 			query.Terms, isListed[term] = append(query.Terms, text.WeightedTerm{Term: term, Weight: 1}), true
 		}
 	}
-	if analyzer == text.AnalyzerCaseFold {
-		query.AddLowerCaseTerms(read.text)
-	}
+	query.AddLowerCaseTerms(queryText)
 	p.addArenaBytes(termBytes * (len(query.Terms) + len(query.LowerCaseTerms)))
+	return query
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
-	"github.com/nerola/logvec/internal/platform/version"
 )
 
 // readSchema returns the vector index of the #embedding key, over the default vector index. The other indexes are in the
@@ -39,9 +38,6 @@ func (p *Parser) readSchema() *indexSettings {
 	})
 	if settings.applyOverrides(&keySettings); !schema.isBuiltIn() {
 		settings.schema = &schema
-	}
-	if schema.hasSparseIndex() {
-		p.requireVersion(version.Search, "a sparse index")
 	}
 	return &settings
 }

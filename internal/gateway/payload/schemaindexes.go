@@ -69,15 +69,6 @@ func (s *Schema) findIndex(key string, kind indexKind) schemaIndex {
 	return cmp.Or(s.keys[key][kind], s.defaults[kind])
 }
 
-func (s *Schema) hasSparseIndex() bool {
-	for _, indexes := range s.keys {
-		if indexes[indexSparse].isEnabled {
-			return true
-		}
-	}
-	return false
-}
-
 // restrictsFilters reports whether CheckFilters can fail.
 func (s *Schema) restrictsFilters() bool {
 	disablesScalar := func(indexes schemaIndexes) bool {

@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/engine/filter"
-	"github.com/nerola/logvec/internal/engine/text"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/query/plan"
 )
@@ -34,15 +32,13 @@ type SearchRequest struct {
 	Searches []plan.Search
 	// selectedKeys is parallel to Searches. Each list is in the order of the response.
 	selectedKeys [][]string
-	textQueries  []textQuery
 }
 
-// ParseSearch decodes the body of a search. If HasSparseQuery is true, the caller must call ApplySchema. If
-// HasTextQuery is true below version.StateValidation, it must call UseLowerCaseAnalyzer.
+// ParseSearch decodes the body of a search. If HasSparseQuery is true, the caller must call ApplySchema.
 func (p *Parser) ParseSearch(body []byte) (request SearchRequest, err error) {
 	hasSearches, readLevel := false, readLevels[0]
 	p.isSearch = true
-	defer func() { p.isSearch, request.textQueries, p.textQueries = false, p.textQueries, nil }()
+	defer func() { p.isSearch = false }()
 	err = p.parseBody(body, []string{"searches", "read_level"}, func(name []byte) bool {
 		switch string(name) {
 		case "searches":
@@ -61,21 +57,10 @@ func (p *Parser) ParseSearch(body []byte) (request SearchRequest, err error) {
 		}
 		return true
 	})
-	if p.requireVersion(version.Search, "the search route"); err == nil && !hasSearches {
+	if err == nil && !hasSearches {
 		err = newInvalidError("searches: the field is required")
 	}
 	return request, cmp.Or(err, ValidateReadLevel(readLevel), request.checkTotals())
-}
-
-// HasTextQuery reports whether a search has a $bm25.
-func (r *SearchRequest) HasTextQuery() bool { return len(r.textQueries) > 0 }
-
-// UseLowerCaseAnalyzer replaces the terms of each $bm25 of request, the last result of p, with those that every release computes.
-func (p *Parser) UseLowerCaseAnalyzer(request *SearchRequest) error {
-	for _, read := range request.textQueries {
-		p.analyzeText(read, text.AnalyzerLowerCase)
-	}
-	return cmp.Or(p.Meter.GetError(), request.checkTotals())
 }
 
 func (r *SearchRequest) checkTotals() error {

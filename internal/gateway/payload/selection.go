@@ -8,7 +8,6 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/query"
 	"github.com/nerola/logvec/internal/query/mutation"
 )
@@ -95,7 +94,6 @@ func (p *Parser) parseGet(body []byte, validNames []string) (Selection, error) {
 		case "order_by":
 			selection.OrderKeys = p.readOrderKeys()
 		case "cursor":
-			p.requireVersion(version.QueryPlans, "a cursor")
 			selection.Cursor = p.decoder.ReadString()
 		default:
 			return false
@@ -240,9 +238,6 @@ func (p *Parser) readInclude() Include {
 		} else {
 			p.decoder.Failf("expected one of %v, got %.40q", includeNames, name)
 		}
-	}
-	if include.HasVersions() {
-		p.requireVersion(version.ConditionalWrites, "the column versions")
 	}
 	return include
 }

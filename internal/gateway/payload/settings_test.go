@@ -25,7 +25,7 @@ func renderCollection(t *testing.T, configuration []byte) (rendered renderedColl
 	return rendered
 }
 
-func parseCreation(fields string) (CreateRequest, error) {
+func parseCreation(fields string) (catalog.CreateRequest, error) {
 	return new(Parser).ParseCreateCollection([]byte(`{"name":"notes",` + fields + `}`))
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
-	"github.com/nerola/logvec/internal/platform/version"
 )
 
 // readFloat32 reads a number that is finite as a float32.
@@ -70,7 +69,6 @@ func (p *Parser) readSparseVector() (vector record.SparseVector) {
 
 // readSparseValue appends a sparse vector to valueArena.
 func (p *Parser) readSparseValue() {
-	p.requireVersion(version.Search, "a sparse vector")
 	startIndex := len(p.valueArena)
 	p.valueArena = record.AppendSparseValue(p.valueArena, new(p.readSparseVector()))
 	if length := len(p.valueArena) - startIndex; length > maxMetadataValueBytes {

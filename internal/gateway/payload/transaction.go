@@ -5,7 +5,6 @@ import (
 	"strconv"
 
 	"github.com/nerola/logvec/internal/engine/record"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/query/mutation"
 )
 
@@ -27,7 +26,6 @@ func (p *Parser) readToken() mutation.EncodedToken {
 
 // ParseSnapshotGet decodes the body of a transaction's get.
 func (p *Parser) ParseSnapshotGet(body []byte) (Selection, error) {
-	defer p.requireVersion(version.ConditionalWrites, "a transaction")
 	return p.parseGet(body, snapshotGetFieldNames)
 }
 
@@ -48,7 +46,6 @@ type Commit struct {
 // ParseCommit decodes the body of a transaction's commit. Its batch is nil without records, and is otherwise followed
 // by spareCapacity bytes of capacity.
 func (p *Parser) ParseCommit(body []byte, spareCapacity int) (commit Commit, _ error) {
-	defer p.requireVersion(version.ConditionalWrites, "a transaction")
 	dimension, hasOperations, sentIDCount := 0, false, 0
 	err := p.parseBody(body, commitFieldNames, func(name []byte) bool {
 		switch string(name) {

@@ -4,7 +4,6 @@ import (
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
-	"github.com/nerola/logvec/internal/platform/version"
 )
 
 // filterSize counts the parts of where and where_document together.
@@ -125,9 +124,7 @@ func (p *Parser) readMetadataOperand(key, operator []byte) *filter.Filter {
 		p.decoder.Failf("unknown operator %.40q; expected $eq, $ne, $gt, $gte, $lt, $lte, $in, $nin, $contains or $not_contains", operator)
 		return nil
 	}
-	if kind := p.decoder.PeekKind(); kind == jsoncodec.KindString {
-		p.requireVersion(version.QueryPlans, "a range on strings")
-	} else if kind != jsoncodec.KindNumber {
+	if kind := p.decoder.PeekKind(); kind != jsoncodec.KindString && kind != jsoncodec.KindNumber {
 		p.decoder.FailExpected("a number or a string")
 	}
 	return filter.NewRange(key, comparison, p.readOperand(key))

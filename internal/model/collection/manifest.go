@@ -76,7 +76,7 @@ type Segment struct {
 	// HasOversizedMetadata is set if a row of an indexed segment exceeds record.MaxMetadataBytes.
 	HasOversizedMetadata bool
 	// IsTextIndexed is set if the segment was written after its collection had requested a text index. It then has one,
-	// unless its documents are below MinTextIndexBytes. It needs version.TextSections.
+	// unless its documents are below MinTextIndexBytes.
 	IsTextIndexed bool
 	// IsTextCaseFolded is set with IsTextIndexed from version.StateValidation, whose index has case-folded tokens.
 	IsTextCaseFolded bool
@@ -87,7 +87,6 @@ type Segment struct {
 const MinTextIndexBytes = 2 << 20
 
 // HasFeedTombstones reports whether the segment has tombstones that shadow nothing, and so serve only a change feed.
-// That needs version.ChangeFeed.
 func (s *Segment) HasFeedTombstones() bool { return s.Offsets.Start == 0 && s.TombstoneCount > 0 }
 
 // These are stored in the byte of the SegmentKind. With expiryFlag, the uint32 FirstExpiry follows the checksum.

@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/placement/pool"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // planCollectionsLocked returns the changes to the assignments of large collections.
-func (m *machine) planCollectionsLocked(now statemachine.Time, clusterVersion version.Version) pool.Table {
+func (m *machine) planCollectionsLocked(now statemachine.Time) pool.Table {
 	o := &m.observations
 	if time.Duration(now-o.startTime) < 2*HeartbeatInterval {
 		return nil // A new leader has not heard from every node yet.
@@ -47,7 +46,7 @@ func (m *machine) planCollectionsLocked(now statemachine.Time, clusterVersion ve
 	if o.absenceTimes = absenceTimes; isStarting {
 		return nil
 	}
-	return pool.PlanAssignments(m.state.Collections, nodes, restartingNames, clusterVersion)
+	return pool.PlanAssignments(m.state.Collections, nodes, restartingNames)
 }
 
 // logAssignments logs the changes that affect the nodes of a collection.

@@ -160,7 +160,7 @@ func (c *controller) createCluster(ctx context.Context) error {
 }
 
 // encodePlanLocked returns the encoded plan, or nil if nothing should change.
-func (m *machine) encodePlanLocked(now statemachine.Time, clusterVersion version.Version) []byte {
+func (m *machine) encodePlanLocked(now statemachine.Time) []byte {
 	if !m.state.isCreated() {
 		return wire.Marshal(plan{NeedsCreation: true})
 	}
@@ -175,7 +175,7 @@ func (m *machine) encodePlanLocked(now statemachine.Time, clusterVersion version
 	if now >= m.observations.nextLayoutTime {
 		m.observations.nextLayoutTime = now + statemachine.Time(layoutInterval)
 		m.planNodesLocked(&plan, now)
-		plan.Collections = m.planCollectionsLocked(now, clusterVersion)
+		plan.Collections = m.planCollectionsLocked(now)
 		layout := m.observations.planner.PlanLayout(&m.state.Layout, m.buildObservationLocked(reports, now))
 		if layout.Downtimes = m.collectDowntimesLocked(now); !layout.IsEqual(&m.state.Layout) {
 			plan.Layout = layout

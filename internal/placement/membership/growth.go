@@ -15,7 +15,6 @@ import (
 	"github.com/nerola/logvec/internal/statemachine/slottable"
 )
 
-// The commands and reads of this file need version.SlotMoves.
 const (
 	commandSetShardTarget statemachine.Kind = iota + 32 // targetCommand
 	commandAddShards                                    // ShardChange
@@ -40,7 +39,7 @@ const (
 
 // ShardTarget says how many shards should have slots.
 type ShardTarget struct {
-	// ShardCount is 0 until the first leader at version.SlotMoves has set it.
+	// ShardCount is 0 until the first leader has set it.
 	ShardCount int
 	// IsManual keeps ShardCount when nodes join or leave.
 	IsManual bool `cbor:",omitempty"`
@@ -87,7 +86,7 @@ type ShardChange struct {
 
 // Growth is what the system shard's leader needs to change the shard count.
 type Growth struct {
-	// Version is the cluster's.
+	// Version is the cluster's. Only a controller of release 8c53c575 reads it.
 	Version version.Version `cbor:",omitempty"`
 	Target  ShardTarget
 	// DueTarget and DueChange, if not nil, are the arguments of Client.ReplaceShardTarget and Client.ChangeShards.
@@ -220,11 +219,8 @@ func (s *replicatedState) recordSlots(runs slottable.Table) error {
 	return nil
 }
 
-// buildGrowthLocked answers readGrowth. The result is zero until version.SlotMoves is active.
+// buildGrowthLocked answers readGrowth.
 func (m *machine) buildGrowthLocked(lastShard statemachine.ShardID, query *statemachine.Query) (growth Growth) {
-	if query.Version < version.SlotMoves {
-		return growth
-	}
 	growth = Growth{Version: query.Version, Target: m.state.Growth.Target, Slots: m.state.Growth.Slots, History: query.Log.History}
 	if due := m.planTargetLocked(query.Time); due != growth.Target {
 		growth.DueTarget = &due
@@ -375,8 +371,7 @@ func (r *Resharding) CountPendingSlots() (slotCount int) {
 	return slotCount
 }
 
-// DescribeResharding returns the state of the slots as a sentence for an operator. It is empty if the system shard's
-// leader is of an earlier release.
+// DescribeResharding returns the state of the slots as a sentence for an operator.
 func (s *Status) DescribeResharding() string {
 	r, origin := &s.Resharding, "automatic"
 	if r.IsManual {
@@ -388,12 +383,8 @@ func (s *Status) DescribeResharding() string {
 	case len(r.PendingMoves) == 0:
 		return fmt.Sprintf("%d slots are in %d shards (%s).", r.SlotCount, r.TargetShardCount, origin)
 	}
-	description := fmt.Sprintf("Resharding to %d shards (%s): %d shards to create, %d of %d slots to move.",
+	return fmt.Sprintf("Resharding to %d shards (%s): %d shards to create, %d of %d slots to move.",
 		r.TargetShardCount, origin, max(0, r.TargetShardCount-s.ShardCount), r.CountPendingSlots(), r.SlotCount)
-	if s.Version < slottable.MinMoveVersion {
-		description += " Moves wait for 'logvec cluster finalize'."
-	}
-	return description
 }
 
 // SetShardCount makes the cluster spread its slots over shardCount shards, whatever its number of nodes.
@@ -407,10 +398,6 @@ func (c *Client) ResetShardCount(ctx context.Context) error {
 }
 
 func (c *Client) proposeTarget(ctx context.Context, target ShardTarget) error {
-	err := new(statemachine.VersionCache).RequireVersion(ctx, c.client, statemachine.SystemShard, slottable.MinMoveVersion, "resharding")
-	if err != nil {
-		return err
-	}
 	return proposeCommand(ctx, c.client, commandSetShardTarget, targetCommand{Target: target})
 }
 
@@ -440,9 +427,5 @@ func (c *Client) RecordSlots(ctx context.Context, runs []slottable.Run) error {
 
 // RecreateShards creates shards again, empty. No disk may have had a replica of them when history started.
 func (c *Client) RecreateShards(ctx context.Context, history statemachine.HistoryNumber, founders ShardFounders) error {
-	err := new(statemachine.VersionCache).RequireVersion(ctx, c.client, statemachine.SystemShard, version.SlotMoves, "creating a lost shard")
-	if err != nil {
-		return err
-	}
 	return proposeCommand(ctx, c.client, commandRecreateShards, recreationCommand{History: history, Founders: founders})
 }

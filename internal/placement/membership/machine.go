@@ -30,8 +30,7 @@ type replicatedState struct {
 	placement.Layout
 	Leaders     map[statemachine.ShardID]leaderRecord `cbor:",omitempty"`
 	Collections pool.Table                            `cbor:",omitempty"`
-	// Growth needs version.SlotMoves.
-	Growth growthState `cbor:",omitzero"`
+	Growth      growthState                           `cbor:",omitzero"`
 	// MapVersion is that of the placement map.
 	MapVersion uint64 `cbor:",omitempty"`
 	// PlacementVersion counts changes of log nodes and Layout.

@@ -58,7 +58,7 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 				m.observations.startLeadershipLocked(query.Version)
 			}
 			m.observations.recordControllerLocked(controllerID, m.state.Downtimes, query.Time)
-			reply.Body = m.encodePlanLocked(query.Time, query.Version)
+			reply.Body = m.encodePlanLocked(query.Time)
 			return nil
 		})
 	case !m.state.isCreated():

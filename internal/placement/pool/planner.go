@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/platform/version"
 )
 
 const (
@@ -60,9 +59,9 @@ type plannedNode struct {
 type planner struct {
 	nodes map[string]*plannedNode
 	// eligibleNodes is sorted by name.
-	eligibleNodes                []*plannedNode
-	hasPool, allowsPartialCopies bool
-	relievedCount                int
+	eligibleNodes []*plannedNode
+	hasPool       bool
+	relievedCount int
 	// awaitsRestart is set if a node with a copy is expected to return. Its absence causes an imbalance that is not worth a download.
 	awaitsRestart   bool
 	restartingNames map[string]bool
@@ -70,13 +69,12 @@ type planner struct {
 
 // PlanAssignments returns the assignments that should change, with nil for a removed one. restartingNames are the
 // absent nodes that are expected to return with their disks. It is a pure function.
-func PlanAssignments(current Table, nodes []Node, restartingNames map[string]bool, clusterVersion version.Version) (changes Table) {
+func PlanAssignments(current Table, nodes []Node, restartingNames map[string]bool) (changes Table) {
 	if len(nodes) == 0 {
 		return nil
 	}
 	nodes = slices.SortedFunc(slices.Values(nodes), func(left, right Node) int { return cmp.Compare(left.Name, right.Name) })
 	p, next := newPlanner(nodes, restartingNames), make(Table, len(current))
-	p.allowsPartialCopies = clusterVersion >= version.PartialStandbys
 	for id, assignment := range current {
 		next[id] = &Assignment{Collection: assignment.Collection, Demand: assignment.Demand, Slices: slices.Clone(assignment.Slices)}
 	}
@@ -242,7 +240,7 @@ func (n *plannedNode) hasDiskSpace(assignment *Assignment, share float64) bool {
 
 // canHoldPartialCopy disregards the space of whole standbys beyond their indexes, which later plans take from them.
 func (p *planner) canHoldPartialCopy(node *plannedNode, assignment *Assignment, share float64) bool {
-	return p.allowsPartialCopies && node.diskShare-node.optionalDiskShare+partialCopyShare*node.computeSliceUsage(assignment)[diskResource] <= share
+	return node.diskShare-node.optionalDiskShare+partialCopyShare*node.computeSliceUsage(assignment)[diskResource] <= share
 }
 
 // computeMeanNodeNeed returns how many eligible nodes of average capacity the collection needs.

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/platform/version"
 )
 
 // simulation runs the planner against nodes that finish each move in one round.
@@ -17,11 +16,10 @@ type simulation struct {
 	table           Table
 	nodes           []Node
 	restartingNames map[string]bool
-	clusterVersion  version.Version
 }
 
 func newSimulation(t *testing.T, cellNodeCount, poolNodeCount int) *simulation {
-	s := &simulation{t: t, restartingNames: map[string]bool{}, clusterVersion: version.Binary}
+	s := &simulation{t: t, restartingNames: map[string]bool{}}
 	for index := range cellNodeCount + poolNodeCount {
 		s.addNode(fmt.Sprintf("node%02d", index), index >= cellNodeCount)
 	}
@@ -60,7 +58,7 @@ func (s *simulation) planUntilStable(changes ...Change) {
 		if roundCount == 200 {
 			s.t.Fatalf("the plan is not stable after %d rounds", roundCount)
 		}
-		changes := PlanAssignments(s.table, s.nodes, s.restartingNames, s.clusterVersion)
+		changes := PlanAssignments(s.table, s.nodes, s.restartingNames)
 		s.table, isChanged = s.table.ApplyChanges(changes), len(changes) > 0
 		for index := range s.nodes {
 			report := &s.nodes[index].Report
@@ -133,7 +131,7 @@ func TestWarmCollectionMovesOnlyAfterItsTargetIsWarm(t *testing.T) {
 	s, change := newSimulation(t, 1, 2), makeChange(1, MinRowCount, 0)
 	s.nodes[0].Report.Changes, s.nodes[0].Report.WarmSlices = []Change{change}, []SliceKey{{ID: change.Collection.ID}}
 	for range 3 {
-		if s.table = s.table.ApplyChanges(PlanAssignments(s.table, s.nodes, nil, version.Binary)); s.table[firstID].Slices[0] != (Slice{Owner: "node00", Standby: "node01", IsMoving: true}) {
+		if s.table = s.table.ApplyChanges(PlanAssignments(s.table, s.nodes, nil)); s.table[firstID].Slices[0] != (Slice{Owner: "node00", Standby: "node01", IsMoving: true}) {
 			t.Fatalf("slices = %+v, expected a move from node00", s.table[firstID].Slices)
 		}
 	}
@@ -256,10 +254,10 @@ func TestRandomPlansConvergeAndLeaveTheirInputUnchanged(t *testing.T) {
 }
 
 // loadSmallDisks returns 14 nodes whose disks hold 60 million rows once, but not twice.
-func loadSmallDisks(t *testing.T, clusterVersion version.Version) *simulation {
+func loadSmallDisks(t *testing.T) *simulation {
 	s := newSimulation(t, 0, 14)
 	for index := range s.nodes {
-		s.nodes[index].Report.Capacity.DiskBytes, s.clusterVersion = 22<<30, clusterVersion
+		s.nodes[index].Report.Capacity.DiskBytes = 22 << 30
 	}
 	for rowCount := int64(1e6); rowCount <= 10e6; rowCount += 1e6 {
 		small, large := makeChange(1, rowCount, 3), makeChange(2, 5*rowCount, 5)
@@ -271,7 +269,7 @@ func loadSmallDisks(t *testing.T, clusterVersion version.Version) *simulation {
 
 func TestRestartBesidePartialStandbysDownloadsNoOtherSlice(t *testing.T) {
 	for first := range 14 {
-		s := loadSmallDisks(t, version.Binary)
+		s := loadSmallDisks(t)
 		original, nodes := s.table, s.nodes
 		checkOwners := func(phase string) {
 			s.planUntilStable()
@@ -292,37 +290,35 @@ func TestRestartBesidePartialStandbysDownloadsNoOtherSlice(t *testing.T) {
 }
 
 func TestEverySliceHasAStandbyOnDisksThatHoldOnlyOneWholeCopy(t *testing.T) {
-	for _, clusterVersion := range []version.Version{version.PartialStandbys - 1, version.PartialStandbys} {
-		s := loadSmallDisks(t, clusterVersion)
-		countStandbys := func() (missingCount, partialCount int) {
-			for _, assignment := range s.table {
-				for _, slice := range assignment.Slices {
-					if slice.Standby == "" {
-						missingCount++
-					} else if slice.IsPartial {
-						partialCount++
-					}
+	s := loadSmallDisks(t)
+	countStandbys := func() (missingCount, partialCount int) {
+		for _, assignment := range s.table {
+			for _, slice := range assignment.Slices {
+				if slice.Standby == "" {
+					missingCount++
+				} else if slice.IsPartial {
+					partialCount++
 				}
 			}
-			return missingCount, partialCount
 		}
-		missingCount, partialCount := countStandbys()
-		if isActive := clusterVersion >= version.PartialStandbys; (missingCount == 0) != isActive || (partialCount > 0) != isActive {
-			t.Errorf("cluster_version=%d: %d slices lack a standby, and %d have a partial one", clusterVersion, missingCount, partialCount)
-		}
-		for index := range s.nodes {
-			s.nodes[index].Report.Capacity.DiskBytes *= 2
-		}
-		s.planUntilStable()
-		if missingCount, partialCount = countStandbys(); missingCount+partialCount > 0 {
-			t.Errorf("on larger disks, %d slices lack a standby, and %d have a partial one", missingCount, partialCount)
-		}
+		return missingCount, partialCount
+	}
+	missingCount, partialCount := countStandbys()
+	if missingCount > 0 || partialCount == 0 {
+		t.Errorf("%d slices lack a standby, and %d have a partial one", missingCount, partialCount)
+	}
+	for index := range s.nodes {
+		s.nodes[index].Report.Capacity.DiskBytes *= 2
+	}
+	s.planUntilStable()
+	if missingCount, partialCount = countStandbys(); missingCount+partialCount > 0 {
+		t.Errorf("on larger disks, %d slices lack a standby, and %d have a partial one", missingCount, partialCount)
 	}
 }
 
 func TestOnlyAFewSlowNodesLoseTheirSlices(t *testing.T) {
 	for slowCount, isRelieved := range map[int]bool{1: true, 2: true, 5: false} {
-		s := loadSmallDisks(t, version.Binary)
+		s := loadSmallDisks(t)
 		for index := range slowCount {
 			s.nodes[index].Report.IsSlow = true
 		}

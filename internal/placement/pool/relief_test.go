@@ -3,13 +3,11 @@ package pool
 import (
 	"maps"
 	"testing"
-
-	"github.com/nerola/logvec/internal/platform/version"
 )
 
 // A third slow node of 14 exceeds nodesPerSlowNode. The low usage of the first two must then attract no slices.
 func TestSlicesDoNotMoveToANodeThatIsStillSlow(t *testing.T) {
-	s := loadSmallDisks(t, version.Binary)
+	s := loadSmallDisks(t)
 	countSlicesOfFirstTwoNodes := func() int {
 		s.planUntilStable()
 		counts := s.countOwnedSlices()
@@ -34,7 +32,7 @@ func TestSlicesDoNotMoveToANodeThatIsStillSlow(t *testing.T) {
 
 // This asserts the known issue Q15. Three slow nodes of 14 exceed nodesPerSlowNode.
 func TestKnownIssueOverAFifthOfSlowNodesKeepTheirSlices(t *testing.T) {
-	s := loadSmallDisks(t, version.Binary)
+	s := loadSmallDisks(t)
 	s.planUntilStable()
 	expectedCounts := s.countOwnedSlices()
 	for index := range 3 {

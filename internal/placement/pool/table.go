@@ -35,7 +35,7 @@ type Slice struct {
 	// IsMoving asks Standby to load the slice and follow its log. Once it reports that, the two nodes change roles.
 	IsMoving bool `cbor:",omitempty"`
 	// IsPartial is set if Standby lacks the disk space for the vectors and documents, and keeps only the indexes of a queried
-	// collection. It excludes IsMoving, and needs version.PartialStandbys.
+	// collection. It excludes IsMoving.
 	IsPartial bool `cbor:",omitempty"`
 }
 

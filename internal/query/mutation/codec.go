@@ -33,8 +33,8 @@ const (
 )
 
 // Codec binds the versions, read tokens and cursors that clients see to one history of one collection. Other
-// collections, restored clusters and later histories use the same offsets for other writes. Below
-// version.StateValidation it converts nothing, because older nodes accept every higher version.
+// collections, restored clusters and later histories use the same offsets for other writes. The zero Codec,
+// of a read without these values or of an absent collection, converts nothing.
 //
 // Get the Codec before the read whose results it encodes. A history that starts in between then only invalidates them.
 type Codec struct {
@@ -114,7 +114,7 @@ func newForeignTokenError(encoded EncodedToken) error {
 		"read_token=%d has expired, is from another collection, or precedes an upgrade, a restore or an accepted loss", encoded)
 }
 
-// GetCursorScope returns bytes for the digest of a cursor, or nil below version.StateValidation.
+// GetCursorScope returns bytes for the digest of a cursor.
 func (c *Codec) GetCursorScope() []byte {
 	if !c.isActive() {
 		return nil

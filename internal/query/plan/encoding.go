@@ -9,24 +9,22 @@ import (
 // Encoding says how a message between query nodes states its rank and aggregate. The values are transmitted.
 type Encoding uint8
 
-// Release 52382ff knows the first three, so a plan uses one of them whenever it can. The values 4 to 8 are retired.
+// The first three are shorter, so a plan uses one of them whenever it can. The values 4 to 8 are retired.
 const (
 	encodingDistance  Encoding = 1
 	encodingInsertion Encoding = 2
 	encodingCount     Encoding = 3
-	// encodingExtended needs version.QueryPlans. The message has a length-prefixed extension.
+	// With encodingExtended, the message has a length-prefixed extension.
 	encodingExtended Encoding = 9
 )
 
 // extension holds the stages that have no fixed field in a message.
 type extension struct {
-	GroupKey []byte       `cbor:"1,keyasint,omitempty"`
-	Order    *table.Order `cbor:"2,keyasint,omitempty"`
-	// These need version.Search.
-	Terms        *text.Query `cbor:"3,keyasint,omitzero"`
-	CountedTerms *text.Query `cbor:"4,keyasint,omitzero"`
-	Searches     []Search    `cbor:"5,keyasint,omitempty"`
-	// ChangesAfter needs version.ChangeFeed.
+	GroupKey     []byte          `cbor:"1,keyasint,omitempty"`
+	Order        *table.Order    `cbor:"2,keyasint,omitempty"`
+	Terms        *text.Query     `cbor:"3,keyasint,omitzero"`
+	CountedTerms *text.Query     `cbor:"4,keyasint,omitzero"`
+	Searches     []Search        `cbor:"5,keyasint,omitempty"`
 	ChangesAfter table.ChangeKey `cbor:"6,keyasint,omitempty"`
 }
 
@@ -47,7 +45,7 @@ func (p *Plan) SelectEncoding() Encoding {
 	}
 }
 
-// AppendExtension appends nothing for a plan that release 52382ff can run.
+// AppendExtension appends nothing for a plan with a fixed encoding.
 func (p *Plan) AppendExtension(destination []byte) []byte {
 	if p.SelectEncoding() != encodingExtended {
 		return destination

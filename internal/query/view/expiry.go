@@ -10,7 +10,6 @@ import (
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/panics"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -71,9 +70,6 @@ func (v *View) postponeExpiry(ctx context.Context, rows *table.Table, head shard
 	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
 	shards := v.cache.config.Shards
-	if err := shards.RequireVersion(ctx, v.key.Collection, version.StateValidation, "the postponement of an expiry"); err != nil {
-		return 0, err
-	}
 	startTime := time.Now()
 	next, err := rows.FindNextExpiry(ctx)
 	if searchDuration = time.Since(startTime); err != nil {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
@@ -64,22 +63,6 @@ func (v *View) readTail(ctx context.Context, request shardproto.TailRequest) (sh
 		v.lineage.instanceID, v.lineage.needsQuorumRead = tail.InstanceID, false
 	}
 	return tail, nil
-}
-
-// recordShardVersion precedes the first read of the log for a new table.
-func (v *View) recordShardVersion(ctx context.Context) {
-	err := v.cache.config.Shards.RequireVersion(ctx, v.key.Collection, version.ConditionalWrites, "write offsets")
-	v.predatesWriteOffsets.Store(err != nil)
-}
-
-// RequireWriteOffsets removes the view and returns errcode.Truncated if its write offsets may differ from those of a new
-// view. Segments below version.ConditionalWrites give all rows their last offset, while a table keeps the folded ones.
-// The shard must have reached that version.
-func (v *View) RequireWriteOffsets() error {
-	if v.predatesWriteOffsets.Load() {
-		return v.discardForRetry("the view was loaded before the finalization of an upgrade")
-	}
-	return nil
 }
 
 func (v *View) discardForRetry(reason string) error {

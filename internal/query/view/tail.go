@@ -52,8 +52,6 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 		}
 	} else if previous.PartitionBits > v.key.Hashes.Bits {
 		return v.readSnapshot(ctx, previous, isPrefetch)
-	} else {
-		v.recordShardVersion(ctx)
 	}
 	request.ReplyBuffer = &v.pageBuffer
 	defer v.pageBuffer.Release()

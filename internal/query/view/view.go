@@ -89,8 +89,6 @@ type View struct {
 	isRoundPending atomic.Bool
 	// One of these is set while RequestTextIndex runs, and after its success.
 	isTextIndexRequested, isCaseFoldedTextRequested atomic.Bool
-	// predatesWriteOffsets is set unless the shard had reached version.ConditionalWrites before the table began to load.
-	predatesWriteOffsets atomic.Bool
 	// postponementTime, if not nil, is when startPostponement may start its next task.
 	postponementTime atomic.Pointer[time.Time]
 	// requiredOffset is the highest offset at which a coordinator has asked a partition to answer.

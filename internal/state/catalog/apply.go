@@ -45,16 +45,13 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	var arguments request
 	awaitsCheckpoint := m.dirtyAttributeBytes >= maxDirtyAttributeBytes
 	isUnrestricted := m.locks.IsEmpty() && !awaitsCheckpoint && log.DiskUsage < statemachine.SharedDiskUsage
-	if !isUnrestricted || command.Version < version.StateValidation || isUndeleteCommand(command.Kind) {
+	if !isUnrestricted || isUndeleteCommand(command.Kind) {
 		if err := wire.Unmarshal(command.Body, &arguments); err != nil {
 			return statemachine.Admission{}, err
 		}
 	}
 	if err := arguments.checkHistory(command.Kind, log.History); err != nil {
 		return statemachine.Admission{}, err
-	}
-	if m.mustAwaitDeletions(&arguments, command) {
-		return statemachine.Admission{Retry: true, Delay: deletionPollInterval, Tenant: arguments.Tenant}, nil
 	}
 	if admission, err := m.locks.AdmitWrite(command.Time, deletelock.Target{Tenant: arguments.Tenant}); admission.Retry || err != nil {
 		admission.Tenant = arguments.Tenant
@@ -63,12 +60,7 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 	if awaitsCheckpoint && (m.changesLargeAttribute(&arguments.Collection) || m.movesLargeAttributes(&arguments)) {
 		return statemachine.Admission{Retry: true, Delay: checkpointPollInterval, Tenant: arguments.Tenant}, nil
 	}
-	admission := log.AdmitTenantWrite(arguments.Tenant, len(command.Body), maxDiskUsage)
-	isDeletion := command.Kind == commandDeleteDatabase || command.Kind == commandDeleteCollection
-	if isDeletion && !admission.Retry && command.Version < version.StateValidation {
-		admission.Release = m.admittedDeletions.addDeletion(arguments.Incarnation)
-	}
-	return admission, nil
+	return log.AdmitTenantWrite(arguments.Tenant, len(command.Body), maxDiskUsage), nil
 }
 
 // commandFunc executes a command. Its error becomes part of the reply.
@@ -118,14 +110,11 @@ func (m *machine) applyCommand(command *statemachine.Command, execute commandFun
 	if err := wire.Unmarshal(command.Body, &arguments); err != nil {
 		return nil, err
 	}
-	if command.Version < version.RecycleBin {
-		arguments.DeletedAt = 0
-	}
-	arguments.IsQuotaCached = arguments.IsQuotaCached && command.Version >= version.QuotaCopies
-	arguments.dropInactiveFence(command)
+	rules := getRules(command)
+	rules.restrictRequest(&arguments)
 	m.countNameChange(command.Kind, &arguments)
 	result := reply{Count: m.finishIntents(arguments.FinishedIntents)}
-	result.Intents = m.selectPrerequisites(&arguments, command.Kind, command.Version)
+	result.Intents = m.selectPrerequisites(&arguments, command.Kind, rules)
 	if result.IsDeferred = len(result.Intents) > 0; result.IsDeferred {
 		result.setError(errcode.Errorf(errcode.Fenced, "the command depends on an unfinished deletion or fork"))
 	} else if err := arguments.checkHistory(command.Kind, m.history); err != nil {

@@ -422,37 +422,22 @@ func TestUnfinishedForkIsNeverEmpty(t *testing.T) {
 	}
 }
 
-func TestDeletionIsPermanentUntilItsCoordinatorHasTheVersion(t *testing.T) {
+func TestDeletionInALogWithoutARecycleBinIsPermanent(t *testing.T) {
 	for _, scope := range binScopes {
-		for _, isActive := range []bool{false, true} {
-			synctest.Test(t, func(t *testing.T) {
-				cluster := statemachinetest.NewClusterAtVersion(version.Base, 3,
-					shard.NewService(shard.Config{}), NewService(recycleAge), NewTenantService(recycleAge))
-				defer cluster.Close()
-				f := &fixture{Client: NewClient(cluster), t: t, cluster: cluster}
-				f.tenants = tenant.NewClient(tenant.Config{Client: cluster})
-				defer f.tenants.Close()
-				expected, _ := f.fillTenant(1)
-				if !isActive {
-					requireCode(t, scope.recycleTarget(t.Context(), f), errcode.OK)
-					cluster.Restart()
-					f.requireStoredCount(0)
-					_, err := scope.listEntries(t.Context(), f)
-					requireCode(t, err, errcode.VersionNotActive)
-					return
-				}
-				coordinator, expectedCode := f.selectShard("acme"), errcode.OK
-				if scope.name == tenantScope.name {
-					coordinator, expectedCode = statemachine.SystemShard, errcode.UnknownOutcome
-				}
-				requireCode(t, statemachine.RaiseVersion(t.Context(), cluster, coordinator, version.RecycleBin), errcode.OK)
-				requireCode(t, scope.recycleTarget(t.Context(), f), expectedCode)
-				cluster.RaiseVersion(version.RecycleBin)
-				f.requireStoredCount(1)
-				requireCode(t, scope.restoreEntry(t.Context(), f, f.requireEntries(scope, 1)[0].ID), errcode.OK)
-				f.requireContents("acme", expected)
-			})
-		}
+		synctest.Test(t, func(t *testing.T) {
+			cluster := statemachinetest.NewClusterAtVersion(version.Base, 3,
+				shard.NewService(shard.Config{}), NewService(recycleAge), NewTenantService(recycleAge))
+			defer cluster.Close()
+			f := &fixture{Client: NewClient(cluster), t: t, cluster: cluster}
+			f.tenants = tenant.NewClient(tenant.Config{Client: cluster})
+			defer f.tenants.Close()
+			f.fillTenant(1)
+			requireCode(t, scope.recycleTarget(t.Context(), f), errcode.OK)
+			cluster.RaiseVersion(version.Floor)
+			cluster.Restart()
+			f.requireStoredCount(0)
+			f.requireEntries(scope, 0)
+		})
 	}
 }
 

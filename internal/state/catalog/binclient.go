@@ -8,7 +8,6 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/tenant"
 )
 
@@ -84,9 +83,6 @@ func (c *Client) RestoreCollection(
 func (c *Client) RestoreDatabase(
 	ctx context.Context, owner *tenant.Tenant, id collection.DatabaseID, name string,
 ) (Database, error) {
-	if err := c.requireVersion(ctx, c.selectShard(owner.Name), version.RecycleBin); err != nil {
-		return Database{}, err
-	}
 	for {
 		history, err := c.requireReconciliation(ctx, owner.Name, collection.ID{})
 		if err != nil {
@@ -113,9 +109,6 @@ func (c *Client) RestoreTenant(
 	}
 	// Each attempt of the reconciliation aborts the committed restores and removes their keys, so the wait precedes the commit.
 	if _, err := c.requireReconciliation(ctx, name, collection.ID{}); err != nil {
-		return nil, err
-	}
-	if err := c.prepareIncarnation(ctx, tenants); err != nil {
 		return nil, err
 	}
 	return tenants.RestoreTenant(ctx, restore, restoreTenantData)
@@ -145,9 +138,6 @@ func (c *Client) purgeAllEntries(ctx context.Context, tenants *tenant.Client, ow
 	err = cmp.Or(err, listErr)
 	for _, listed := range deletedDatabases {
 		err = cmp.Or(err, c.PurgeDatabase(ctx, owner, collection.DatabaseID(uuid.MustParse(listed.ID))))
-	}
-	if errcode.GetCode(err) == errcode.VersionNotActive {
-		return nil
 	}
 	return err
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -21,7 +20,6 @@ type Client struct {
 	log      statemachine.Client
 	data     *shardclient.Client
 	deferred deferredIntents
-	versions statemachine.VersionCache
 	firstIDs firstIDCache
 	// These are nil in a client that only executes intents.
 	dimensions    *dimensionCache
@@ -82,11 +80,6 @@ func (c *Client) createCollection(
 	arguments := newRequest(owner, database)
 	arguments.Collection, arguments.GetOrCreate, arguments.MaxCollections = created, create.GetOrCreate, owner.Quota.MaxCollections
 	arguments.RereadsLargeAttributes, arguments.IsQuotaCached, arguments.Fence = create.GetOrCreate, isQuotaCached, create.Fence
-	if HasTTL(create.Metadata) {
-		if err := c.requireTTLSupport(ctx, owner.Name, created.ID); err != nil {
-			return Collection{}, err
-		}
-	}
 	result, err := c.proposeCommand(ctx, commandCreateCollection, arguments)
 	if create.GetOrCreate && errcode.GetCode(err) == errcode.AlreadyExists {
 		create.SkipsLookup = false // Only a read returns large attributes.
@@ -270,20 +263,9 @@ func SelectShard(tenantName string, foundingShardCount int) statemachine.ShardID
 	return statemachine.SelectShard(xxhash.Sum64String(tenantName), foundingShardCount)
 }
 
-// requireVersion keeps a request from a leader of release 52382ff, which would log a command that it does not know.
-func (c *Client) requireVersion(ctx context.Context, shardID statemachine.ShardID, required version.Version) error {
-	if required == version.Base {
-		return nil
-	}
-	return c.versions.RequireVersion(ctx, c.log, shardID, required, "this operation")
-}
-
 // proposeCommand applies a command, and completes the intents that its answer depends on.
 func (c *Client) proposeCommand(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
 	shardID, cost := c.selectShard(arguments.Tenant), 0
-	if err := c.requireVersion(ctx, shardID, getCommandVersion(kind)); err != nil {
-		return reply{}, err
-	}
 	if len(arguments.Collection.Metadata)+len(arguments.Collection.Configuration) > maxSmallMessageBytes {
 		cost = maxLargeReadCount / 2 // A command costs far more than a read, so a tenant sends one at a time.
 	}
@@ -316,9 +298,6 @@ func (c *Client) sendRead(ctx context.Context, kind statemachine.Kind, arguments
 // readReply is the part of sendRead that waits only for the catalog.
 func (c *Client) readReply(ctx context.Context, kind statemachine.Kind, arguments *request) (reply, error) {
 	shardID, send, cost := c.selectShard(arguments.Tenant), c.log.Read, 0
-	if err := c.requireVersion(ctx, shardID, getReadVersion(kind)); err != nil {
-		return reply{}, err
-	}
 	if arguments.MaxReplyBytes > maxSmallMessageBytes {
 		send, cost = c.log.ReadBulk, min(1+arguments.MaxReplyBytes/MaxAttributeBytes, maxLargeReadCount/2)
 	}

@@ -4,10 +4,8 @@ import (
 	"context"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/tenant"
-	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // Fence is a tenant's deletion epoch at a read. A creation that carries it fails with errcode.Fenced after a later
@@ -21,12 +19,8 @@ func (m *machine) checkFence(arguments *request) error {
 	return nil
 }
 
-// ReadFence returns the tenant's Fence, and whether the database existed at that read. It returns
-// errcode.VersionNotActive until the tenant's catalog checks fences.
+// ReadFence returns the tenant's Fence, and whether the database existed at that read.
 func (c *Client) ReadFence(ctx context.Context, owner *tenant.Tenant, database string) (_ Fence, hasDatabase bool, _ error) {
-	if err := c.requireVersion(ctx, c.selectShard(owner.Name), version.CreationFences); err != nil {
-		return 0, false, err
-	}
 	result, err := c.sendRead(ctx, readDatabase, newRequest(owner, database))
 	if result.ErrorCode == errcode.NotFound {
 		return Fence(result.Epoch), false, nil
@@ -39,10 +33,4 @@ func (c *Client) DeleteDatabaseAndFence(ctx context.Context, owner *tenant.Tenan
 	arguments := newRequest(owner, name)
 	arguments.RaisesEpoch = true
 	return c.deleteDatabase(ctx, *arguments)
-}
-
-func (r *request) dropInactiveFence(command *statemachine.Command) {
-	if command.Version < version.CreationFences {
-		r.Fence, r.RaisesEpoch = nil, false
-	}
 }

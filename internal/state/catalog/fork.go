@@ -13,7 +13,6 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -108,7 +107,7 @@ func (m *machine) addFork(arguments *request, origin shardproto.Origin, result *
 	}
 	recorded := m.recordIntent(intentForkCollection, database, added)
 	recorded.Source, recorded.Origin = arguments.Source, origin
-	recorded.HasTTL = command.Version >= version.StateValidation && HasTTL(arguments.Collection.Metadata)
+	recorded.HasTTL = getRules(command).copiesTTLToForks() && HasTTL(arguments.Collection.Metadata)
 	result.DatabaseID = database.ID
 	return nil
 }
@@ -120,7 +119,7 @@ func (m *machine) forkCollection(arguments *request, result *reply, command *sta
 	if err != nil {
 		return err
 	}
-	if arguments.SourceAttributes != nil && command.Version >= version.StateValidation {
+	if arguments.SourceAttributes != nil {
 		if result.ChangedAttributes, err = arguments.SourceAttributes.findChanges(&arguments.Collection, source); err != nil {
 			return err
 		}
@@ -209,11 +208,6 @@ func (c *Client) attemptFork(
 ) (Collection, error) {
 	source, selector := arguments.Collection.ID, *arguments
 	found, err := c.lookUpCollection(ctx, readCollection, *arguments)
-	for _, shardID := range []statemachine.ShardID{c.selectShard(arguments.Tenant), c.data.SelectShard(source)} {
-		if err == nil {
-			err = c.requireVersion(ctx, shardID, version.RecycleBin)
-		}
-	}
 	var sourceDimension int
 	if err == nil {
 		sourceDimension, err = c.requireSource(ctx, readCollection, arguments, source)
@@ -235,10 +229,6 @@ func (c *Client) attemptFork(
 	// and waits for the writes that the lock came too late to stop.
 	if err = c.data.AdmitFork(ctx, source); err == nil && sourceDimension == 0 {
 		sourceDimension, err = c.requireSource(ctx, readCollection, &selector, source) // A first record may have preceded the lock.
-	}
-	if err == nil && c.requireVersion(ctx, c.selectShard(arguments.Tenant), version.StateValidation) != nil {
-		// Apply may keep the command's attributes, so they must be from a time at which the records are locked.
-		found, err = c.lookUpCollection(ctx, readCollection, selector)
 	}
 	if err != nil {
 		_ = c.data.ReleaseLock(ctx, source, lock) // Otherwise the lock expires.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"testing/synctest"
 
 	"github.com/google/uuid"
 
@@ -26,16 +27,13 @@ func (f *fixture) runBeforeRequest(isSelected func(address statemachine.Address,
 	})
 }
 
-// The attributes change before the fork's lock, or from version.StateValidation also between the lock and the commit.
+// The attributes change before the fork's lock, or between the lock and the commit.
 func TestForkHasTheAttributesOfItsRecordsTime(t *testing.T) {
 	for _, sizeBytes := range []int{1, 2 * maxSmallAttributeBytes} {
 		t.Run(fmt.Sprint("size=", sizeBytes), func(t *testing.T) {
-			runAtVersions(t, latestVersions, func(t *testing.T, clusterVersion version.Version) {
-				c, ctx := startClusterAtVersion(t, clusterVersion), t.Context()
-				source, kinds := c.createCollection(defaultTenant, "source", errcode.OK), []statemachine.Kind{deletelock.CommandLock}
-				if clusterVersion >= version.StateValidation {
-					kinds = append(kinds, commandForkCollection)
-				}
+			synctest.Test(t, func(t *testing.T) {
+				c, ctx := startClusterAtVersion(t, version.Binary), t.Context()
+				source, kinds := c.createCollection(defaultTenant, "source", errcode.OK), []statemachine.Kind{deletelock.CommandLock, commandForkCollection}
 				for index, kind := range kinds {
 					name, expected := fmt.Sprint("fork-", index), bytes.Repeat([]byte{byte('a' + index)}, sizeBytes)
 					c.runBeforeRequest(func(address statemachine.Address, isCommand bool) bool { return isCommand && address.Kind == kind }, func() {

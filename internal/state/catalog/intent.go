@@ -61,7 +61,6 @@ const (
 	intentCreateCollection intentKind = iota + 1
 	intentDeleteCollection
 	intentDeleteDatabase
-	// The following kinds need version.RecycleBin.
 	intentHideCollection
 	intentHideDatabase
 	intentForkCollection

@@ -1,15 +1,8 @@
 package catalog
 
 import (
-	"sync"
-	"time"
-
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 )
-
-// deletionPollInterval is the interval at which a command that waits for a deletion asks for admission again.
-const deletionPollInterval = 10 * time.Millisecond
 
 // recordIntent adds an intent for a database, or for one of its entries if target is not nil. The caller may set
 // further fields of the result within the same command.
@@ -109,61 +102,17 @@ func (m *machine) selectRevealedIntents(arguments *request, includesAllCollectio
 //   - Some commands also change something that is found without the name that they take: another name, a bin entry or a
 //     fork count. That implies the deletion that freed the name.
 //   - A new collection of a tenant at max_collections implies a deletion under any name.
-func (m *machine) selectPrerequisites(arguments *request, kind statemachine.Kind, shardVersion version.Version) []*intent {
+func (m *machine) selectPrerequisites(arguments *request, kind statemachine.Kind, rules applyRules) []*intent {
 	switch kind {
 	case commandUpdateCollection, commandSwapCollections, commandForkCollection, commandRestoreCollection, commandRestoreDatabase:
-		if revealed := m.selectRevealedIntents(arguments, false); len(revealed) > 0 && shardVersion >= version.RecycleBin {
+		if revealed := m.selectRevealedIntents(arguments, false); len(revealed) > 0 && rules.defersForFreedNames() {
 			return revealed
 		}
 	}
-	if shardVersion < version.StateValidation {
+	if !rules.defersForFreedQuota() {
 		return nil
 	}
 	return m.selectDeletionsAboveQuota(arguments, kind)
-}
-
-// mustAwaitDeletions delays a command whose prerequisites Apply ignores at the shard's version. A deletion that is
-// admitted and not yet applied may become one.
-func (m *machine) mustAwaitDeletions(arguments *request, command *statemachine.Command) bool {
-	if command.Version >= version.StateValidation || len(m.selectPrerequisites(arguments, command.Kind, command.Version)) > 0 {
-		return false
-	}
-	if m.admittedDeletions.hasDeletion(arguments.Incarnation) {
-		isRename := command.Kind == commandUpdateCollection && arguments.Collection.Name != ""
-		if isRename && command.Version < version.RecycleBin || m.countSpareCollections(arguments, command.Kind) < 0 {
-			return true
-		}
-	}
-	return len(m.selectPrerequisites(arguments, command.Kind, version.StateValidation)) > 0
-}
-
-// admittedDeletions counts the deletions between Admit and Apply, by incarnation. It is not replicated.
-type admittedDeletions struct {
-	mutex  sync.Mutex
-	counts map[uint64]int
-}
-
-func (a *admittedDeletions) hasDeletion(incarnation uint64) bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.counts[incarnation] > 0
-}
-
-// addDeletion returns the statemachine.Admission.Release of the deletion.
-func (a *admittedDeletions) addDeletion(incarnation uint64) (release func()) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.counts == nil {
-		a.counts = map[uint64]int{}
-	}
-	a.counts[incarnation]++
-	return func() {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		if a.counts[incarnation]--; a.counts[incarnation] == 0 {
-			delete(a.counts, incarnation)
-		}
-	}
 }
 
 func (m *machine) selectBlockingIntents(incarnation uint64, isSelected func(*intent) bool) (selected []*intent) {

@@ -27,8 +27,7 @@ func (c *Client) finishCreations(ctx context.Context, tenantName string, ids []c
 		page, err := sendRequest(ctx, c.log.Read, c.selectShard(tenantName), readIntents, arguments)
 		for _, unfinished := range page.Intents {
 			isCreation := unfinished.Kind == intentCreateCollection || unfinished.Kind == intentForkCollection
-			// A leader of 52382ff ignores SelectedIDs.
-			if isCreation && arguments.selectsIntent(unfinished) {
+			if isCreation {
 				if err := c.executeIntent(ctx, unfinished); err != nil {
 					return newIncompleteError(false, err)
 				}
@@ -157,7 +156,7 @@ func (c *Client) visitCollections(ctx context.Context, owner *tenant.Tenant, vis
 			return err
 		}
 	}
-	err = c.visitTenantBin(ctx, owner, func(page *reply) error {
+	return c.visitTenantBin(ctx, owner, func(page *reply) error {
 		for _, recycled := range page.BinEntries {
 			arguments := newRequest(owner, "")
 			arguments.DatabaseID = recycled.DatabaseID
@@ -167,10 +166,6 @@ func (c *Client) visitCollections(ctx context.Context, owner *tenant.Tenant, vis
 		}
 		return nil
 	})
-	if errcode.GetCode(err) == errcode.VersionNotActive {
-		return nil // The cluster has no recycle bin yet.
-	}
-	return err
 }
 
 func (c *Client) visitDatabase(ctx context.Context, arguments *request, isInRecycleBin bool, visit func(ListedCollection) error) error {

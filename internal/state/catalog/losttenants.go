@@ -11,8 +11,6 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -85,10 +83,6 @@ func (r *reconciliation) reconcileTenants(ctx context.Context) error {
 // releaseTenantNames keeps the data of recycled tenants from counting for later tenants with their names. The unlock that does
 // so for a deletion is missing if a data shard has lost it, or if the reconciliation has recycled the tenant.
 func (r *reconciliation) releaseTenantNames(ctx context.Context, recycled []*tenant.Tenant) error {
-	// The reconciliation must finish below that version too. Each later leader of the system shard repeats it.
-	if err := r.requireVersion(ctx, statemachine.SystemShard, version.StateValidation); errcode.GetCode(err) == errcode.VersionNotActive {
-		return nil
-	}
 	return r.releaseDatabases(ctx, r.dataShardIDs, recycled...)
 }
 

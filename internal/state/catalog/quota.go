@@ -4,16 +4,11 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"time"
 
-	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 )
-
-const activationPollInterval = 100 * time.Millisecond
 
 // quotaCopy is a tenant's max_collections in its catalog, so that a creation needs no read of the system shard
 // (journal/decisions/quota-copy.md). A creation carries the limit that its node has cached, and is refused with
@@ -114,13 +109,12 @@ func (m *machine) checkCollectionQuota(arguments *request, addedCount int64) err
 	return nil
 }
 
-// CreateWithCachedQuota is CreateCollection for an owner from the cache of tenants. From version.QuotaCopies it needs
+// CreateWithCachedQuota is CreateCollection for an owner from the cache of tenants. It needs
 // the system shard only if max_collections has changed.
 func (c *Client) CreateWithCachedQuota(
 	ctx context.Context, tenants *tenant.Client, owner *tenant.Tenant, database string, create CreateRequest,
 ) (created Collection, err error) {
-	// A cache of that version includes every limit that was reported without a copy.
-	if cached := tenants.FindCachedSince(version.QuotaCopies, owner); cached == nil {
+	if cached := tenants.FindCached(owner); cached == nil {
 		owner, err = tenants.ReadLatestVersion(ctx, owner)
 	} else if created, err = c.createCollection(ctx, cached, database, create, true); errcode.GetCode(err) != errcode.Fenced {
 		return created, err
@@ -160,17 +154,12 @@ func (c *Client) synchronizeQuota(ctx context.Context, tenants *tenant.Client, o
 			return nil, err
 		}
 		latest, err := tenants.ReadLatestVersion(ctx, owner)
-		if err != nil || tenants.FindCachedSince(version.QuotaCopies, owner) == nil ||
-			!isChanged && stored.QuotaCopy.MaxCollections == latest.Quota.MaxCollections {
+		if err != nil || tenants.FindCached(owner) == nil || !isChanged && stored.QuotaCopy.MaxCollections == latest.Quota.MaxCollections {
 			return latest, err
 		}
 		arguments.QuotaCopy = quotaCopy{MaxCollections: latest.Quota.MaxCollections, Sequence: stored.QuotaCopy.Sequence + 1}
 		result, err := sendRequest(ctx, c.log.Propose, shardID, commandCopyQuota, arguments)
-		switch err = cmp.Or(err, result.getError()); errcode.GetCode(err) {
-		case errcode.Fenced:
-		case errcode.VersionNotActive: // The system shard is raised first.
-			clock.SleepFor(ctx, activationPollInterval)
-		default:
+		if err = cmp.Or(err, result.getError()); errcode.GetCode(err) != errcode.Fenced {
 			return latest, err
 		}
 	}

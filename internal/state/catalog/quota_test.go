@@ -84,10 +84,9 @@ func TestQuotaFromBeforeTheActivationIsEnforced(t *testing.T) {
 		defer cluster.Close()
 		f := &fixture{Client: NewClient(cluster), t: t, cluster: cluster, tenants: tenant.NewClient(tenant.Config{Client: cluster})}
 		defer f.tenants.Close()
-		isolated := f.createIsolatedCache()
-		requireCode(t, f.setMaxCollections(1), errcode.OK)
-		cluster.RaiseVersion(version.QuotaCopies)
-		f.requireCreationCodes(isolated, errcode.Unavailable)
+		requireCode(t, f.tenants.SetQuota(t.Context(), defaultTenant, tenant.Quota{MaxCollections: 1}), errcode.OK)
+		cluster.RaiseVersion(version.Floor)
+		f.requireCreationCodes(f.createIsolatedCache(), errcode.Unavailable)
 		f.requireCreationCodes(f.tenants, errcode.OK, errcode.QuotaExceeded)
 	})
 }

@@ -73,7 +73,7 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	case readListedEntries:
 		result.Listed, result.PendingIDs = m.listSelectedEntries(arguments.SelectedIDs), m.listPendingIDs(arguments.SelectedIDs)
 	case readUndeletedEntries:
-		result.Listed, result.SkipTarget = m.listUndeletedEntries(), m.getSkipTarget(query.Log, query.Version)
+		result.Listed, result.SkipTarget = m.listUndeletedEntries(), m.getSkipTarget(query.Log)
 	case readTTLCandidates:
 		result.Listed = m.listTTLCandidates()
 	case readEntryAttributes:
@@ -85,7 +85,7 @@ func (m *machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	case readDatabaseOwners:
 		result.NamesByIncarnation = m.listDatabaseOwners()
 	case readIntents:
-		result.SkipTarget = m.getSkipTarget(query.Log, query.Version)
+		result.SkipTarget = m.getSkipTarget(query.Log)
 		if arguments.NeedsLastIncarnation {
 			result.LastIncarnation = m.findLastIncarnation()
 		}

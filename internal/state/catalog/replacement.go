@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -125,12 +124,7 @@ func ReadReplacementMarks(ctx context.Context, log statemachine.Client, pause Fo
 		group.Go(func() error {
 			shardID := statemachine.ShardID(index + 1)
 			result, err := sendRequest(ctx, log.Read, shardID, readReplacementMark, &request{Pause: pause})
-			if marks[index] = result.ReplacementMark; errcode.GetCode(err) == errcode.Internal {
-				// A leader whose binary is below version.RecycleBin does not know the read.
-				if shardVersion, err := statemachine.ReadVersion(ctx, log, shardID); err != nil || shardVersion < version.RecycleBin {
-					return err
-				}
-			}
+			marks[index] = result.ReplacementMark
 			return err
 		})
 	}

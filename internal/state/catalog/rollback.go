@@ -9,7 +9,6 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -24,11 +23,10 @@ const (
 	skipPollInterval = 10 * time.Millisecond
 )
 
-// getSkipTarget returns the StartIntent of the commandSkipIntents that is due, or 0. An accepted loss activates
-// version.Histories by itself, so the command is due even before that.
-func (m *machine) getSkipTarget(log statemachine.LogStatus, shardVersion version.Version) intentSequence {
+// getSkipTarget returns the StartIntent of the commandSkipIntents that is due, or 0.
+func (m *machine) getSkipTarget(log statemachine.LogStatus) intentSequence {
 	target := intentSequence(log.RestartTerm * intentsPerTerm)
-	if m.nextIntent >= target || shardVersion < version.Histories && log.History == 0 {
+	if m.nextIntent >= target {
 		return 0
 	}
 	return target
@@ -37,12 +35,12 @@ func (m *machine) getSkipTarget(log statemachine.LogStatus, shardVersion version
 // mayReissueSequence reports whether command must wait for commandSkipIntents. Its kind does not matter, because the
 // FinishedIntents of any request can record an intent.
 func (m *machine) mayReissueSequence(command *statemachine.Command, log statemachine.LogStatus) bool {
-	return command.Kind != commandSkipIntents && m.getSkipTarget(log, command.Version) != 0
+	return command.Kind != commandSkipIntents && m.getSkipTarget(log) != 0
 }
 
 func (m *machine) skipIntents(arguments *request, _ *reply, command *statemachine.Command) error {
 	m.raiseNextIntent(arguments.StartIntent)
-	if command.Version >= version.StateValidation && arguments.History != nil && *arguments.History > m.history {
+	if getRules(command).storesHistory() && arguments.History != nil && *arguments.History > m.history {
 		m.history = *arguments.History
 		m.markDirty(keyHistory, [identifierLength]byte{})
 	}
@@ -125,10 +123,7 @@ func (c *Client) renewPosition(ctx context.Context, executed *intent, finishedBe
 }
 
 func (c *Client) skipSequences(ctx context.Context, catalogID statemachine.ShardID, arguments *request) error {
-	err := c.requireVersion(ctx, catalogID, getCommandVersion(commandSkipIntents))
-	if err == nil {
-		_, err = sendRequest(ctx, c.log.Propose, catalogID, commandSkipIntents, arguments)
-	}
+	_, err := sendRequest(ctx, c.log.Propose, catalogID, commandSkipIntents, arguments)
 	return err
 }
 
@@ -168,16 +163,4 @@ func (c *Client) skipLostIncarnations(ctx context.Context, tenants *tenant.Clien
 		return err
 	}
 	return tenants.RaiseVersion(ctx, slices.Max(incarnations))
-}
-
-// prepareIncarnation precedes the creation or the undelete of a tenant. Below version.StateValidation, that takes the
-// system shard's next version as its incarnation.
-func (c *Client) prepareIncarnation(ctx context.Context, tenants *tenant.Client) error {
-	if tenants.IsVersionActive(version.StateValidation) {
-		return nil
-	}
-	if err := c.skipLostIncarnations(ctx, tenants); err != nil {
-		return errcode.Errorf(errcode.Unavailable, "the tenant was not created, because the incarnations of the catalogs could not be read or skipped: %v", err)
-	}
-	return nil
 }

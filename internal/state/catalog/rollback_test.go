@@ -12,7 +12,6 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
-	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -31,7 +30,7 @@ func runAtVersions(t *testing.T, versions []version.Version, test func(t *testin
 	}
 }
 
-var latestVersions = []version.Version{version.CreationFences, version.StateValidation}
+var latestVersions = []version.Version{version.Floor, version.Binary}
 
 func listServices() []statemachine.Service {
 	return []statemachine.Service{shard.NewService(shard.Config{}), NewService(time.Hour), NewTenantService(time.Hour)}
@@ -113,7 +112,7 @@ func TestDelayedCommitOfAnUndeleteDiscardsNoRecords(t *testing.T) {
 // A leader's node may learn of a history after the reconciliation has begun, so admission alone does not suffice.
 func TestCatalogRefusesAnUndeleteOfAnEarlierHistoryWithoutItsNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterAtVersion(t, version.StateValidation)
+		c := startClusterAtVersion(t, version.Binary)
 		c.requireNoError(c.addTenant("acme"))
 		c.executeOperation(c.selectOperations("collection", "delete")[0])
 		kind, arguments := c.prepareUndelete("collection")
@@ -181,11 +180,9 @@ func TestClientFinishesNoIntentOfALostSequence(t *testing.T) {
 
 // The system shard's version is above the skip of any restart, as after a restore of a cluster whose clock was ahead.
 func TestNewTenantGetsNoIncarnationOfALostOne(t *testing.T) {
-	runAtVersions(t, append([]version.Version{version.Base}, latestVersions...), func(t *testing.T, clusterVersion version.Version) {
+	runAtVersions(t, latestVersions, func(t *testing.T, clusterVersion version.Version) {
 		c, ctx := startClusterAtVersion(t, clusterVersion), t.Context()
-		if clusterVersion > version.Base {
-			c.requireNoError(c.tenants.RaiseVersion(ctx, futureNumber))
-		}
+		c.requireNoError(c.tenants.RaiseVersion(ctx, futureNumber))
 		copiedDisks, isIssued := c.cluster.CopyDisks(), map[uint64]bool{}
 		createTenants := func(prefix string) {
 			for index := range 4 {
@@ -209,7 +206,7 @@ func TestNewTenantGetsNoIncarnationOfALostOne(t *testing.T) {
 // No catalog knows the lost tenant, but a data shard or the ledger of usage may.
 func TestIncarnationIsNotRepeatedAfterARollbackOfAllShards(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterAtVersion(t, version.StateValidation)
+		c := startClusterAtVersion(t, version.Binary)
 		c.requireNoError(c.tenants.RaiseVersion(t.Context(), futureNumber))
 		disks, lost := c.cluster.CopyDisks(), c.createTenant("acme")
 		c = wrapCluster(t, statemachinetest.NewClusterAfterLoss(disks, 0, listServices()...))
@@ -219,20 +216,22 @@ func TestIncarnationIsNotRepeatedAfterARollbackOfAllShards(t *testing.T) {
 	})
 }
 
+// A tenant from version.CreationFences has the version of the system shard as its incarnation.
 func TestReconciliationListsALostTenantAboveTheSystemShardsVersion(t *testing.T) {
-	runAtVersions(t, latestVersions, func(t *testing.T, clusterVersion version.Version) {
+	runAtVersions(t, []version.Version{version.CreationFences, version.Binary}, func(t *testing.T, clusterVersion version.Version) {
 		c := startClusterAtVersion(t, clusterVersion)
 		c.requireNoError(c.tenants.RaiseVersion(t.Context(), futureNumber))
 		copiedDisks := c.cluster.CopyDisks()
 		c.requireNoError(c.addTenant("acme"))
 		dimensionCount := len(c.namesByDimension)
-		startReconciledCluster(t, "", c.stopWithRollback(copiedDisks, statemachine.SystemShard)).requireRecords(dimensionCount)
+		disks := statemachinetest.RaiseDisks(c.stopWithRollback(copiedDisks, statemachine.SystemShard), version.Binary)
+		startReconciledCluster(t, "", disks).requireRecords(dimensionCount)
 	})
 }
 
 func TestUndeleteOfATenantFailsAfterItsAbortAndPurge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, ctx := startClusterAtVersion(t, version.StateValidation), t.Context()
+		c, ctx := startClusterAtVersion(t, version.Binary), t.Context()
 		c.requireNoError(c.RecycleTenant(ctx, c.tenants, c.createTenant("acme")))
 		items, err := c.tenants.ListDeletedTenants(ctx, 0, -1)
 		c.requireNoError(err)
@@ -248,7 +247,7 @@ func TestUndeleteOfATenantFailsAfterItsAbortAndPurge(t *testing.T) {
 
 // Each deletion waits for its data shard while a second request takes what the deletion has freed.
 func TestRequestThatImpliesADeletionFollowsIt(t *testing.T) {
-	runAtVersions(t, append([]version.Version{version.Base}, latestVersions...), func(t *testing.T, clusterVersion version.Version) {
+	runAtVersions(t, latestVersions, func(t *testing.T, clusterVersion version.Version) {
 		c, ctx := startClusterAtVersion(t, clusterVersion), t.Context()
 		owner := *c.createTenant("acme")
 		owner.Quota.MaxCollections = 2
@@ -292,27 +291,9 @@ func TestRequestThatImpliesADeletionFollowsIt(t *testing.T) {
 	})
 }
 
-func TestRenameWaitsForAnAdmittedDeletionThatApplyWouldNotDefer(t *testing.T) {
-	m, arguments := newMachine(), newRequest(defaultTenant, DefaultDatabaseName)
-	requireCode(t, m.FinishLoad(), errcode.OK)
-	arguments.Collection.Name = "notes"
-	admitCommand := func(kind statemachine.Kind) statemachine.Admission {
-		admission, err := m.Admit(&statemachine.Command{Kind: kind, Body: wire.Marshal(arguments), Version: version.Base}, statemachine.LogStatus{})
-		requireCode(t, err, errcode.OK)
-		return admission
-	}
-	deletion := admitCommand(commandDeleteCollection)
-	if !admitCommand(commandUpdateCollection).Retry {
-		t.Fatal("the rename was admitted between the admission and the application of a deletion")
-	}
-	if deletion.Release(); admitCommand(commandUpdateCollection).Retry {
-		t.Error("the rename waits for an abandoned deletion")
-	}
-}
-
 func TestUndeletedDatabaseHasNoEmptyCollectionForALostOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, ctx := startClusterAtVersion(t, version.StateValidation), t.Context()
+		c, ctx := startClusterAtVersion(t, version.Binary), t.Context()
 		copiedDisks, lostShard := c.cluster.CopyDisks(), c.selectShard("acme")%lifecycleShardCount+1
 		c.requireNoError(c.addTenant("acme"))
 		c.executeOperation(c.selectOperations("database", "delete")[0])

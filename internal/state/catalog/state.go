@@ -41,7 +41,6 @@ type machine struct {
 	// latestReplacement is the highest sequence of a restore, or of a fork whose source has been removed.
 	latestReplacement intentSequence
 	forkPauses        forkPauses
-	admittedDeletions admittedDeletions
 	// nameVersion counts the name changes. It starts at a random value on each replica, and only reads see it.
 	nameVersion uint64
 	// recycleAge is this node's policy, so only reads use it.

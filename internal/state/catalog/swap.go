@@ -5,12 +5,11 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-func (m *machine) swapCollections(arguments *request, _ *reply, command *statemachine.Command) error {
+func (m *machine) swapCollections(arguments *request, _ *reply, _ *statemachine.Command) error {
 	first, err := m.findEntry(arguments)
 	if err != nil {
 		return err
@@ -19,8 +18,7 @@ func (m *machine) swapCollections(arguments *request, _ *reply, command *statema
 	if second == nil {
 		return newCollectionNotFoundError(arguments.OtherName)
 	}
-	if expected := arguments.SwappedIDs; expected != nil && command.Version >= version.StateValidation &&
-		*expected != [...]collection.ID{first.id, second.id} {
+	if expected := arguments.SwappedIDs; expected != nil && *expected != [...]collection.ID{first.id, second.id} {
 		return errcode.Errorf(errcode.Conflict, "the names [%s] and [%s] have the IDs %s and %s, expected %s and %s",
 			arguments.Collection.Name, arguments.OtherName, first.id, second.id, expected[0], expected[1])
 	}
@@ -46,11 +44,6 @@ func (c *Client) SwapCollections(
 ) error {
 	arguments := newRequest(owner, database)
 	arguments.Collection.Name, arguments.OtherName, arguments.SwappedIDs = names[0], names[1], expectedIDs
-	if expectedIDs != nil {
-		if err := c.requireVersion(ctx, c.selectShard(arguments.Tenant), version.StateValidation); err != nil {
-			return err
-		}
-	}
 	_, err := c.proposeCommand(ctx, commandSwapCollections, arguments)
 	return err
 }

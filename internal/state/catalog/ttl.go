@@ -7,7 +7,6 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -17,14 +16,6 @@ const TTLMarker = ' '
 
 // HasTTL reports whether a collection's stored metadata starts with TTLMarker.
 func HasTTL(metadata []byte) bool { return len(metadata) > 0 && metadata[0] == TTLMarker }
-
-// requireTTLSupport checks the versions of the two shards that store a collection.
-func (c *Client) requireTTLSupport(ctx context.Context, tenantName string, id collection.ID) error {
-	if err := c.versions.RequireVersion(ctx, c.log, c.selectShard(tenantName), version.Expiry, TTLKey); err != nil {
-		return err
-	}
-	return c.data.RequireVersion(ctx, collection.Reference{ID: id}, version.Expiry, TTLKey)
-}
 
 // mayHaveTTL is exact unless the metadata is only on the disk, which it never is in an Image.
 func (e *entry) mayHaveTTL() bool {

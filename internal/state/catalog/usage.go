@@ -54,9 +54,6 @@ func (c *Client) CreateTenant(ctx context.Context, tenants *tenant.Client, name 
 	if err != nil {
 		return errcode.Errorf(errcode.Unavailable, "the tenant was not created, because the usage under its name could not be read or reset: %v", err)
 	}
-	if err := c.prepareIncarnation(ctx, tenants); err != nil {
-		return err
-	}
 	return tenants.CreateTenant(ctx, name)
 }
 

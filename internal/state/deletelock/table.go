@@ -73,7 +73,7 @@ type Lock struct {
 	ExpiryTime statemachine.Time `cbor:"7,keyasint,omitempty"`
 	// IsFinished is set in the CommandUnlock of a deletion that was executed, not aborted.
 	IsFinished bool `cbor:"8,keyasint,omitempty"`
-	// ForkSource is a collection that admits no write until the fork Target.ID exists. It needs version.RecycleBin.
+	// ForkSource is a collection that admits no write until the fork Target.ID exists.
 	ForkSource [16]byte `cbor:"9,keyasint,omitzero"`
 }
 

@@ -116,13 +116,11 @@ func (c *controller) executeStep(ctx context.Context) error {
 	return err
 }
 
-// planOrders returns no order before the first survey, which finds the moves that the map lacks, or below
-// slottable.MinMoveVersion.
+// planOrders returns no order before the first survey, which finds the moves that the map lacks.
 func (c *controller) planOrders(
 	ctx context.Context, growth *membership.Growth, table slottable.Table,
 ) map[statemachine.ShardID]shardproto.MoveOrder {
-	if c.nextSurveyTime.IsZero() || growth.IsShardReady == nil || growth.History > c.repairedHistory ||
-		growth.Version < slottable.MinMoveVersion {
+	if c.nextSurveyTime.IsZero() || growth.IsShardReady == nil || growth.History > c.repairedHistory {
 		return nil
 	}
 	moves := placement.PlanSlotMoves(table, growth.Target.ShardCount)

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/slottable"
@@ -57,12 +56,6 @@ func recoverMoves(
 	lastShard, err := ReadMarker(ctx, store)
 	if err != nil || shardID > lastShard {
 		return err
-	}
-	// The marker shows that this version was active, even if the loss has undone that.
-	for _, raised := range []statemachine.ShardID{statemachine.SystemShard, shardID} {
-		if err := statemachine.RaiseVersion(ctx, log, raised, version.SlotMoves); err != nil {
-			return err
-		}
 	}
 	shards := shardclient.NewClient(log)
 	// One round can miss a move that finishes during it. No further move starts before every shard has its history.

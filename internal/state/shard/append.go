@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -27,7 +26,7 @@ func (m *Machine) prepareAppend(
 	if err != nil {
 		return 0, err
 	}
-	if command.Version >= version.ConditionalWrites {
+	if getRules(command).tracksWrites() {
 		m.trackedWrites.TrackCollection(c, command.Time)
 	}
 	return c.Stored.HeadOffset, nil
@@ -69,7 +68,7 @@ func (m *Machine) applyBatch(command *statemachine.Command, condition *shardprot
 	if offsetCount == 0 {
 		return result, nil
 	}
-	m.registry.AppendBatch(c, &decoded.Batch, location, command)
+	m.registry.AppendBatch(c, &decoded.Batch, location, command.Time, getRules(command).countsByIncarnation())
 	m.trackedWrites.RecordBatch(&decoded, offsets)
 	m.expiries.RecordBatch(c, &decoded.Batch)
 	m.queues.UpdateTailQueues(c)

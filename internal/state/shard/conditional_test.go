@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/record"
@@ -16,7 +15,6 @@ import (
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/shard/tracking"
 	"github.com/nerola/logvec/internal/statemachine"
-	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
 
 func TestConditionalAppendRequiresItsHeadOffset(t *testing.T) {
@@ -30,31 +28,6 @@ func TestConditionalAppendRequiresItsHeadOffset(t *testing.T) {
 				f.Fatalf("head_offset=%d with %d bytes, expected one batch of %d", tail.HeadOffset, len(tail.Batches), len(batch))
 			}
 		})
-	}
-}
-
-func TestConditionalAppendIsTheOnlyAppendInFlight(t *testing.T) {
-	driver, reference := &machineDriver{Machine: requireResult(loadMachine(Config{}, nil))}, makeSpec(1, "a").Reference
-	driver.createCollection(1, "a")
-	body := shardproto.AppendReference(makeBatch(record.OperationDelete, 1, 0), reference)
-	ordinary := &statemachine.Command{Kind: shardproto.CommandAppend, Body: body}
-	conditional := &statemachine.Command{Kind: shardproto.CommandAppendAtHead, Body: append(body, make([]byte, 20)...)}
-
-	earlier := requireResult(driver.admitter.Admit(ordinary, statemachine.LogStatus{}))
-	if _, err := driver.admitter.Admit(conditional, statemachine.LogStatus{}); errcode.GetCode(err) != errcode.Fenced {
-		t.Fatalf("error=%v beside an append in flight, expected a conflict", err)
-	}
-	earlier.Release()
-	admitted := requireResult(driver.admitter.Admit(conditional, statemachine.LogStatus{}))
-	if conditional.Kind != shardproto.CommandAppend || string(conditional.Body) != string(body) {
-		t.Errorf("the logged command has kind=%d and %d bytes, expected an ordinary append", conditional.Kind, len(conditional.Body))
-	}
-	ordinary.Time = statemachine.Time(time.Hour)
-	if !requireResult(driver.admitter.Admit(ordinary, statemachine.LogStatus{})).Retry {
-		t.Error("an append was admitted beside the conditional one")
-	}
-	if admitted.Release(); requireResult(driver.admitter.Admit(ordinary, statemachine.LogStatus{})).Retry {
-		t.Error("an append was delayed after the conditional one was released")
 	}
 }
 
@@ -135,22 +108,4 @@ func TestApplyRefusesAConditionalAppendOnlyAfterAWriteOfItsKeys(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestConditionalAppendBelowItsVersionConflictsWithEveryWrite(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster := statemachinetest.NewClusterAtVersion(version.Base, 1, NewService(Config{}))
-		defer cluster.Close()
-		f := &fixture{T: t, cluster: cluster, client: shardclient.NewClient(cluster)}
-		reference, batch := f.createCollection(1, "tenant"), makeBatch(record.OperationDeleteWhere, 1, 0)
-		for _, expected := range []errcode.Code{errcode.Conflict, errcode.OK} {
-			condition := shardproto.AppendCondition{Keys: []shardproto.ConflictKey{1}}
-			condition.ReadOffset = requireResult(f.client.WaitForEarlierWrites(f.Context(), reference))
-			f.expectCode(f.appendIf(reference, batch, condition), errcode.OK)
-			f.expectCode(f.appendIf(reference, batch, condition), expected)
-			cluster.RaiseVersion(version.ConditionalWrites)
-			time.Sleep(time.Minute) // The tracking ends.
-			f.expectCode(f.appendIf(reference, batch, condition), errcode.Conflict)
-		}
-	})
 }

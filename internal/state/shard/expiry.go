@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/expiry"
 	"github.com/nerola/logvec/internal/state/shard/registry"
@@ -41,7 +40,7 @@ func (m *Machine) applyExpiry(command *statemachine.Command) ([]byte, error) {
 	c, location := decoded.Target, command.Location
 	location.Length = uint32(decoded.BatchLength)
 	m.registry.AppendExpiry(c, location, command.Time)
-	if command.Version >= version.StateValidation {
+	if getRules(command).countsExpiries() {
 		c.Stored.ExpiryCount++
 	}
 	m.trackedWrites.RecordBatch(&decoded.Append, collection.OffsetRange{Start: c.Stored.HeadOffset - 1, End: c.Stored.HeadOffset})

@@ -6,7 +6,6 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -22,10 +21,9 @@ func (m *Machine) ForkCollections(specs []shardproto.ForkSpec, now statemachine.
 // applyForks is ForkCollections for the catalog, which executes a source's creation before a fork, and the fork before
 // the source's deletion. So only a rollback leaves a source missing, and the fork is then lost too.
 func (m *Machine) applyForks(specs []shardproto.ForkSpec, command *statemachine.Command) (deletedCount int, _ error) {
-	for index := range specs {
-		specs[index].HasTTL = specs[index].HasTTL && command.Version >= version.StateValidation
-	}
-	return m.forkCollections(specs, command.Time, command.Version >= version.StateValidation || m.blobs.GetHistory() > 0)
+	rules := getRules(command)
+	rules.restrictForks(specs)
+	return m.forkCollections(specs, command.Time, rules.losesForksWithoutSource(m.blobs.GetHistory()))
 }
 
 func (m *Machine) forkCollections(specs []shardproto.ForkSpec, now statemachine.Time, requiresSources bool) (deletedCount int, _ error) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -14,17 +13,17 @@ import (
 // epochsPerHistory exceeds the number of jobs that a rollback can discard.
 const epochsPerHistory = 1 << 32
 
-// getPendingHistory returns the history that the shard can and must start, or 0.
+// getPendingHistory returns the history that the shard must start, or 0.
 func (m *Machine) getPendingHistory(query *statemachine.Query) statemachine.HistoryNumber {
-	if query.Log.History > m.blobs.GetHistory() && query.Version >= version.Histories {
+	if query.Log.History > m.blobs.GetHistory() {
 		return query.Log.History
 	}
 	return 0
 }
 
-// getUnsaltedHistory returns the started history if it can take a salt and has none, or 0.
-func (m *Machine) getUnsaltedHistory(query *statemachine.Query) statemachine.HistoryNumber {
-	if query.Version >= version.StateValidation && m.blobs.GetHistorySalt() == 0 {
+// getUnsaltedHistory returns the started history if it has no salt, or 0.
+func (m *Machine) getUnsaltedHistory() statemachine.HistoryNumber {
+	if m.blobs.GetHistorySalt() == 0 {
 		return m.blobs.GetHistory()
 	}
 	return 0
@@ -70,7 +69,7 @@ func (m *Machine) startHistory(salted shardproto.SaltedHistory, command *statema
 		m.blobs.StartHistory(history, salted.Salt, now)
 		m.blobs.SetNeedsReconciliation(m.registry.GetCollectionCount() > 0)
 		m.changeFeeds.RemoveAllFeeds()
-		if command.Version >= version.StateValidation {
+		if getRules(command).renewsKeyGenerations() {
 			m.writeKeys.RenewGenerations(m.writeKeys.ListCollectionIDs(), m.shardID, history)
 		}
 	} else if history == current && salted.Salt != 0 && m.blobs.GetHistorySalt() == 0 {
@@ -79,17 +78,15 @@ func (m *Machine) startHistory(salted shardproto.SaltedHistory, command *statema
 	return shardproto.Empty{}, nil
 }
 
-// needsReconciliation is false below version.RecycleBin, at which no reconciliation can run.
-func (m *Machine) needsReconciliation(log statemachine.LogStatus, shardVersion version.Version) bool {
-	return shardVersion >= version.RecycleBin && m.config.PrepareHistory != nil &&
-		(m.isHistoryPending(log) || m.blobs.NeedsReconciliation())
+func (m *Machine) needsReconciliation(log statemachine.LogStatus) bool {
+	return m.config.PrepareHistory != nil && (m.isHistoryPending(log) || m.blobs.NeedsReconciliation())
 }
 
 // admitCommand delays permanent deletions until the reconciliation has read the shard. The purge of an undelete's
 // source would otherwise remove the only copy of a collection whose fork is lost.
 func (m *Machine) admitCommand(command *statemachine.Command, log statemachine.LogStatus) (statemachine.Admission, error) {
 	isDeletion := command.Kind == shardproto.CommandExecuteDeleteIntent || command.Kind == shardproto.CommandDeleteDatabase
-	if isDeletion && m.needsReconciliation(log, command.Version) {
+	if isDeletion && m.needsReconciliation(log) {
 		return statemachine.Admission{Retry: true, Delay: historyPollInterval}, nil
 	}
 	return m.admitter.Admit(command, log)

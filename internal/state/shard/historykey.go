@@ -3,19 +3,15 @@ package shard
 import (
 	"crypto/sha256"
 
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
-	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // computeHistoryKey returns the key of the history that the shard has started. Read refuses descriptions while a later
 // one is pending.
-func (m *Machine) computeHistoryKey(query *statemachine.Query) (historyKey shardproto.HistoryKey) {
-	if query.Version >= version.StateValidation {
-		digest := sha256.Sum256(wire.AppendUint64(wire.AppendUint32([]byte(m.config.ClusterID), uint32(m.blobs.GetHistory())), m.blobs.GetHistorySalt()))
-		copy(historyKey[:], digest[:])
-	}
+func (m *Machine) computeHistoryKey() (historyKey shardproto.HistoryKey) {
+	digest := sha256.Sum256(wire.AppendUint64(wire.AppendUint32([]byte(m.config.ClusterID), uint32(m.blobs.GetHistory())), m.blobs.GetHistorySalt()))
+	copy(historyKey[:], digest[:])
 	return historyKey
 }
 

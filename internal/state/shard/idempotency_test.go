@@ -12,14 +12,12 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/checkpoint"
 	"github.com/nerola/logvec/internal/state/shard/idempotency"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
-	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
 
 const defaultIdempotencyAge = 10 * time.Minute
@@ -174,18 +172,6 @@ func TestKeysLeaveTheCheckpointWithinPurgeAgeAndEnterNoBackup(t *testing.T) {
 			driver.applyCommand(shardproto.CommandMaintain, wire.Marshal(plan.Maintenance))
 		}
 	}
-}
-
-func TestKeysWaitForTheClusterVersion(t *testing.T) {
-	cluster := statemachinetest.NewClusterAtVersion(version.IdempotencyKeys-1, 1, NewService(Config{}))
-	defer cluster.Close()
-	f := &fixture{T: t, cluster: cluster, client: shardclient.NewClient(cluster)}
-	reference := f.createCollection(1, "a")
-	f.expectCode(f.appendWithKey(reference, "key", shardproto.IssueTime{}), errcode.VersionNotActive)
-	_, err := f.cancelKey(reference, "key")
-	f.expectCode(err, errcode.VersionNotActive)
-	cluster.RaiseVersion(version.IdempotencyKeys)
-	f.expectCode(f.appendWithKey(reference, "key", shardproto.IssueTime{}), errcode.OK)
 }
 
 // BenchmarkStoreKey fills a table of the size that one tenant may have.

@@ -1,14 +1,11 @@
 package shard
 
 import (
-	"math"
-	"slices"
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/slab"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/blobs"
 	"github.com/nerola/logvec/internal/state/shard/jobs"
@@ -24,9 +21,7 @@ const (
 )
 
 func (m *Machine) applyAcquisition(plan shardproto.JobPlan, command *statemachine.Command) (collection.FencingEpoch, error) {
-	if command.Version < version.StateValidation {
-		plan.DeadRowTime = nil // A rollback can lower the version after the read of the plan.
-	}
+	getRules(command).restrictPlan(&plan)
 	return m.AcquireJob(plan, command.Time)
 }
 
@@ -140,24 +135,13 @@ func (m *Machine) decodeOutputs(request *shardproto.CommitRequest, taskCount int
 	return outputs, nil
 }
 
-// applyCommit refuses segments without write offsets once clients can see those, because they would change the versions
-// and the order of records that nobody has written.
-func (m *Machine) applyCommit(request shardproto.CommitRequest, command *statemachine.Command) (shardproto.CommitResult, error) {
-	if request.LacksWriteOffsets && command.Version >= version.StateValidation && m.jobs.FindJob(request.Epoch) != nil {
-		return shardproto.CommitResult{}, errcode.Errorf(errcode.Fenced,
-			"commit job: epoch=%d has written the format of an earlier version than shard_version=%d", request.Epoch, command.Version)
-	}
-	result, err := m.CommitJob(request, command.Time, command.Version)
-	if command.Version < version.ConditionalWrites {
-		// A view that folded these batches later would have other write offsets than their segments. This state is not stored.
-		m.registry.TrimHistory(command.Location.Index, command.Time, math.MaxInt)
-	}
-	return result, err
+func (m *Machine) CommitJob(
+	request shardproto.CommitRequest, now statemachine.Time,
+) (shardproto.CommitResult, error) {
+	return m.commitJob(request, now, currentRules)
 }
 
-func (m *Machine) CommitJob(
-	request shardproto.CommitRequest, now statemachine.Time, shardVersion version.Version,
-) (shardproto.CommitResult, error) {
+func (m *Machine) commitJob(request shardproto.CommitRequest, now statemachine.Time, rules applyRules) (shardproto.CommitResult, error) {
 	if result, isRepeated := m.jobs.FindCommit(request.Epoch); isRepeated {
 		return result, nil
 	}
@@ -195,10 +179,7 @@ func (m *Machine) CommitJob(
 	var result shardproto.CommitResult
 	deadRowTime := job.GetDeadRowTime(now)
 	for index := range tasks {
-		isCaseFolded := func(output collection.Segment) bool { return output.IsTextCaseFolded }
-		if shardVersion < version.StateValidation && slices.ContainsFunc(outputs[index], isCaseFolded) {
-			outputs[index] = nil // Release 7af6b8b rejects the output, because it reads the flag as an unknown kind.
-		}
+		outputs[index] = rules.restrictOutput(outputs[index])
 		installed := m.installOutput(&tasks[index], outputs[index], &job.Plan, now)
 		if installed != nil {
 			result.AcceptedCount++

@@ -175,11 +175,6 @@ func (m *Machine) ResetLeaderTimes() {
 	m.moveOrder.cancelOrder()
 }
 
-// rejectConditionalAppend handles the kinds that Admit replaces, which are therefore never logged.
-func rejectConditionalAppend(command *statemachine.Command) ([]byte, error) {
-	return nil, errcode.Errorf(errcode.InvalidArgument, "unknown collections command: kind=%d", command.Kind)
-}
-
 // Read implements statemachine.Machine.
 func (m *Machine) Read(query *statemachine.Query) (statemachine.Reply, error) {
 	switch kind := query.Kind; {
@@ -213,10 +208,7 @@ func (m *Machine) registerHandlers(table *dispatch.Table) {
 	table.AddCommand(shardproto.CommandAppend, version.Base, m.applyAppend)
 	table.AddCommand(shardproto.CommandAppendChecked, version.Base, m.applyAppend)
 	table.AddCommand(shardproto.CommandAppendChunk, version.Base, m.applyAppend)
-	table.AddCommand(shardproto.CommandAppendAtHead, version.Base, rejectConditionalAppend)
-	table.AddCommand(shardproto.CommandAppendChunkAtHead, version.Base, rejectConditionalAppend)
 	table.AddCommand(shardproto.CommandAppendKeyed, version.IdempotencyKeys, m.applyAppend)
-	table.AddCommand(shardproto.CommandAppendKeyedAtHead, version.IdempotencyKeys, rejectConditionalAppend)
 	table.AddCommand(shardproto.CommandExpireRecords, version.Expiry, m.applyExpiry)
 	dispatch.AddCommand(table, shardproto.CommandCreateCollection, version.Base, m.createCollection)
 	dispatch.AddRead(table, shardproto.ReadWriteChecks, m.admitter.ReadWriteChecks)

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nerola/logvec/internal/platform/clock"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/expiry"
 	"github.com/nerola/logvec/internal/state/shard/policy"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
@@ -43,9 +42,9 @@ func (m *Machine) planMaintenance(_ shardproto.Empty, query *statemachine.Query)
 			m.uploads.HasExpiredUpload(query.Time) || m.trackedWrites.HasExpiredHistory(query.Time) ||
 			m.planner.IsClockEntryDue(query),
 		Gauges:          m.readGauges(query.Time),
-		HasMoveWork:     m.slots.GetMovePlan().Move != nil || m.moveOrder.hasOrder(query.Time) || m.blobs.HasGrants() || m.hasUnusedDatabases(query),
+		HasMoveWork:     m.slots.GetMovePlan().Move != nil || m.moveOrder.hasOrder(query.Time) || m.blobs.HasGrants() || m.hasUnusedDatabases(),
 		PendingHistory:  m.getPendingHistory(query),
-		UnsaltedHistory: m.getUnsaltedHistory(query),
+		UnsaltedHistory: m.getUnsaltedHistory(),
 	}, nil
 }
 
@@ -142,11 +141,7 @@ func (r *maintainer) runLeader(ctx context.Context, shardID statemachine.ShardID
 func (r *maintainer) startHistory(ctx context.Context, client statemachine.Client, shardID statemachine.ShardID, history statemachine.HistoryNumber) error {
 	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
-	active, err := statemachine.ReadVersion(ctx, client, shardID)
-	if err != nil {
-		return err
-	}
-	if active < version.StateValidation || r.config.ReadHistorySalt == nil {
+	if r.config.ReadHistorySalt == nil {
 		return shardclient.NewClient(client).StartHistory(ctx, shardID, history)
 	}
 	salt, err := r.config.ReadHistorySalt(ctx, history)

@@ -42,8 +42,7 @@ func (m *Machine) readTargetStatus(order shardproto.MoveOrder, query *statemachi
 		KeyCursors:   m.writeKeys.ListCursors(func(id collection.ID) bool { return order.Slots.ContainsSlot(table.GetSlot(id)) }),
 	}
 	return status, cmp.Or(
-		err, version.CheckActive(query.Version, slottable.MinMoveVersion, "a slot move"),
-		m.slots.CheckInstallable(order.Slots, query.Time), checkWALSpace(m.shardID, query.Log),
+		err, m.slots.CheckInstallable(order.Slots, query.Time), checkWALSpace(m.shardID, query.Log),
 	)
 }
 
@@ -86,12 +85,9 @@ func (m *Machine) readTransfer(query *statemachine.Query) (statemachine.Reply, e
 		transfer.RecordsWritten, transfer.IncarnationCounts = m.registry.ExportRecordsWritten()
 	}
 	uploads := m.uploads.GetSnapshot()
-	mayPack := query.Version >= version.StateValidation
 	complete := func(_ []byte, payloads statemachine.PayloadReader) ([]byte, error) {
-		if mayPack {
-			if err := transfer.PackManifests(); err != nil {
-				return nil, err
-			}
+		if err := transfer.PackManifests(); err != nil {
+			return nil, err
 		}
 		return appendPayloads(shardproto.EncodeTransfer(transfer), batches, uploads.WrapReader(payloads))
 	}
@@ -139,13 +135,7 @@ func (m *Machine) installSlots(command *statemachine.Command) ([]byte, error) {
 		return nil, err
 	}
 	// The import follows the commit point, so this is the last step that can refuse the copy.
-	err = m.writeKeys.ValidateImport(&transfer.Keys, transfer.ListCollectionIDs(), command.Version)
-	if command.Version >= version.StateValidation {
-		err = cmp.Or(err, m.blobs.ValidateImport(transfer))
-	} else {
-		err = cmp.Or(transfer.RemoveNewerFields(), err)
-	}
-	if err != nil {
+	if err := m.validateTransfer(transfer, getRules(command)); err != nil {
 		return nil, err
 	}
 	tails := command.Location
@@ -200,7 +190,7 @@ func (m *Machine) assignSlots(assignment shardproto.Assignment, command *statema
 		m.releaseSlots(run, assignment.FoundingShardCount, now)
 		keptSlotCount -= run.GetRange().GetLength()
 	}
-	if command.Version >= version.StateValidation {
+	if getRules(command).movesUsageExactly() {
 		// The move of its last slots has passed the counts of a shard, also if a loss has made it forget that move.
 		if keptSlotCount == 0 || hasPassedUsage {
 			m.registry.RetainUsage(nil)
@@ -211,15 +201,15 @@ func (m *Machine) assignSlots(assignment shardproto.Assignment, command *statema
 		}
 	}
 	for _, installed := range activated {
-		m.importSlots(installed, now, command.Version)
+		m.importSlots(installed, now, getRules(command))
 	}
 	return shardproto.Empty{}, nil
 }
 
-func (m *Machine) importSlots(installed *slots.Copy, now statemachine.Time, shardVersion version.Version) {
+func (m *Machine) importSlots(installed *slots.Copy, now statemachine.Time, rules applyRules) {
 	transfer, tails, shift := installed.Transfer, installed.Tails, installed.TimeShift
 	// Such a copy needs the changes that startHistory has made to the other collections.
-	precedesHistory := shardVersion >= version.StateValidation && transfer.History < m.blobs.GetHistory()
+	precedesHistory := rules.renewsKeyGenerations() && transfer.History < m.blobs.GetHistory()
 	// After an accepted loss the shard can have an earlier state of these slots.
 	m.releaseSlots(slottable.NewRun(transfer.Run.GetRange(), transfer.Source, 0), transfer.FoundingShardCount, now)
 	m.registry.ImportDatabaseMarks(&transfer.Databases, shift)
@@ -243,18 +233,18 @@ func (m *Machine) importSlots(installed *slots.Copy, now statemachine.Time, shar
 		})
 	})
 	m.registry.ImportDeletions(transfer, shift)
-	if m.registry.ImportRecordsWritten(transfer.RecordsWritten); len(transfer.RecordsWritten) > 0 && shardVersion >= version.StateValidation {
+	if m.registry.ImportRecordsWritten(transfer.RecordsWritten); len(transfer.RecordsWritten) > 0 && rules.movesUsageExactly() {
 		m.registry.ImportIncarnationCounts(transfer.IncarnationCounts)
 		m.slots.RecordUsageImport(transfer)
 	}
-	m.writeKeys.ImportKeys(&transfer.Keys, transfer.ListCollectionIDs(), shift, shardVersion)
+	m.writeKeys.ImportKeys(&transfer.Keys, transfer.ListCollectionIDs(), shift, rules.renewsKeyGenerations())
 	if precedesHistory {
 		m.writeKeys.RenewGenerations(transfer.ListCollectionIDs(), m.shardID, m.blobs.GetHistory())
 	}
 }
 
-func (m *Machine) hasUnusedDatabases(query *statemachine.Query) bool {
-	return query.Version >= version.StateValidation && m.slots.IsUnused() && m.registry.HasOnlyEmptyTenants()
+func (m *Machine) hasUnusedDatabases() bool {
+	return m.slots.IsUnused() && m.registry.HasOnlyEmptyTenants()
 }
 
 func (m *Machine) removeDatabases(foundingShardCount int, _ statemachine.Time) (shardproto.Empty, error) {

@@ -33,9 +33,9 @@ func (m *Machine) readKeyPage(request shardproto.KeyPageRequest, query *statemac
 
 // mergeKeys refuses a delayed page, which could replace keys that a request or an installed copy relies on.
 func (m *Machine) mergeKeys(page shardproto.KeyPage, command *statemachine.Command) (shardproto.Empty, error) {
-	err := cmp.Or(m.slots.CheckForeign(page.Order), m.writeKeys.ValidateImport(&page.Keys, page.IDs, command.Version))
+	err := cmp.Or(m.slots.CheckForeign(page.Order), m.validateKeys(&page.Keys, page.IDs, getRules(command)))
 	if err == nil {
-		m.writeKeys.ImportKeys(&page.Keys, page.IDs, shardproto.TimeShift(command.Time-page.Time), command.Version)
+		m.writeKeys.ImportKeys(&page.Keys, page.IDs, shardproto.TimeShift(command.Time-page.Time), getRules(command).renewsKeyGenerations())
 	}
 	return shardproto.Empty{}, err
 }

@@ -74,16 +74,15 @@ func (m *Machine) readSlots(poll shardproto.SlotPoll, query *statemachine.Query)
 		o.order, o.endTime = *poll.Order, query.Time+orderLifetime
 	}
 	status := m.slots.GetStatus(query.Time)
-	status.History, status.NeedsReconciliation = m.blobs.GetHistory(), m.needsReconciliation(query.Log, query.Version)
+	status.History, status.NeedsReconciliation = m.blobs.GetHistory(), m.needsReconciliation(query.Log)
 	return status, nil
 }
 
 func (m *Machine) planMove(request shardproto.MovePlanRequest, query *statemachine.Query) (shardproto.MovePlan, error) {
 	plan, o := m.slots.GetMovePlan(), &m.moveOrder
-	plan.Borrowers, plan.HasUnusedDatabases = m.blobs.ListBorrowers(), m.hasUnusedDatabases(query)
+	plan.Borrowers, plan.HasUnusedDatabases = m.blobs.ListBorrowers(), m.hasUnusedDatabases()
 	// A shard that may have lost entries must not repeat their sequences and epochs.
-	if plan.Move != nil || !o.hasOrder(query.Time) || query.Log.HasRollback || m.getPendingHistory(query) != 0 ||
-		query.Version < slottable.MinMoveVersion {
+	if plan.Move != nil || !o.hasOrder(query.Time) || query.Log.HasRollback || m.getPendingHistory(query) != 0 {
 		return plan, nil
 	}
 	o.mutex.Lock()

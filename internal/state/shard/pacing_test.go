@@ -76,7 +76,7 @@ func TestConditionalDeleteDoesNotWaitForAPacedLoad(t *testing.T) {
 
 // runWithPacedLoad starts four appends that are paced for 0.2 s, 1.6 s, 3 s and 3 s.
 func runWithPacedLoad(t *testing.T, test func(f *fixture, reference collection.Reference, cancelLoad func())) {
-	for _, clusterVersion := range []version.Version{version.ConditionalWrites - 1, version.Binary} {
+	for _, clusterVersion := range []version.Version{version.Floor, version.Binary} {
 		synctest.Test(t, func(t *testing.T) {
 			cluster := statemachinetest.NewClusterAtVersion(clusterVersion, 1, NewService(Config{MaxBacklogRecords: 100_000, CompactionRate: 5000}))
 			defer cluster.Close()

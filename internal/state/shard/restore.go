@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/shard/slots"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -24,7 +23,7 @@ func (m *Machine) PassSlots(target *Machine, run slottable.Run, foundingShardCou
 	transfer.RecordsWritten, transfer.IncarnationCounts = m.registry.ExportRecordsWritten()
 	m.registry.RetainUsage(nil)
 	m.releaseSlots(run, foundingShardCount, now)
-	target.importSlots(&slots.Copy{Transfer: transfer, TimeShift: shardproto.TimeShift(targetTime - now)}, targetTime, version.Binary)
+	target.importSlots(&slots.Copy{Transfer: transfer, TimeShift: shardproto.TimeShift(targetTime - now)}, targetTime, currentRules)
 }
 
 // AdoptBlobs gives each borrowed blob a key of this shard, and ends all grants. It returns the former ID of each new blob.

@@ -29,7 +29,9 @@ func TestJobWithoutWriteOffsetsCannotCommitAfterTheFinalization(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			job := f.requireJob(shardproto.ClassFlush)
 			cluster.RaiseVersion(test.commitVersion)
-			_, err := f.client.CommitJob(t.Context(), job, simulateOutput(job))
+			// Release 8c53c575 has logged this flag.
+			request := shardproto.CommitRequest{Epoch: job.Epoch, Segments: []byte{0}, LacksWriteOffsets: test.readVersion < version.ConditionalWrites}
+			_, err := shardproto.CallControl[shardproto.CommitResult](t.Context(), cluster.Propose, job.Shard, shardproto.CommandCommitJob, request)
 			f.expectCode(err, test.expected)
 		})
 	}

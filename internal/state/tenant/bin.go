@@ -9,7 +9,6 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -33,13 +32,11 @@ type BinEntry struct {
 
 func (e *BinEntry) hasJob() bool { return e.IsPurging || e.Successor != nil }
 
+// isFromTheFuture is true if the restore of an earlier release has kept the shard time of the source cluster.
+func (e *BinEntry) isFromTheFuture(now statemachine.Time) bool { return e.DeleteTime > now }
+
 func (e *BinEntry) isExpired(recycleAge time.Duration, now statemachine.Time) bool {
 	return !e.hasJob() && now-e.DeleteTime >= statemachine.Time(recycleAge)
-}
-
-// needsNewDeleteTime is true if the restore of an earlier release has kept the shard time of the source cluster.
-func (e *BinEntry) needsNewDeleteTime(now statemachine.Time, clusterVersion version.Version) bool {
-	return e.DeleteTime > now && clusterVersion >= version.StateValidation
 }
 
 // BinItem describes a deleted tenant, database or collection to a user. Times are Unix seconds.
@@ -103,15 +100,15 @@ func (m *machine) startPurge(incarnation uint64) error {
 }
 
 // startRestore reserves the name and the incarnation of the successor. A repetition joins the unfinished restore.
-func (m *machine) startRestore(arguments *request, clusterVersion version.Version) (*BinEntry, error) {
+func (m *machine) startRestore(arguments *request, rules applyRules) (*BinEntry, error) {
 	found, err := m.findBinEntry(arguments.DeletedIncarnation)
 	if err != nil {
 		return nil, err
 	}
 	successor := *found.Tenant
 	successor.Name, successor.AbortVersion = cmp.Or(arguments.Name, successor.Name), 0
-	m.assignIncarnation(&successor, arguments.Seed, clusterVersion)
-	if clusterVersion >= version.StateValidation {
+	m.assignIncarnation(&successor, rules.restrictSeed(arguments.Seed))
+	if rules.hasLineages() {
 		successor.LineageID = found.Tenant.getLineageID()
 	}
 	if !arguments.RestoresKeys {
@@ -146,7 +143,7 @@ func (m *machine) finishRestore(arguments *request, command *statemachine.Comman
 	finished := *running
 	delete(m.reservedNames, finished.Successor.Name)
 	m.storeTenant(finished.Successor)
-	m.recordAccessChange(finished.Tenant, finished.Successor, command.Version)
+	m.recordAccessChange(finished.Tenant, finished.Successor, getRules(command))
 	if finished.IsSuccessorDeleted {
 		m.repeatDeletion(finished.Successor, finished.DeletedAt, command)
 	}
@@ -165,16 +162,16 @@ func (e *BinEntry) checkSeed(seed [16]byte) error {
 
 // abortRestores lists each tenant in the bin again whose restore, or the purge that follows it, is unfinished. Its
 // successor may be live and have its keys, or becomes unowned.
-func (m *machine) abortRestores(clusterVersion version.Version) {
+func (m *machine) abortRestores(rules applyRules) {
 	for _, running := range m.bin {
 		if running.Seed != [16]byte{} {
 			aborted, keyless := *running, *running.Tenant
 			// Without the end of the restore, the entry equals that of a copy from before its start. The RevocationList has
-			// every later change of the keys if the restore has started from version.StateValidation on, and so has a LineageID.
-			if running.Successor == nil || running.Successor.LineageID == 0 || clusterVersion < version.RecoveryEvidence {
+			// every later change of the keys if the restore has a LineageID, which one of an earlier release lacks.
+			if running.Successor == nil || running.Successor.LineageID == 0 || !rules.keepsUndeletedKeys() {
 				aborted.Tenant, keyless.Keys = &keyless, nil
 			}
-			if running.Successor == nil && clusterVersion >= version.StateValidation {
+			if running.Successor == nil && rules.hasLineages() {
 				keyless.LineageID = DeriveIncarnation(uuid.NewSHA1(running.Seed, nil)) // The successor has the earlier one.
 			}
 			aborted.Successor, aborted.Seed, aborted.IsPurging = nil, [16]byte{}, false
@@ -191,9 +188,9 @@ func (m *machine) finishPurge(incarnation uint64) {
 	}
 }
 
-func (m *machine) expireBinEntries(recycleAge time.Duration, now statemachine.Time, clusterVersion version.Version) {
+func (m *machine) expireBinEntries(recycleAge time.Duration, now statemachine.Time, rules applyRules) {
 	for incarnation, candidate := range m.bin {
-		if candidate.needsNewDeleteTime(now, clusterVersion) {
+		if candidate.isFromTheFuture(now) && rules.resetsFutureDeleteTimes() {
 			corrected := *candidate
 			corrected.DeleteTime = now
 			m.storeBinEntry(corrected)
@@ -205,12 +202,12 @@ func (m *machine) expireBinEntries(recycleAge time.Duration, now statemachine.Ti
 
 func (m *machine) collectBinWork(query *statemachine.Query) (work binWork) {
 	if !m.delaysVersionSkip(query.Log) {
-		work.PendingVersion = m.getPendingVersion(query.Log, query.Version)
+		work.PendingVersion = m.getPendingVersion(query.Log)
 	}
 	work.IsCommandDue = len(m.bin) > 0 && query.IsClockEntryDue(m.recycleAge)
 	for _, candidate := range m.bin {
 		work.IsCommandDue = work.IsCommandDue || candidate.isExpired(m.recycleAge, query.Time) ||
-			candidate.needsNewDeleteTime(query.Time, query.Version)
+			candidate.isFromTheFuture(query.Time)
 		if candidate.hasJob() && len(work.Jobs) < deletionBatchSize {
 			work.Jobs = append(work.Jobs, candidate)
 		}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -40,18 +39,13 @@ type RestoreRequest struct {
 
 func formatBinID(incarnation uint64) string { return strconv.FormatUint(incarnation, 10) }
 
-// requireBin keeps a request from a leader of release 52382ff, which would log a command that it does not know.
-func (c *Client) requireBin(ctx context.Context) error {
-	return c.versions.RequireVersion(ctx, c.config.Client, statemachine.SystemShard, version.RecycleBin, "the recycle bin")
-}
-
-// resolveBinID is requireBin that also returns the incarnation of a BinItem.ID.
-func (c *Client) resolveBinID(ctx context.Context, id string) (incarnation uint64, _ error) {
+// parseBinID returns the incarnation of a BinItem.ID.
+func parseBinID(id string) (incarnation uint64, _ error) {
 	incarnation, err := strconv.ParseUint(id, 10, 64)
 	if err != nil {
 		return 0, NewNotInBinError(id)
 	}
-	return incarnation, c.requireBin(ctx)
+	return incarnation, nil
 }
 
 // runBinJobs skips versions, expires entries, and runs steps 2 and 3, until ctx ends. The next poll repeats whatever fails.
@@ -90,9 +84,6 @@ func (r *jobRunner) runBinJob(ctx context.Context, job *BinEntry) {
 
 // ListDeletedTenants returns a page of the recycle bin, newest first. A negative limit means all.
 func (c *Client) ListDeletedTenants(ctx context.Context, offset, limit int) (items []BinItem, _ error) {
-	if err := c.requireBin(ctx); err != nil {
-		return nil, err
-	}
 	arguments := wire.Marshal(request{Offset: offset, Limit: limit})
 	body, err := c.config.Client.ReadBulk(ctx, getAddress(readBinPage), arguments)
 	if err == nil {
@@ -103,7 +94,7 @@ func (c *Client) ListDeletedTenants(ctx context.Context, offset, limit int) (ite
 
 // ReadDeletedName is a linearizable read. It returns the name of the tenant with that BinItem.ID.
 func (c *Client) ReadDeletedName(ctx context.Context, id string) (string, error) {
-	incarnation, err := c.resolveBinID(ctx, id)
+	incarnation, err := parseBinID(id)
 	if err != nil {
 		return "", err
 	}
@@ -118,7 +109,7 @@ func (c *Client) ReadDeletedName(ctx context.Context, id string) (string, error)
 
 // PurgeTenant removes a deleted tenant from the recycle bin. The system shard's leader then deletes its data.
 func (c *Client) PurgeTenant(ctx context.Context, id string) error {
-	incarnation, err := c.resolveBinID(ctx, id)
+	incarnation, err := parseBinID(id)
 	if err == nil {
 		_, err = c.proposeCommand(ctx, commandStartPurge, request{DeletedIncarnation: incarnation})
 	}
@@ -130,7 +121,7 @@ func (c *Client) PurgeTenant(ctx context.Context, id string) error {
 func (c *Client) RestoreTenant(
 	ctx context.Context, restore RestoreRequest, restoreData BinJobFunc,
 ) (*Tenant, error) {
-	incarnation, err := c.resolveBinID(ctx, restore.ID)
+	incarnation, err := parseBinID(restore.ID)
 	if err != nil {
 		return nil, err
 	}

@@ -37,9 +37,8 @@ type Config struct {
 // Client changes tenants through the system shard, and answers lookups from a copy of all tenants.
 // A change never reaches a later tenant with the name of its target, unless target.Incarnation is zero.
 type Client struct {
-	config   Config
-	cache    *cache
-	versions statemachine.VersionCache
+	config Config
+	cache  *cache
 	// lifetime ends at Close.
 	lifetime      context.Context
 	measurements  singleflight.Group
@@ -142,12 +141,8 @@ func (c *Client) ReadNamesByIncarnation(ctx context.Context) (map[uint64]string,
 	return names, nil
 }
 
-// FindCachedSince returns the cached version of one incarnation. It returns nil if the cache lacks it, or has not been
-// refreshed since the cluster reached clusterVersion.
-func (c *Client) FindCachedSince(clusterVersion version.Version, earlier *Tenant) *Tenant {
-	if !c.IsVersionActive(clusterVersion) {
-		return nil
-	}
+// FindCached returns the cached version of one incarnation, or nil if the cache lacks it.
+func (c *Client) FindCached(earlier *Tenant) *Tenant {
 	if cached := c.cache.lookUpTenant(earlier.Name); !cached.isSuccessorOf(earlier.Incarnation) {
 		return cached
 	}
@@ -228,7 +223,7 @@ func (c *Client) SetQuota(ctx context.Context, target *Tenant, quota Quota) erro
 	return err
 }
 
-// InitializeQuota sets the quotas of a tenant unless it has one. The caller requires version.CreationFences.
+// InitializeQuota sets the quotas of a tenant unless it has one.
 func (c *Client) InitializeQuota(ctx context.Context, target *Tenant, quota Quota) error {
 	_, err := c.proposeAndRefresh(ctx, commandSetQuota, request{Name: target.Name, Incarnation: target.Incarnation, Quota: quota, KeepsQuota: true})
 	return err

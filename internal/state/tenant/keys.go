@@ -11,9 +11,7 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
-	"github.com/nerola/logvec/internal/statemachine"
 )
 
 const (
@@ -37,7 +35,7 @@ type Key struct {
 	Hash       KeyHash   `cbor:"2,keyasint"`
 	IsReadOnly bool      `cbor:"3,keyasint,omitempty"`
 	CreatedAt  time.Time `cbor:"4,keyasint"`
-	// Name and Restrictions need version.KeyRestrictions. Restrictions is nil for a key that has none.
+	// Restrictions is nil for a key that has none.
 	Name         string        `cbor:"5,keyasint,omitempty"`
 	Restrictions *Restrictions `cbor:"6,keyasint,omitempty"`
 }
@@ -152,9 +150,6 @@ func (c *Client) CreateKey(ctx context.Context, target *Tenant, options KeyOptio
 	}
 	if key.Name != "" || key.Restrictions != nil {
 		kind = commandCreateRestrictedKey
-		if err := c.requireKeyRestrictions(ctx, "a key with a name, an expiry or a scope"); err != nil {
-			return Key{}, "", err
-		}
 	}
 	key, secret := generateKey(key)
 	if _, err := c.proposeCommand(ctx, kind, request{Name: target.Name, Incarnation: target.Incarnation, Key: key}); err != nil {
@@ -193,13 +188,6 @@ func (c *Client) RevokeKey(ctx context.Context, target *Tenant, keyID string) er
 
 // SetSuspended disables or enables all keys of a tenant. Other nodes refuse them after their next refresh.
 func (c *Client) SetSuspended(ctx context.Context, target *Tenant, isSuspended bool) error {
-	if err := c.requireKeyRestrictions(ctx, "the suspension of a tenant"); err != nil {
-		return err
-	}
 	_, err := c.proposeAccessChange(ctx, commandSetSuspended, request{Name: target.Name, Incarnation: target.Incarnation, IsSuspended: isSuspended})
 	return err
-}
-
-func (c *Client) requireKeyRestrictions(ctx context.Context, feature string) error {
-	return c.versions.RequireVersion(ctx, c.config.Client, statemachine.SystemShard, version.KeyRestrictions, feature)
 }

@@ -204,11 +204,11 @@ func TestRecycledTenantDoesNotListItsEarlierSuspensionAgain(t *testing.T) {
 	})
 }
 
-// restartWithoutList starts disks without a list, as release 7af6b8b does.
+// restartWithoutList starts disks without a list and without a skip of versions, as release 52382ff does.
 func (f *listFixture) restartWithoutList(disks []statemachinetest.Disk) {
 	f.stopCluster()
 	time.Sleep(time.Second)
-	f.cluster = statemachinetest.NewClusterAfterLoss(disks, 0, NewService(DataOperations{}, time.Hour))
+	f.cluster = statemachinetest.NewClusterFromDisks(disks, f.createServiceWithoutList())
 	f.local = NewClient(Config{Client: f.cluster})
 }
 

@@ -85,9 +85,11 @@ func (m *machine) applyCommand(command *statemachine.Command) ([]byte, error) {
 	if err := wire.Unmarshal(command.Body, &arguments); err != nil {
 		return nil, err
 	}
+	rules := getRules(command)
+	rules.restrictRequest(&arguments)
 	switch command.Kind {
 	case commandCreate:
-		return nil, m.createTenant(&arguments, command.Version)
+		return nil, m.createTenant(&arguments, rules)
 	case commandStartDeletion:
 		return nil, m.startDeletion(&arguments, command)
 	case commandAbortDeletion:
@@ -99,7 +101,7 @@ func (m *machine) applyCommand(command *statemachine.Command) ([]byte, error) {
 		}
 		return nil, nil
 	case commandStartRestore:
-		restored, err := m.startRestore(&arguments, command.Version)
+		restored, err := m.startRestore(&arguments, rules)
 		if err != nil {
 			return nil, err
 		}
@@ -109,13 +111,13 @@ func (m *machine) applyCommand(command *statemachine.Command) ([]byte, error) {
 	case commandFinishRestore:
 		return nil, m.finishRestore(&arguments, command)
 	case commandAbortRestores:
-		m.abortRestores(command.Version)
+		m.abortRestores(rules)
 		return nil, nil
 	case commandFinishPurge:
 		m.finishPurge(arguments.DeletedIncarnation)
 		return nil, nil
 	case commandExpireBinEntries:
-		m.expireBinEntries(arguments.RecycleAge, command.Time, command.Version)
+		m.expireBinEntries(arguments.RecycleAge, command.Time, rules)
 		return nil, nil
 	case commandApplyRevocations:
 		m.applyRevocations(&arguments, command)
@@ -124,16 +126,15 @@ func (m *machine) applyCommand(command *statemachine.Command) ([]byte, error) {
 		m.finishRevocations(&arguments)
 		return nil, nil
 	default:
-		arguments.KeepsQuota = arguments.KeepsQuota && command.Version >= version.CreationFences
-		return m.updateTenant(command.Kind, &arguments, command.Version)
+		return m.updateTenant(command.Kind, &arguments, rules)
 	}
 }
 
-func (m *machine) createTenant(arguments *request, clusterVersion version.Version) error {
+func (m *machine) createTenant(arguments *request, rules applyRules) error {
 	err := m.checkName(arguments.Name)
 	if err == nil {
 		created := &Tenant{Name: arguments.Name}
-		m.assignIncarnation(created, arguments.Seed, clusterVersion)
+		m.assignIncarnation(created, rules.restrictSeed(arguments.Seed))
 		m.storeTenant(created)
 	}
 	return err
@@ -160,7 +161,7 @@ func (m *machine) startDeletion(arguments *request, command *statemachine.Comman
 	name, epoch := arguments.Name, arguments.Epoch
 	tenant, exists := m.live.Get(name)
 	switch {
-	case m.deleting[name] != nil && (arguments.recyclesTenant(command.Version) || !m.deleting[name].IsRecycled):
+	case m.deleting[name] != nil && (arguments.DeletedAt != 0 || !m.deleting[name].IsRecycled):
 		return nil
 	case !exists: // A permanent deletion must not report the success of a concurrent move to the bin.
 		return NewNotFoundError(name)
@@ -171,19 +172,15 @@ func (m *machine) startDeletion(arguments *request, command *statemachine.Comman
 	return nil
 }
 
-func (r *request) recyclesTenant(clusterVersion version.Version) bool {
-	return r.DeletedAt != 0 && clusterVersion >= version.RecycleBin
-}
-
 func (m *machine) commitDeletion(tenant *Tenant, arguments *request, command *statemachine.Command) {
-	name, isRecycled := tenant.Name, arguments.recyclesTenant(command.Version)
+	name, isRecycled := tenant.Name, arguments.DeletedAt != 0
 	m.live.Delete(name)
 	m.deleting[name] = &Tenant{
 		Name: name, Incarnation: tenant.Incarnation, CreationVersion: tenant.CreationVersion, AbortVersion: tenant.AbortVersion, IsRecycled: isRecycled,
 	}
 	m.recordChange(name, tenant, nil)
-	m.recordAccessChange(tenant, nil, command.Version)
-	if command.Version >= version.StateValidation && !arguments.FollowsCatalog {
+	m.recordAccessChange(tenant, nil, getRules(command))
+	if getRules(command).tracksRevocations() && !arguments.FollowsCatalog {
 		m.setPendingStatus(statusDeleted, getDeletionID(tenant.getLineageID()))
 	}
 	if isRecycled {
@@ -207,7 +204,7 @@ func (m *machine) abortDeletion(name string, epoch deletelock.Epoch) error {
 }
 
 // updateTenant replaces a live tenant with a modified copy. It returns a rotated key or an updated quota.
-func (m *machine) updateTenant(kind statemachine.Kind, arguments *request, clusterVersion version.Version) (result []byte, err error) {
+func (m *machine) updateTenant(kind statemachine.Kind, arguments *request, rules applyRules) (result []byte, err error) {
 	current, exists := m.live.Get(arguments.Name)
 	if !exists {
 		return nil, NewNotFoundError(arguments.Name)
@@ -250,10 +247,10 @@ func (m *machine) updateTenant(kind statemachine.Kind, arguments *request, clust
 		return nil, errcode.Errorf(errcode.Internal, "unknown tenant command kind=%d", kind)
 	}
 	m.storeTenant(&updated)
-	if kind == commandSetSuspended && clusterVersion >= version.StateValidation {
+	if kind == commandSetSuspended && rules.tracksRevocations() {
 		m.recordSuspension(&updated) // Also if IsSuspended is unchanged, because the list may differ from a rolled-back state.
 	} else {
-		m.recordAccessChange(current, &updated, clusterVersion)
+		m.recordAccessChange(current, &updated, rules)
 	}
 	return result, nil
 }
@@ -276,7 +273,7 @@ func (m *machine) Admit(command *statemachine.Command, log statemachine.LogStatu
 		return statemachine.Admission{Retry: true, Delay: pollInterval}, nil
 	}
 	// See precedesList.
-	if command.Kind == commandSetSuspended && m.publisher != nil && m.revocations.CheckedTerm == nil && m.getPendingVersion(log, command.Version) != 0 {
+	if command.Kind == commandSetSuspended && m.publisher != nil && m.revocations.CheckedTerm == nil && m.getPendingVersion(log) != 0 {
 		return statemachine.Admission{Retry: true, Delay: pollInterval}, nil
 	}
 	if command.Kind == commandApplyRevocations && arguments.RestartTerm != log.RestartTerm {

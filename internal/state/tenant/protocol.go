@@ -19,24 +19,20 @@ const (
 	commandCreateKey
 	commandRotateKey
 	commandRevokeKey
-	// The following kinds need version.RecycleBin.
 	commandStartRestore
 	commandStartPurge
 	commandFinishRestore
 	commandFinishPurge
 	commandExpireBinEntries
-	// commandUpdateQuota needs version.QuotaUpdates. It returns the new Quota.
+	// commandUpdateQuota returns the new Quota.
 	commandUpdateQuota
-	// commandSkipVersions needs version.Histories. It raises the machine's version above request.Version.
+	// commandSkipVersions raises the machine's version above request.Version.
 	commandSkipVersions
-	// commandRecycleLostTenant needs version.RecycleBin. It adds a BinEntry for request.DeletedIncarnation.
+	// commandRecycleLostTenant adds a BinEntry for request.DeletedIncarnation.
 	commandRecycleLostTenant
-	// The following kinds need version.KeyRestrictions.
 	commandCreateRestrictedKey
 	commandSetSuspended
-	// commandAbortRestores needs version.RecycleBin.
 	commandAbortRestores
-	// The following kinds need version.StateValidation.
 	commandApplyRevocations
 	commandFinishRevocations
 )
@@ -81,7 +77,7 @@ type request struct {
 	Epoch deletelock.Epoch `cbor:"10,keyasint,omitempty"`
 	// IsVersionOnly omits the tenants from the reply to readChanges. Earlier releases ignore it.
 	IsVersionOnly bool `cbor:"11,keyasint,omitempty"`
-	// DeletedAt, in Unix seconds, moves a deleted tenant to the recycle bin. Below version.RecycleBin it is ignored.
+	// DeletedAt, in Unix seconds, moves a deleted tenant to the recycle bin.
 	DeletedAt int64 `cbor:"12,keyasint,omitempty"`
 	// DeletedIncarnation selects a BinEntry.
 	DeletedIncarnation uint64        `cbor:"13,keyasint,omitempty"`
@@ -93,7 +89,7 @@ type request struct {
 	// EarlierDebts has, for each of Charges, the debt that the node knows without that charge.
 	EarlierDebts []time.Duration `cbor:"18,keyasint,omitempty"`
 	IsSuspended  bool            `cbor:"19,keyasint,omitempty"`
-	// KeepsQuota makes commandSetQuota skip a tenant that has a limit. Below version.CreationFences it is ignored.
+	// KeepsQuota makes commandSetQuota skip a tenant that has a limit.
 	KeepsQuota bool `cbor:"20,keyasint,omitempty"`
 	// RestartTerm and ListID belong to commandApplyRevocations and commandFinishRevocations, and the next two to the former.
 	RestartTerm uint64         `cbor:"21,keyasint,omitempty"`

@@ -3,9 +3,7 @@ package tenant
 import (
 	"context"
 
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
-	"github.com/nerola/logvec/internal/statemachine"
 )
 
 const unchangedLimit = -1
@@ -28,21 +26,8 @@ func (q Quota) applyChanges(changes Quota) Quota {
 	return q
 }
 
-// UpdateQuota sets the limits that are not negative in changes, and returns all limits. It is atomic from
-// version.QuotaUpdates.
+// UpdateQuota sets the limits that are not negative in changes, and returns all limits. It is atomic.
 func (c *Client) UpdateQuota(ctx context.Context, target *Tenant, changes Quota) (updated Quota, _ error) {
-	active, err := statemachine.ReadVersion(ctx, c.config.Client, statemachine.SystemShard)
-	if err != nil {
-		return Quota{}, err
-	}
-	if active < version.QuotaUpdates {
-		latest, err := c.ReadLatestVersion(ctx, target)
-		if err != nil {
-			return Quota{}, err
-		}
-		updated = latest.Quota.applyChanges(changes)
-		return updated, c.SetQuota(ctx, latest, updated)
-	}
 	arguments := request{Name: target.Name, Incarnation: target.Incarnation, Quota: changes}
 	result, err := c.proposeAndRefresh(ctx, commandUpdateQuota, arguments)
 	if err == nil {

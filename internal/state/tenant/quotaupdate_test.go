@@ -9,8 +9,8 @@ import (
 	"github.com/nerola/logvec/internal/statemachine/statemachinetest"
 )
 
-func TestUpdateQuotaKeepsOtherLimitsBeforeAndAfterTheFinalization(t *testing.T) {
-	for _, active := range []version.Version{version.Base, version.QuotaUpdates} {
+func TestUpdateQuotaKeepsOtherLimits(t *testing.T) {
+	for _, active := range []version.Version{version.Floor, version.Binary} {
 		cluster := statemachinetest.NewClusterAtVersion(active, 1, NewService(DataOperations{}, time.Hour))
 		t.Cleanup(cluster.Close)
 		client := NewClient(Config{Client: cluster})

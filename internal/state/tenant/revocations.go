@@ -18,7 +18,6 @@ import (
 	"slices"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -253,9 +252,9 @@ func (m *machine) recordRemovedKeys(previous, current *Tenant) {
 
 // recordAccessChange is step 1, as is recordSuspension. It follows the recordChange in which current replaced previous.
 // current is nil after a deletion, and has another incarnation after an undelete.
-func (m *machine) recordAccessChange(previous, current *Tenant, clusterVersion version.Version) {
+func (m *machine) recordAccessChange(previous, current *Tenant, rules applyRules) {
 	switch {
-	case clusterVersion < version.StateValidation:
+	case !rules.tracksRevocations():
 	case current == nil:
 		m.setPendingStatus(statusDeleted, append(previous.listSubjectIDs(subjectID(previous.Incarnation)), m.listProofIDs(previous)...)...)
 	case current.Incarnation != previous.Incarnation:
@@ -285,7 +284,7 @@ func (m *machine) applyRevocations(arguments *request, command *statemachine.Com
 	}
 	if m.revocations.CheckedTerm == nil || arguments.ListID != m.revocations.ListID {
 		arguments.Statuses = m.omitUnprovenDeletions(arguments.Statuses)
-		if command.Version >= version.RecoveryEvidence {
+		if getRules(command).keepsUndeletedKeys() {
 			arguments.Statuses = m.omitUndoneKeyDeletions(arguments.Statuses, arguments.ListOrigin)
 		}
 		m.applyStatuses(arguments, command)

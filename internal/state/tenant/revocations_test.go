@@ -337,7 +337,9 @@ func TestResumptionInAnOutageDoesNotOverrideAListedDeletion(t *testing.T) {
 func TestReadCanceledByALostLeadershipIsNoAttemptToReadTheList(t *testing.T) {
 	for leadershipDuration, expected := range map[time.Duration]bool{listTimeout / 2: false, 2 * listTimeout: true} {
 		runWithList(t, version.Floor, func(t *testing.T, f *listFixture) {
-			f.restartWithoutList(f.cluster.CopyDisks())
+			f.stopCluster()
+			f.cluster = statemachinetest.NewClusterAfterLoss(f.cluster.CopyDisks(), 0, f.createServiceWithoutList())
+			f.local = NewClient(Config{Client: f.cluster})
 			f.store.SetInterceptor(func(ctx context.Context, _ objectstore.Method, _ string, _ func() error) error {
 				<-ctx.Done()
 				return ctx.Err()

@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
-	"github.com/nerola/logvec/internal/state/deletelock"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -23,9 +21,9 @@ func DeriveIncarnation(seed [16]byte) uint64 {
 }
 
 // assignIncarnation precedes the recordChange that adds created.
-func (m *machine) assignIncarnation(created *Tenant, seed [16]byte, clusterVersion version.Version) {
+func (m *machine) assignIncarnation(created *Tenant, seed [16]byte) {
 	created.Incarnation, created.CreationVersion = m.version+1, 0
-	if clusterVersion >= version.StateValidation && seed != [16]byte{} {
+	if seed != [16]byte{} {
 		created.Incarnation, created.CreationVersion = DeriveIncarnation(seed), m.version+1
 	}
 }
@@ -36,9 +34,9 @@ func (m *machine) assignIncarnation(created *Tenant, seed [16]byte, clusterVersi
 const versionsPerTerm = 1 << 16
 
 // getPendingVersion returns the argument of the commandSkipVersions that is due, or 0. DefaultIncarnation precedes it.
-func (m *machine) getPendingVersion(log statemachine.LogStatus, clusterVersion version.Version) uint64 {
+func (m *machine) getPendingVersion(log statemachine.LogStatus) uint64 {
 	minVersion := log.RestartTerm * versionsPerTerm
-	if m.version == 0 || m.version >= minVersion || clusterVersion < version.Histories {
+	if m.version == 0 || m.version >= minVersion {
 		return 0
 	}
 	return minVersion
@@ -47,7 +45,7 @@ func (m *machine) getPendingVersion(log statemachine.LogStatus, clusterVersion v
 // mayReissueIncarnation reports whether command must wait for commandSkipVersions.
 func (m *machine) mayReissueIncarnation(command *statemachine.Command, name string, log statemachine.LogStatus) bool {
 	issuesIncarnation := command.Kind == commandCreate && name != DefaultName || command.Kind == commandStartRestore
-	return issuesIncarnation && m.getPendingVersion(log, command.Version) != 0
+	return issuesIncarnation && m.getPendingVersion(log) != 0
 }
 
 func (m *machine) skipVersions(command *statemachine.Command) ([]byte, error) {
@@ -67,14 +65,7 @@ func (c *Client) RaiseVersion(ctx context.Context, minVersion uint64) error {
 		if err != nil || current >= minVersion {
 			return err
 		}
-		err = c.versions.RequireVersion(ctx, c.config.Client, statemachine.SystemShard, version.Histories, "a skip of versions")
-		if errcode.GetCode(err) == errcode.VersionNotActive {
-			// This adds one version, and has no other effect, because that tenant cannot be deleted.
-			_, err = c.proposeCommand(ctx, commandAbortDeletion, request{Name: DefaultName, Epoch: deletelock.Epoch(current)})
-		} else if err == nil {
-			_, err = c.proposeCommand(ctx, commandSkipVersions, request{Version: minVersion})
-		}
-		if err != nil {
+		if _, err := c.proposeCommand(ctx, commandSkipVersions, request{Version: minVersion}); err != nil {
 			return err
 		}
 	}
@@ -101,7 +92,7 @@ func (s *IncarnationSet) IsUnowned(incarnation uint64) bool {
 }
 
 func (m *machine) readIncarnations(query *statemachine.Query) (statemachine.Reply, error) {
-	if pendingVersion := m.getPendingVersion(query.Log, query.Version); pendingVersion != 0 {
+	if pendingVersion := m.getPendingVersion(query.Log); pendingVersion != 0 {
 		return statemachine.Reply{}, errcode.Errorf(errcode.Unavailable, "tenant version=%d is below pending_version=%d", m.version, pendingVersion)
 	}
 	if m.mayHaveRevokedKeys(query.Log) { // commandApplyRevocations may move live tenants to the recycle bin.
@@ -136,9 +127,6 @@ func (c *Client) ReadIncarnations(ctx context.Context) (incarnations Incarnation
 // RecycleLostTenant lists an unowned incarnation in the recycle bin, without keys or quota. Its catalog must have
 // recycled all its databases. A tenant with the same name is unaffected.
 func (c *Client) RecycleLostTenant(ctx context.Context, lost *Tenant) error {
-	if err := c.requireBin(ctx); err != nil {
-		return err
-	}
 	arguments := request{Name: lost.Name, DeletedIncarnation: lost.Incarnation, DeletedAt: time.Now().Unix()}
 	_, err := c.proposeCommand(ctx, commandRecycleLostTenant, arguments)
 	return err
@@ -146,9 +134,6 @@ func (c *Client) RecycleLostTenant(ctx context.Context, lost *Tenant) error {
 
 // AbortRestores cancels every unfinished restore, whose earlier steps an accepted loss may have undone.
 func (c *Client) AbortRestores(ctx context.Context) error {
-	if err := c.requireBin(ctx); err != nil {
-		return err
-	}
 	_, err := c.proposeCommand(ctx, commandAbortRestores, request{})
 	return err
 }

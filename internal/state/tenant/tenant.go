@@ -38,7 +38,7 @@ type Tenant struct {
 	AbortVersion uint64 `cbor:"6,keyasint,omitempty"`
 	// IsRecycled is set in the record of an unfinished deletion that moves the data to the recycle bin.
 	IsRecycled bool `cbor:"7,keyasint,omitempty"`
-	// IsSuspended disables all Keys. It needs version.KeyRestrictions.
+	// IsSuspended disables all Keys.
 	IsSuspended bool `cbor:"8,keyasint,omitempty"`
 	// CreationVersion is set for a random Incarnation.
 	CreationVersion uint64 `cbor:"9,keyasint,omitempty"`

@@ -20,7 +20,7 @@ func TestRestoreFollowsTheRuleOfEachKeyType(t *testing.T) {
 	service.RunLeader, service.NewMachine = nil, func(statemachine.ShardID) statemachine.Machine { return sample }
 	log := statemachinetest.NewCluster(1, service)
 	defer log.Close()
-	meter := NewMeter(log, func() bool { return true })
+	meter := NewMeter(log)
 	meter.AddCounts(&tenant.Tenant{Name: "acme"}, Counts{ReadCount: 1})
 	meter.ReportCounts(t.Context())
 	before := statemachinetest.ReadAllKeys(sample)

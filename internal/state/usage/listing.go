@@ -3,9 +3,7 @@ package usage
 import (
 	"context"
 
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
-	"github.com/nerola/logvec/internal/statemachine"
 )
 
 // ListRequest selects up to Limit records in key order. All its bounds are inclusive.
@@ -18,9 +16,6 @@ type ListRequest struct {
 
 // ListRecords reads each shard linearizably. It fails if one of the shards that the page needs is unavailable.
 func (m *Meter) ListRecords(ctx context.Context, request ListRequest) (records []Record, _ error) {
-	if err := m.versions.RequireVersion(ctx, m.log, statemachine.SystemShard, version.Usage, "the listing of usage"); err != nil {
-		return nil, err
-	}
 	lastShardID := selectShard(m.log, request.LastNameHash)
 	for shardID := selectShard(m.log, request.FirstKey.NameHash); shardID <= lastShardID && request.Limit > 0; shardID++ {
 		var page []Record

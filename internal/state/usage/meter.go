@@ -24,10 +24,8 @@ const (
 // Meter counts the requests of one node, and reports them to the ledger. It keeps what it cannot report, which is at
 // most one entry per tenant and day.
 type Meter struct {
-	log      statemachine.Client
-	isActive func() bool
-	versions statemachine.VersionCache
-	stripes  [stripeCount]stripe
+	log     statemachine.Client
+	stripes [stripeCount]stripe
 
 	// The following fields belong to ReportCounts. queues is indexed by shard ID - 1.
 	reporterID uint64
@@ -54,9 +52,9 @@ type reportQueue struct {
 	backlog  map[Key]Counts
 }
 
-// NewMeter returns a Meter that discards its counts until isActive reports that the cluster has version.Usage.
-func NewMeter(log statemachine.Client, isActive func() bool) *Meter {
-	return &Meter{log: log, isActive: isActive, reporterID: rand.Uint64()}
+// NewMeter returns a Meter without counts.
+func NewMeter(log statemachine.Client) *Meter {
+	return &Meter{log: log, reporterID: rand.Uint64()}
 }
 
 // AddCounts is safe for concurrent use. It allocates only for a tenant's first request after a report.
@@ -102,16 +100,13 @@ func (m *Meter) ReportCounts(ctx context.Context) {
 }
 
 func (m *Meter) queueCounts() {
-	day, isActive := ConvertToDay(time.Now()), m.isActive()
+	day := ConvertToDay(time.Now())
 	for index := range m.stripes {
 		selected := &m.stripes[index]
 		selected.mutex.Lock()
 		tenants := selected.tenants
 		selected.tenants = nil
 		selected.mutex.Unlock()
-		if !isActive {
-			continue
-		}
 		for _, counts := range tenants {
 			key := createKey(counts.owner, day)
 			queue := &m.queues[selectShard(m.log, key.NameHash)-1]

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -40,9 +39,8 @@ func NewService() statemachine.Service {
 
 // sampler sends each tenant's Storage once per day, and whenever it has changed.
 type sampler struct {
-	log      statemachine.Client
-	shards   *shardclient.Client
-	versions statemachine.VersionCache
+	log    statemachine.Client
+	shards *shardclient.Client
 	// day is that of storedSamples, which is keyed by incarnation. The ledger has been expired on expiryDay.
 	day, expiryDay Day
 	storedSamples  map[uint64]Storage
@@ -62,9 +60,6 @@ func (s *sampler) runSamples(ctx context.Context, warmupEndTime time.Time) {
 }
 
 func (s *sampler) takeSample(ctx context.Context) error {
-	if err := s.versions.RequireVersion(ctx, s.log, statemachine.SystemShard, version.Usage, "usage"); err != nil {
-		return err
-	}
 	// The shards know tenants by name. A tenant that exists before and after the measurement had its name throughout.
 	earlierVersion, err := tenant.ReadVersion(ctx, s.log)
 	if err != nil {

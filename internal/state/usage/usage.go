@@ -30,7 +30,7 @@ const (
 	secondsPerDay        = 24 * 60 * 60
 )
 
-// The kinds of commands and reads. All need version.Usage.
+// The kinds of commands and reads.
 const (
 	// commandAddCounts is uint64 reporter ID, uvarint sequence, and then pairs of a Key and Counts.
 	commandAddCounts statemachine.Kind = iota + 1

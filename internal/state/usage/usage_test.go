@@ -25,7 +25,7 @@ func runLedgerTest(t *testing.T, shardCount int, test func(t *testing.T, log *st
 		service.RunLeader = nil
 		log := statemachinetest.NewCluster(shardCount, service)
 		defer log.Close()
-		test(t, log, NewMeter(log, func() bool { return true }))
+		test(t, log, NewMeter(log))
 	})
 }
 
@@ -65,7 +65,7 @@ func TestCountsAreExactAfterLostCommandsRepliesAndRestarts(t *testing.T) {
 				}
 				return nil, errcode.Errorf(errcode.UnknownOutcome, "injected")
 			})
-			meters, expected := []*Meter{first, NewMeter(log, first.isActive)}, map[Key]Figures{}
+			meters, expected := []*Meter{first, NewMeter(log)}, map[Key]Figures{}
 			for round := range 12 {
 				meter := meters[round%len(meters)]
 				for range 2 * maxCommandEntryCount {
@@ -171,7 +171,7 @@ func FuzzLedger(f *testing.F) {
 }
 
 func BenchmarkAddCounts(b *testing.B) {
-	meter, tenants := NewMeter(nil, nil), make([]tenant.Tenant, 40_000)
+	meter, tenants := NewMeter(nil), make([]tenant.Tenant, 40_000)
 	for index := range tenants {
 		tenants[index].Incarnation = 4 * uint64(index)
 	}

@@ -49,6 +49,11 @@ func RaiseDisks(disks []Disk, target version.Version) []Disk {
 	return disks
 }
 
+// NewClusterFromDisks starts a cluster that does not notice its restart.
+func NewClusterFromDisks(disks []Disk, services ...statemachine.Service) *Cluster {
+	return startCluster(version.Base, disks, services)
+}
+
 // NewClusterAfterLoss starts a cluster in history, after a restart of a majority. Each of disks may be from another CopyDisks.
 func NewClusterAfterLoss(disks []Disk, history statemachine.HistoryNumber, services ...statemachine.Service) *Cluster {
 	disks = slices.Clone(disks)

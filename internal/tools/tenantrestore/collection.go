@@ -130,7 +130,7 @@ func (c *collectionCopy) openStaging(ctx context.Context) error {
 		if err := c.checkCopyNeeded(ctx); err != nil {
 			return err
 		}
-		if err := c.shards.RequireVersion(ctx, c.staging, c.getRequiredVersion(), featureName); err != nil {
+		if err := c.shards.RequireVersion(ctx, c.staging, c.image.ClusterVersion, featureName); err != nil {
 			return convertVersionError(err)
 		}
 		c.progress = decodeStagingMetadata(staging.Metadata)

@@ -13,7 +13,6 @@ import (
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/version"
-	"github.com/nerola/logvec/internal/storage/identity"
 )
 
 // startUnfinalizedCluster has a backup of the collections "finished" and "notes". Only the call of finalize is missing
@@ -71,10 +70,7 @@ func TestResumedRestoreTellsAFinalizationFromAnAcceptedLoss(t *testing.T) {
 					c.createClientCollection(request.TargetTenant)
 					return propose()
 				}}
-				clusterID, err := identity.ReadClusterID(t.Context(), c.Store)
-				requireNoError(t, err)
-				request.ClusterID = string(clusterID)
-				_, err = c.runRestore(t.Context(), log, request)
+				_, err := c.runRestore(t.Context(), log, request)
 				requireError(t, err, `collection "notes" of database "main": a client has taken its name`)
 				if test.isLossAccepted {
 					c.restartLogNodes(func() {

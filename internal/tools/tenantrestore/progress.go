@@ -54,21 +54,9 @@ func (m *stagingMetadata) recordAppend(offsets collection.OffsetRange) error {
 	return nil
 }
 
-// describeWithHistoryID computes the Description.HistoryID that a leader of release 7af6b8b omits. It reads the history
-// number last, so a loss that is accepted between its reads invalidates earlier progress.
-func (r *restorer) describeWithHistoryID(ctx context.Context, reference collection.Reference) (shardproto.Description, error) {
-	description, err := r.shards.DescribeCollection(ctx, reference)
-	if err != nil || description.HistoryID != 0 || r.ClusterID == "" {
-		return description, err
-	}
-	status, err := r.shards.ReadSlots(ctx, r.shards.SelectShard(reference.ID))
-	description.HistoryID = shardproto.ComputeHistoryID(r.ClusterID, status.History)
-	return description, err
-}
-
 // checkProgress returns errStagingRolledBack unless the staging collection's log has every acknowledged append.
 func (c *collectionCopy) checkProgress(ctx context.Context) error {
-	description, err := c.describeWithHistoryID(ctx, c.staging)
+	description, err := c.shards.DescribeCollection(ctx, c.staging)
 	if err != nil {
 		return err
 	}
@@ -79,8 +67,8 @@ func (c *collectionCopy) checkProgress(ctx context.Context) error {
 	return nil
 }
 
-// isInHistory reports whether description is from the history of the appends. Below version.StateValidation the key is
-// zero in every history, so only the IDs can tell a finalization from an accepted loss.
+// isInHistory reports whether description is from the history of the appends. The progress of a restore that began below
+// cluster version 23 has the zero key, so only the IDs can tell an upgrade from an accepted loss.
 func (m stagingMetadata) isInHistory(description *shardproto.Description) bool {
 	hasSameKey := m.History == formatHistory(description)
 	if historyID := formatHistoryID(description); historyID != "" && m.HistoryID != "" {

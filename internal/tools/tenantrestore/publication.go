@@ -85,7 +85,7 @@ func (c *collectionCopy) checkMarkerEntry(ctx context.Context) error {
 		return c.checkMarker(ctx)
 	}
 	stored := decodeStagingMetadata(entry.Metadata)
-	description, err := c.describeWithHistoryID(ctx, collection.Reference{Tenant: c.owner.Name, Database: c.getMarkerName(), ID: entry.ID})
+	description, err := c.shards.DescribeCollection(ctx, collection.Reference{Tenant: c.owner.Name, Database: c.getMarkerName(), ID: entry.ID})
 	if err != nil && errcode.GetCode(err) != errcode.NotFound {
 		return err
 	} else if err == nil && stored.isInHistory(&description) {

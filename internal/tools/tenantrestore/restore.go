@@ -50,8 +50,6 @@ type Request struct {
 	Source    objectstore.Store
 	Manifest  *backup.Manifest
 	Selection backup.Selection
-	// ClusterID is that of the target cluster. Without it, progress on release 7af6b8b does not outlast the finalization.
-	ClusterID string
 	// TargetTenant and TargetCollection are empty for their defaults.
 	TargetTenant, TargetCollection string
 	DamagePolicy                   backup.DamagePolicy

@@ -9,7 +9,6 @@ import (
 
 	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -42,14 +41,10 @@ func (r *restorer) selectTargetNames() error {
 	return validateName("to-collection", r.result.TargetCollection, (*payload.Parser).ParseDatabaseName)
 }
 
-// getRequiredVersion returns the cluster version that has fences, and every format that a record of the backup can have.
-func (r *restorer) getRequiredVersion() version.Version {
-	return max(version.CreationFences, r.image.ClusterVersion)
-}
-
+// requireClusterVersion checks that the cluster has every format that a record of the backup can have.
 func (r *restorer) requireClusterVersion(ctx context.Context) error {
 	return r.callCluster(ctx, errcode.OK, func(ctx context.Context) error {
-		return new(statemachine.VersionCache).RequireVersion(ctx, r.log, statemachine.SystemShard, r.getRequiredVersion(), featureName)
+		return new(statemachine.VersionCache).RequireVersion(ctx, r.log, statemachine.SystemShard, r.image.ClusterVersion, featureName)
 	})
 }
 

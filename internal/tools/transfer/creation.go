@@ -75,7 +75,7 @@ func (s Settings) planCreation(name string) (plan creationPlan, _ error) {
 }
 
 // encodeCreateRequest returns the body that creates the collection name unless it exists, and what a gateway reads from it.
-func (s Settings) encodeCreateRequest(name string, metadata jsonObject) (body []byte, parsed payload.CreateRequest, err error) {
+func (s Settings) encodeCreateRequest(name string, metadata jsonObject) (body []byte, parsed catalog.CreateRequest, err error) {
 	index := jsonObject{}
 	maps.Copy(index, s.HNSW)
 	if s.Space != "" {
@@ -133,7 +133,7 @@ func (c *Client) OpenCollection(ctx context.Context, name string, settings Setti
 			return err
 		}
 	}
-	return c.enableKeys(ctx)
+	return c.renewIssueTime(ctx)
 }
 
 // HasHadRecords reports whether a record was written to the collection before OpenCollection. The first write sets the

@@ -45,8 +45,6 @@ type ExclusiveWriter struct {
 	operationCount atomic.Int64
 	// hasOtherWriter is set once the write count has differed from operationCount.
 	hasOtherWriter atomic.Bool
-	// lacksConditions is set by the first unconditional write, which operationCount omits.
-	lacksConditions atomic.Bool
 
 	mutex sync.Mutex // guards sentIDs
 	// sentIDs distinguishes a new record from one that it has written and another client has deleted.
@@ -73,9 +71,7 @@ func NewExclusiveWriter(client *Client) *ExclusiveWriter {
 // ReadInitialOffset precedes the first write. A collection without records can have operations, such as deletes of absent IDs.
 func (w *ExclusiveWriter) ReadInitialOffset(ctx context.Context) error {
 	_, writeCount, err := w.readSnapshot(ctx)
-	if hasStatus(err, http.StatusNotImplemented) {
-		return nil
-	} else if err != nil || writeCount == 0 {
+	if err != nil || writeCount == 0 {
 		return err
 	}
 	// The records are read after the count, so none from another client precedes an accepted count.
@@ -99,23 +95,10 @@ func (w *ExclusiveWriter) readSnapshot(ctx context.Context) (token uint64, write
 	}
 	if err != nil {
 		return 0, 0, err
-	} else if snapshot.WriteCount != nil {
-		return snapshot.Token, *snapshot.WriteCount, nil
+	} else if snapshot.WriteCount == nil {
+		return 0, 0, errors.New("the server reports no write_count, so its release precedes 8c53c575; upgrade it, or pass --merge")
 	}
-	// A node of release 7af6b8b has only the log offset, which also counts expiries.
-	writeCount, err = w.readLogOffset(ctx)
-	return snapshot.Token, writeCount, err
-}
-
-func (w *ExclusiveWriter) readLogOffset(ctx context.Context) (int64, error) {
-	var status struct {
-		OperationCount int64 `json:"total_ops"`
-	}
-	response, err := w.sendRequest(ctx, &apiRequest{method: http.MethodGet, path: w.formatPath("indexing_status"), isRead: true})
-	if err == nil {
-		err = json.Unmarshal(response, &status)
-	}
-	return status.OperationCount, err
+	return snapshot.Token, *snapshot.WriteCount, nil
 }
 
 func (w *ExclusiveWriter) hasSentID(id string) bool {
@@ -142,28 +125,18 @@ func (w *ExclusiveWriter) UpsertRecords(ctx context.Context, body []byte) error 
 }
 
 func (w *ExclusiveWriter) sendWrite(ctx context.Context, route string, body []byte) error {
-	if w.lacksConditions.Load() {
-		return w.Client.sendWrite(ctx, route, body)
-	}
 	ids := listWrittenIDs(body)
 	isInsertion := route != "delete" && !w.addSentIDs(ids)
 	err := w.commitConcurrently(ctx, route, body, len(ids))
-	// A flush or a finalization ends a token, and an expiry conflicts with it. Each attempt compares the write count again.
+	// A flush ends a token, and an expiry conflicts with it. Each attempt compares the write count again.
 	for attemptCount := 0; errors.Is(err, errConcurrentWrite) && attemptCount < maxExclusiveAttemptCount; attemptCount++ {
 		err = w.commitExclusively(ctx, route, body, len(ids))
 	}
-	// Release 7af6b8b accepts a null expiry time in a plain add, but not in the add of a commit.
-	isRejectedAdd := route == "add" && hasStatus(err, http.StatusBadRequest)
-	if isInsertion && (isRejectedAdd || errors.Is(err, errConcurrentWrite)) {
+	if isInsertion && errors.Is(err, errConcurrentWrite) {
 		err = w.insertIfAbsent(ctx, route, body, len(ids))
 	}
 	if !isInsertion && errors.Is(err, errConcurrentWrite) {
 		err = w.retryConflictingCommit(ctx, route, body, len(ids))
-	}
-	// A cluster whose version is below version.ConditionalWrites cannot check the condition.
-	if hasStatus(err, http.StatusNotImplemented) {
-		w.lacksConditions.Store(true)
-		return w.Client.sendWrite(ctx, route, body)
 	}
 	return err
 }

@@ -1,11 +1,9 @@
 package transfer
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -118,17 +116,6 @@ func TestExpiryDuringAFirstMigrationIsNoConflict(t *testing.T) {
 			t.Errorf("result=%+v ids=%q error=%v", result, ids, err)
 		}
 	})
-}
-
-func TestClusterWithoutConditionalWritesAcceptsRepeatedIDs(t *testing.T) {
-	transport := frontEndTransport{status: http.StatusNotImplemented, body: `{"error":"UnimplementedError","message":"finalize"}`}
-	writer := NewExclusiveWriter(&Client{HTTPClient: &http.Client{Transport: &transport}, Endpoints: []string{"http://query-0"}})
-	for range 2 {
-		requireNoError(t, writer.UpsertRecords(t.Context(), []byte(`{"ids":["a"]}`)))
-	}
-	if transport.writeCount != 2 {
-		t.Errorf("request_count=%d after status 501, expected 2 writes and no read", transport.writeCount)
-	}
 }
 
 // conflictingTransport answers one commit with 412, as a cluster does whose finalization has ended every read token.
@@ -321,58 +308,6 @@ func TestSkippingImportDoesNotRestoreADeletedRecord(t *testing.T) {
 		stored, readErr := client.getLines(t.Context(), []string{"expired", "kept", "deleted", "other", "new"})
 		if requireNoError(t, readErr); !errors.Is(err, errConcurrentWrite) || len(stored) != 3 || strings.Contains(fmt.Sprintf("%s", stored), "[2.0]") {
 			t.Errorf("error = %v, records=%q", err, stored)
-		}
-	})
-}
-
-// nullRejectingTransport answers a commit with a null metadata value as release 7af6b8b does.
-type nullRejectingTransport struct{ http.RoundTripper }
-
-func (r nullRejectingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if !strings.HasSuffix(request.URL.Path, "/commit") {
-		return r.RoundTripper.RoundTrip(request)
-	}
-	body, err := io.ReadAll(request.Body)
-	if err != nil {
-		return nil, err
-	} else if bytes.Contains(body, []byte(`"logvec:expires_at":null`)) {
-		failure := `{"error":"InvalidArgumentError","message":"the add has a null metadata value"}`
-		return &http.Response{StatusCode: http.StatusBadRequest, Body: io.NopCloser(strings.NewReader(failure))}, nil
-	}
-	request.Body = io.NopCloser(bytes.NewReader(body))
-	return r.RoundTripper.RoundTrip(request)
-}
-
-// addThroughPreviousRelease adds one record without an expiry time per request, and returns the first error.
-func addThroughPreviousRelease(t *testing.T, ids ...string) (*Client, error) {
-	c := startCluster(t)
-	client := c.openCollection("notes", "")
-	client.SkipsExisting, client.HTTPClient = true, &http.Client{Transport: nullRejectingTransport{c.HTTPClient.Transport}}
-	writer := NewExclusiveWriter(client)
-	for _, id := range ids {
-		body := fmt.Appendf(nil, `{"ids":[%q],"embeddings":[[1]],"metadatas":[{"logvec:expires_at":null}]}`, id)
-		if err := writer.UpsertRecords(t.Context(), body); err != nil {
-			return client, err
-		}
-	}
-	return client, nil
-}
-
-func TestSkippingImportAddsNewIDsThatACommitOfThePreviousReleaseRejects(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		client, err := addThroughPreviousRelease(t, "a", "b")
-		requireNoError(t, err)
-		if ids, err := client.listIDs(t.Context()); err != nil || len(ids) != 2 {
-			t.Errorf("ids=%q error=%v, expected 2 records", ids, err)
-		}
-	})
-}
-
-// The expected result is no error. A plain add could restore a record that another client has deleted.
-func TestKnownIssueSkippingImportStopsAtARepeatedIDOnThePreviousRelease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		if _, err := addThroughPreviousRelease(t, "a", "a"); !hasStatus(err, http.StatusBadRequest) {
-			t.Errorf("error=%v instead of status 400; remove the known issue M32 from docs/known-issues.md", err)
 		}
 	})
 }

@@ -25,15 +25,6 @@ type issueTime struct {
 	receiveTime time.Time
 }
 
-// enableKeys sets issueTime, unless the server lacks the route or its upgrade is not finalized.
-func (c *Client) enableKeys(ctx context.Context) error {
-	err := c.renewIssueTime(ctx)
-	if hasStatus(err, http.StatusNotFound, http.StatusNotImplemented) {
-		return nil
-	}
-	return err
-}
-
 func (c *Client) renewIssueTime(ctx context.Context) error {
 	var result struct {
 		IssueTime *string `json:"issue_time"`

@@ -184,7 +184,7 @@ func readLog(ctx context.Context, shards *shardclient.Client, hold backup.Hold, 
 		return []shardproto.Tail{barrier}, err
 	}
 	// A hold keeps only blobs, so a deletion can remove the tail between two reads. A replica's pinned checkpoint then has it.
-	// A concurrent upload of a checkpoint covers a pin that ends early, and replicas of earlier releases.
+	// A concurrent upload of a checkpoint covers a pin that ends early.
 	pinned, pinErr := hold.PinCheckpoint(ctx)
 	if pinErr == nil {
 		defer pinned.Close(ctx)

@@ -194,7 +194,7 @@ func (a *Admitter) Admit(command *statemachine.Command, log statemachine.LogStat
 	switch kind := command.Kind; {
 	case shardproto.IsAppend(kind):
 		return a.admitAppend(command, nil, log)
-	case shardproto.IsConditionalAppend(kind):
+	case kind == shardproto.CommandAppendIf:
 		return a.admitConditionalAppend(command, log)
 	case kind == shardproto.CommandAcquireJob || kind == shardproto.CommandRenewJob || kind == shardproto.CommandCommitJob:
 		// Behind the queued appends, leases would expire while the log most needs their jobs.

@@ -32,18 +32,10 @@ func (a *Admitter) admitConditionalAppend(
 	if err != nil {
 		return statemachine.Admission{}, err
 	}
-	var admission statemachine.Admission
-	if err = a.checkHistory(condition, log.History, command.Time); err == nil {
-		admission, err = a.admitAppend(inner, condition, log)
+	if err := a.checkHistory(condition, log.History, command.Time); err != nil {
+		return statemachine.Admission{}, err
 	}
-	switch {
-	case command.Kind == shardproto.CommandAppendIf:
-	case errcode.GetCode(err) == errcode.Conflict:
-		err = errcode.Errorf(errcode.Fenced, "%v", err) // Release 52382ff retries only this code.
-	case err == nil && !admission.Retry:
-		*command = *inner
-	}
-	return admission, err
+	return a.admitAppend(inner, condition, log)
 }
 
 func (a *Admitter) admitPreparation(

@@ -16,11 +16,10 @@ type objectRecord struct {
 	CreateTime, DeadRowTime statemachine.Time
 	HasDeadBytes            bool
 	// UnreferencedTime is set only while holds or grants are the only references.
-	UnreferencedTime *statemachine.Time `cbor:",omitempty"`
-	// These need version.SlotMoves.
-	Lender      statemachine.ShardID   `cbor:",omitempty"`
-	Borrowers   []statemachine.ShardID `cbor:",omitempty"`
-	DeletionEnd uint64                 `cbor:",omitempty"`
+	UnreferencedTime *statemachine.Time     `cbor:",omitempty"`
+	Lender           statemachine.ShardID   `cbor:",omitempty"`
+	Borrowers        []statemachine.ShardID `cbor:",omitempty"`
+	DeletionEnd      uint64                 `cbor:",omitempty"`
 }
 
 // changeSet lists what changed since the last checkpoint. Duplicates are harmless.

@@ -47,8 +47,7 @@ type Header struct {
 	FirstDeletionSequence uint64
 	RecentCommits         []CommitRecord
 	FeedPosition          shardproto.FeedPosition
-	// History needs version.Histories.
-	History History `cbor:",omitzero"`
+	History               History `cbor:",omitzero"`
 }
 
 // History is the latest that the shard has started.
@@ -92,7 +91,7 @@ const KeyWallClock = 32
 // KeyChangeFeed and a collection ID are the key of a shardproto.FeedState.
 const KeyChangeFeed = 33
 
-// KeyOrigin has the shardproto.Origin of a collection ID. It needs version.RecycleBin.
+// KeyOrigin has the shardproto.Origin of a collection ID.
 const KeyOrigin = 39
 
 // IsBackupKey reports whether a checkpoint key is part of a backup. Holds, tracked writes and the clock belong to the

@@ -10,7 +10,6 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -100,11 +99,9 @@ func (t *Table) canContinue(clock *collectionClock, cursor shardproto.KeyCursor,
 	return time.Duration(now-lastMissing.storeTime) >= t.config.IdempotencyAge
 }
 
-// ValidateImport returns an error unless ImportKeys can store all of moved, the keys of the collections ids. Below
-// version.StateValidation it checks only the cursors, and removes the newer fields of moved.
-func (t *Table) ValidateImport(moved *shardproto.MovedKeys, ids []collection.ID, shardVersion version.Version) error {
-	if err := t.checkCursors(moved); err != nil || shardVersion < version.StateValidation {
-		moved.FirstSequences = nil
+// ValidateImport returns an error unless ImportKeys can store all of moved, the keys of the collections ids.
+func (t *Table) ValidateImport(moved *shardproto.MovedKeys, ids []collection.ID) error {
+	if err := t.CheckCursors(moved); err != nil {
 		return err
 	}
 	// positions has the generation and the next sequence of each collection, or zeros before its first key.
@@ -140,8 +137,8 @@ func (t *Table) isKeptByImport(imported *entry, moved *shardproto.MovedKeys) boo
 	return stored.collectionID != imported.collectionID || isContinued && stored.sequence >= moved.FirstSequences[stored.collectionID]
 }
 
-// checkCursors returns errcode.Fenced unless the table still has exactly the keys that moved omits.
-func (t *Table) checkCursors(moved *shardproto.MovedKeys) error {
+// CheckCursors returns errcode.Fenced unless the table still has exactly the keys that moved omits.
+func (t *Table) CheckCursors(moved *shardproto.MovedKeys) error {
 	for id, cursor := range moved.Cursors {
 		if clock := t.clocks[id]; clock == nil || clock.getCursor() != cursor {
 			return errcode.Errorf(errcode.Fenced, "the idempotency keys of a moving collection have changed in its target")
@@ -151,8 +148,8 @@ func (t *Table) checkCursors(moved *shardproto.MovedKeys) error {
 }
 
 // ImportKeys follows ValidateImport. It replaces the keys of each of ids, unless moved continues them. The keys join the
-// end of the queue, so they may outlast their retention by as much again.
-func (t *Table) ImportKeys(moved *shardproto.MovedKeys, ids []collection.ID, shift shardproto.TimeShift, shardVersion version.Version) {
+// end of the queue, so they may outlast their retention by as much again. keepsGenerations is false only in the replay of an old log.
+func (t *Table) ImportKeys(moved *shardproto.MovedKeys, ids []collection.ID, shift shardproto.TimeShift, keepsGenerations bool) {
 	for _, id := range ids {
 		if _, isContinued := moved.Cursors[id]; isContinued {
 			t.removeKeysBelow(id, moved.FirstSequences[id])
@@ -164,12 +161,12 @@ func (t *Table) ImportKeys(moved *shardproto.MovedKeys, ids []collection.ID, shi
 	for reader := wire.NewReader(moved.Entries); reader.Len() > 0; {
 		imported, generation := decodeEntry(&reader)
 		imported.storeTime = shift.ConvertTime(imported.storeTime)
-		if clock := t.clocks[imported.collectionID]; clock != nil && shardVersion >= version.StateValidation {
+		if clock := t.clocks[imported.collectionID]; clock != nil && keepsGenerations {
 			generation = clock.generation // RenewGenerations may have followed the validation.
 		}
 		t.markPosition(t.getEndPosition())
 		if reader.Err() != nil || !t.restoreEntry(imported, generation) {
-			return // Only a copy that was installed below version.StateValidation can fail.
+			return // Only a copy that an earlier release has installed can fail.
 		}
 	}
 }

@@ -139,7 +139,7 @@ func (p *Planner) planJob(request shardproto.PlanRequest, query *statemachine.Qu
 			plan.PartitionRows = max(plan.PartitionRows, p.queues.policy.getPartitionRows(c))
 		}
 	}
-	if query.Version >= version.StateValidation && len(plan.Tasks) > 0 {
+	if len(plan.Tasks) > 0 {
 		plan.DeadRowTime = new(p.findDeadRowTime(plan.Tasks, query.Time))
 	}
 	return plan, nil

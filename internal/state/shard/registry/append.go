@@ -4,7 +4,6 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -17,17 +16,18 @@ func (r *Registry) RequireCollection(reference collection.Reference) (*Collectio
 	})
 }
 
-// AppendBatch adds a batch with at least one offset to the tail of c, and counts it for the tenant.
+// AppendBatch adds a batch with at least one offset to the tail of c, and counts it for the tenant. countsByIncarnation is false only in
+// the replay of an old log.
 func (r *Registry) AppendBatch(
-	c *Collection, batch *record.Batch, location statemachine.PayloadLocation, command *statemachine.Command,
+	c *Collection, batch *record.Batch, location statemachine.PayloadLocation, now statemachine.Time, countsByIncarnation bool,
 ) {
 	if c.Stored.Dimension == 0 {
 		c.Stored.Dimension = uint32(batch.Dimension)
 	}
 	tenant, offsetCount := c.GetDatabase().Tenant, batch.GetOffsetCount()
-	r.addBatch(c, location, offsetCount, command.Time)
+	r.addBatch(c, location, offsetCount, now)
 	tenant.usage.RecordsWritten += uint64(offsetCount)
-	if incarnationBits, namesIncarnation := c.ID.GetIncarnationBits(); namesIncarnation && command.Version >= version.StateValidation {
+	if incarnationBits, namesIncarnation := c.ID.GetIncarnationBits(); namesIncarnation && countsByIncarnation {
 		tenant.incarnationCounts = tenant.incarnationCounts.AddRecords(incarnationBits, uint64(offsetCount))
 	}
 	r.markTenant(tenant)

@@ -30,9 +30,6 @@ func (r *Registry) Register(table *dispatch.Table) {
 	dispatch.AddRead(table, shardproto.ReadStoredBytes, r.getStoredBytes)
 	dispatch.AddRead(table, shardproto.ReadLiveData, r.readLiveData)
 	dispatch.AddRead(table, shardproto.ReadCollectionPage, r.scanCollections)
-	table.AddRawRead(shardproto.ReadResetSupport, func(*statemachine.Query) (statemachine.Reply, error) {
-		return statemachine.Reply{}, nil
-	})
 	table.AddRawRead(deletelock.ReadExpired, func(query *statemachine.Query) (statemachine.Reply, error) {
 		return r.Locks.ReadExpiredLocks(query.Time), nil
 	})

@@ -18,7 +18,7 @@ import (
 // Registry holds a shard's tenants, databases and collections, and what has been deleted. It knows no job and no blob.
 type Registry struct {
 	// GetHistoryKey and GetHistoryID must be set before the first read.
-	GetHistoryKey func(*statemachine.Query) shardproto.HistoryKey
+	GetHistoryKey func() shardproto.HistoryKey
 	GetHistoryID  func() uint64
 
 	collections collectionTable
@@ -274,7 +274,7 @@ func (r *Registry) describeCollections(
 	query *statemachine.Query,
 ) ([]shardproto.Description, error) {
 	descriptions := make([]shardproto.Description, len(references))
-	historyKey, historyID := r.GetHistoryKey(query), r.GetHistoryID()
+	historyKey, historyID := r.GetHistoryKey(), r.GetHistoryID()
 	for index, reference := range references {
 		c, err := r.ResolveReference(
 			&shardproto.EncodedReference{

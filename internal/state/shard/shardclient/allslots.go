@@ -22,7 +22,7 @@ import (
 type shardCall func(ctx context.Context, shardID statemachine.ShardID) ([]slottable.Run, error)
 
 // sendShardWide sends a request that concerns every slot of a shard. The reply's OwnedRuns is set also for a shard
-// without a table. Until the first move the request is not wrapped, so it also reaches earlier releases.
+// without a table. Until the first move the request is not wrapped.
 func (c *Client) sendShardWide(
 	ctx context.Context, shardID statemachine.ShardID, isCommand bool, request shardproto.WrappedRequest,
 ) (reply shardproto.WrappedReply, err error) {

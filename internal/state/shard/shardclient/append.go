@@ -8,7 +8,6 @@ import (
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -31,8 +30,6 @@ type AppendOptions struct {
 	Condition *shardproto.AppendCondition
 	// Key, if not nil, is stored atomically with the batch.
 	Key *shardproto.WriteKey
-	// isConditionLogged is set from version.ConditionalWrites.
-	isConditionLogged bool
 }
 
 // encodeSuffix returns the kind that replaces that of a plain append, and the bytes that follow its body.
@@ -41,11 +38,8 @@ func (o *AppendOptions) encodeSuffix(kind statemachine.Kind) (_ statemachine.Kin
 		suffix = shardproto.AppendKeySuffix(make([]byte, 0, shardproto.KeySuffixBytes), o.Key, kind)
 		kind = shardproto.CommandAppendKeyed
 	}
-	if o.isConditionLogged {
-		return shardproto.CommandAppendIf, shardproto.AppendConditionSuffix(suffix, o.Condition, kind)
-	}
 	if o.Condition != nil {
-		suffix, kind = shardproto.AppendHeadConditionSuffix(suffix, o.Condition, kind)
+		return shardproto.CommandAppendIf, shardproto.AppendConditionSuffix(suffix, o.Condition, kind)
 	}
 	return kind, suffix
 }
@@ -54,18 +48,7 @@ func (o *AppendOptions) encodeSuffix(kind statemachine.Kind) (_ statemachine.Kin
 func (c *Client) AppendWithOptions(
 	ctx context.Context, reference collection.Reference, batch []byte, options AppendOptions,
 ) (collection.OffsetRange, error) {
-	if options.Key != nil {
-		if err := c.requireKeySupport(ctx, reference); err != nil {
-			return collection.OffsetRange{}, err
-		}
-	}
 	reply, err := callOwner(ctx, c, reference.ID, func(ctx context.Context, shardID statemachine.ShardID) ([]byte, error) {
-		if options.Condition != nil {
-			err := c.versions.RequireVersion(ctx, c.log, shardID, version.ConditionalWrites, "a conditional write")
-			if options.isConditionLogged = err == nil; err != nil && errcode.GetCode(err) != errcode.VersionNotActive {
-				return nil, err
-			}
-		}
 		if len(batch) > shardproto.MaxChunkBytes {
 			return c.appendInChunks(ctx, shardID, reference, batch, &options)
 		}

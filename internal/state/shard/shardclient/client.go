@@ -7,7 +7,6 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/manifest"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -69,17 +68,11 @@ func (c *Client) DeleteDatabase(ctx context.Context, id collection.DatabaseID) e
 
 // RequestTextIndex makes compactors store the text index of a collection, and rewrite its large segments that have none.
 func (c *Client) RequestTextIndex(ctx context.Context, reference collection.Reference) error {
-	if err := c.RequireVersion(ctx, reference, version.TextSections, "a stored text index"); err != nil {
-		return err
-	}
 	return c.proposeToOwner(ctx, reference.ID, shardproto.CommandRequestTextIndex, reference)
 }
 
-// RequestCaseFoldedText is RequestTextIndex that also rewrites the segments whose index precedes version.StateValidation.
+// RequestCaseFoldedText is RequestTextIndex that also rewrites the segments whose index is in lower case.
 func (c *Client) RequestCaseFoldedText(ctx context.Context, reference collection.Reference) error {
-	if err := c.RequireVersion(ctx, reference, version.StateValidation, "a case-folded text index"); err != nil {
-		return err
-	}
 	return c.proposeToOwner(ctx, reference.ID, shardproto.CommandRequestCaseFoldedText, reference)
 }
 

@@ -21,7 +21,7 @@ func (c *Client) expireRecords(ctx context.Context, shardID statemachine.ShardID
 	switch errcode.GetCode(err) {
 	case errcode.AlreadyExists:
 		return nil
-	case errcode.UnknownOutcome, errcode.VersionNotActive:
+	case errcode.UnknownOutcome:
 		return errcode.Errorf(errcode.Unavailable, "shard=%d has not removed the expired records of collection_id=%s: %v", shardID, id, err)
 	default:
 		return err
@@ -31,9 +31,6 @@ func (c *Client) expireRecords(ctx context.Context, shardID statemachine.ShardID
 // expireTenantRecords logs due expiries of a tenant's collections, which would otherwise wait for a request.
 func (c *Client) expireTenantRecords(ctx context.Context, shardID statemachine.ShardID, tenant string) error {
 	ids, err := shardproto.CallControl[[]collection.ID](ctx, c.log.ReadHint, shardID, shardproto.ReadDueExpiries, tenant)
-	if errcode.GetCode(err) == errcode.InvalidArgument { // A leader of an earlier release lacks this read.
-		return nil
-	}
 	var proposals errgroup.Group
 	for _, id := range ids {
 		proposals.Go(func() error { return c.expireRecords(ctx, shardID, id) })
@@ -46,10 +43,7 @@ func (c *Client) PrepareCheckedAppend(ctx context.Context, reference collection.
 	return callOwner(ctx, c, reference.ID, func(ctx context.Context, shardID statemachine.ShardID) (shardproto.WriteChecks, error) {
 		for {
 			checks, err := shardproto.CallControl[shardproto.WriteChecks](ctx, c.log.Read, shardID, shardproto.ReadWriteChecks, reference)
-			if errcode.GetCode(err) == errcode.InvalidArgument { // A leader of release 52382ff has only this reason.
-				return shardproto.WriteChecks{HasOversizedMetadata: true}, nil
-			}
-			// A leader that reports ExpiredSeconds delays the append itself. One of release 7af6b8b trusts a checked append.
+			// A leader that reports ExpiredSeconds delays the append itself.
 			needsExpiry := checks.IsExpiryDue && checks.ExpiredSeconds == 0
 			if needsClock := checks.HasTTL && !checks.IsClockVerified; !needsExpiry && !needsClock {
 				return checks, err

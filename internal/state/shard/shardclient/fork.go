@@ -5,17 +5,15 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/statemachine/slottable"
 )
 
 // HideCollection is ExecuteDeleteIntent that keeps the records for a fork, until a later ExecuteDeleteIntent.
-// It requires that the cluster has version.RecycleBin, as do HideDatabase and ForkCollections.
 func (c *Client) HideCollection(ctx context.Context, intent shardproto.DeleteIntent) error {
 	_, err := callOwner(ctx, c, intent.ID, func(ctx context.Context, shardID statemachine.ShardID) (shardproto.Empty, error) {
-		return proposeBinCommand[shardproto.Empty](ctx, c.log, shardID, shardproto.CommandHideCollection, intent)
+		return shardproto.CallControl[shardproto.Empty](ctx, c.log.Propose, shardID, shardproto.CommandHideCollection, intent)
 	})
 	return err
 }
@@ -23,9 +21,7 @@ func (c *Client) HideCollection(ctx context.Context, intent shardproto.DeleteInt
 // HideDatabase is DeleteDatabase that keeps the records for forks, until a later DeleteDatabase.
 func (c *Client) HideDatabase(ctx context.Context, spec shardproto.DatabaseSpec) error {
 	hide := func(ctx context.Context, shardID statemachine.ShardID) ([]slottable.Run, error) {
-		return callAtBinVersion(ctx, c.log, shardID, func() ([]slottable.Run, error) {
-			return c.proposeShardWide(ctx, shardID, shardproto.CommandHideDatabase, spec)
-		})
+		return c.proposeShardWide(ctx, shardID, shardproto.CommandHideDatabase, spec)
 	}
 	return c.coverSlots(ctx, c.GetSlotTable().GetAllSlots(), hide)
 }
@@ -55,32 +51,10 @@ func (c *Client) ForkCollections(ctx context.Context, specs []shardproto.ForkSpe
 		for position, index := range indexes {
 			selected[position] = specs[index]
 		}
-		deletedCount, err := proposeBinCommand[int](ctx, c.log, shardID, shardproto.CommandForkCollections, selected)
+		deletedCount, err := shardproto.CallControl[int](ctx, c.log.Propose, shardID, shardproto.CommandForkCollections, selected)
 		if err == nil && deletedCount > 0 {
 			return errcode.Errorf(errcode.NotFound, "shard=%d has deleted fork_count=%d", shardID, deletedCount)
 		}
 		return err
 	})
-}
-
-func proposeBinCommand[Result any](
-	ctx context.Context, log statemachine.Client, shardID statemachine.ShardID, kind statemachine.Kind, request any,
-) (Result, error) {
-	return callAtBinVersion(ctx, log, shardID, func() (Result, error) {
-		return shardproto.CallControl[Result](ctx, log.Propose, shardID, kind, request)
-	})
-}
-
-// callAtBinVersion raises a shard that has not followed the cluster to version.RecycleBin yet.
-func callAtBinVersion[Result any](
-	ctx context.Context, log statemachine.Client, shardID statemachine.ShardID, call func() (Result, error),
-) (Result, error) {
-	result, err := call()
-	if errcode.GetCode(err) != errcode.VersionNotActive {
-		return result, err
-	}
-	if err := statemachine.RaiseVersion(ctx, log, shardID, version.RecycleBin); err != nil {
-		return result, err
-	}
-	return call()
 }

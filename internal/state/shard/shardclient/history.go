@@ -26,7 +26,7 @@ func (c *Client) WaitForCommitRecord(ctx context.Context, shardID statemachine.S
 	return nil
 }
 
-// StartSaltedHistory is StartHistory from version.StateValidation.
+// StartSaltedHistory is StartHistory with a salt.
 func (c *Client) StartSaltedHistory(ctx context.Context, shardID statemachine.ShardID, history shardproto.SaltedHistory) error {
 	return c.proposeToShard(ctx, shardID, shardproto.CommandStartSaltedHistory, history)
 }

@@ -10,10 +10,6 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-func (c *Client) requireKeySupport(ctx context.Context, reference collection.Reference) error {
-	return c.RequireVersion(ctx, reference, version.IdempotencyKeys, "the Idempotency-Key header")
-}
-
 // RequireVersion is version.CheckActive for the shard of reference.
 func (c *Client) RequireVersion(
 	ctx context.Context, reference collection.Reference, required version.Version, feature string,
@@ -24,9 +20,6 @@ func (c *Client) RequireVersion(
 func (c *Client) sendKeyRequest(
 	ctx context.Context, send statemachine.ReadFunc, kind statemachine.Kind, request shardproto.KeyRequest,
 ) (shardproto.KeyStatus, error) {
-	if err := c.requireKeySupport(ctx, request.Reference); err != nil {
-		return shardproto.KeyStatus{}, err
-	}
 	return callControlOnOwner[shardproto.KeyStatus](ctx, c, send, request.Reference.ID, kind, request)
 }
 

@@ -44,8 +44,6 @@ type Job struct {
 	IsUrgent bool
 	// ClusterVersion is set by ReadJob to that of the shard. It selects the formats that the job may write.
 	ClusterVersion version.Version
-	// lacksWriteOffsets is set by ReadJob, for shardproto.CommitRequest.
-	lacksWriteOffsets bool
 	// LogBuffer, if large enough, is the memory that ReadJobLog uses for the Batches of one input.
 	LogBuffer []byte
 	// LogMemory is set by ReadJobLog.
@@ -114,7 +112,6 @@ func (c *Client) ReadJob(ctx context.Context, job *Job) error {
 	}
 	job.Inputs, job.Deletions, job.logRanges = make([]Input, len(reply.Tasks)), reply.Deletions, reply.LogRanges
 	job.IsUrgent, job.ClusterVersion = reply.IsUrgent, reply.ClusterVersion
-	job.lacksWriteOffsets = len(reply.Tasks) > 0 && reply.ClusterVersion < version.ConditionalWrites
 	reader := wire.NewReader(reply.Collections)
 	for index, task := range reply.Tasks {
 		if reader.ReadBool() {
@@ -173,7 +170,7 @@ type JobOutput struct {
 // CommitJob ends a job and publishes its output. A repeated commit returns the first result. The error is
 // errcode.Fenced if the job was revoked, and errcode.Overloaded while the flush before it has not ended.
 func (c *Client) CommitJob(ctx context.Context, job *Job, output *JobOutput) (shardproto.CommitResult, error) {
-	request := shardproto.CommitRequest{Epoch: job.Epoch, BlobSizes: output.BlobSizes, LacksWriteOffsets: job.lacksWriteOffsets}
+	request := shardproto.CommitRequest{Epoch: job.Epoch, BlobSizes: output.BlobSizes}
 	for _, segments := range output.Segments {
 		request.Segments = wire.AppendUvarint(request.Segments, uint64(len(segments)))
 		for index := range segments {

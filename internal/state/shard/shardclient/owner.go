@@ -165,8 +165,7 @@ func (c *Client) readSlots(
 ) (shardproto.SlotStatus, error) {
 	poll := shardproto.SlotPoll{Order: order}
 	status, err := shardproto.CallControl[shardproto.SlotStatus](ctx, read, shardID, shardproto.ReadSlots, poll)
-	// A leader whose binary is below version.SlotMoves does not know the read.
-	if err != nil && errcode.GetCode(err) != errcode.InvalidArgument {
+	if err != nil {
 		return status, err
 	}
 	if status.Table == nil {

@@ -9,7 +9,6 @@ import (
 	"github.com/nerola/logvec/internal/engine/segment"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/shard/manifest"
@@ -229,7 +228,7 @@ func (i *Image) flushPack(
 		return err
 	}
 	request.BlobSizes = []uint64{uint64(pack.GetSize())}
-	result, err := m.CommitJob(request, i.now, version.Binary)
+	result, err := m.CommitJob(request, i.now)
 	if err == nil && result.AcceptedCount != len(tasks) {
 		return errcode.Errorf(
 			errcode.Corruption,

@@ -7,7 +7,7 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// Both take a CursorHold, and return a FeedStatus. They need version.ChangeFeed.
+// Both take a CursorHold, and return a FeedStatus.
 const (
 	CommandHoldCursor statemachine.Kind = 47
 	ReadCursorHold    statemachine.Kind = 43

@@ -11,7 +11,7 @@ type CollectionSpec struct {
 	Reference  collection.Reference
 	DatabaseID collection.DatabaseID
 	Space      collection.Space
-	// HasTTL is the initial WriteChecks.HasTTL. It needs version.Expiry.
+	// HasTTL is the initial WriteChecks.HasTTL.
 	HasTTL bool `cbor:",omitempty"`
 	// Position follows the collection's create intent, and does not follow its delete intent. It is required
 	// for a collection that ExecuteDeleteIntent may delete.

@@ -46,11 +46,6 @@ type AppendCondition struct {
 // conditionTrailerBytes holds a uint32 length, Token and ReadOffset.
 const conditionTrailerBytes = 4 + 8 + 8
 
-func appendConditionTrailer(destination []byte, condition *AppendCondition, length int) []byte {
-	destination = wire.AppendUint32(destination, uint32(length))
-	return wire.AppendUint64(wire.AppendUint64(destination, condition.Token), uint64(condition.ReadOffset))
-}
-
 // AppendConditionSuffix appends the end of a CommandAppendIf: the uint8 kind of the append before it, the uint64 keys,
 // the uint32 size of both, and the uint64 Token and ReadOffset.
 func AppendConditionSuffix(destination []byte, condition *AppendCondition, kind statemachine.Kind) []byte {
@@ -59,29 +54,8 @@ func AppendConditionSuffix(destination []byte, condition *AppendCondition, kind 
 	for _, key := range condition.Keys {
 		destination = wire.AppendUint64(destination, uint64(key))
 	}
-	return appendConditionTrailer(destination, condition, len(destination)-startIndex)
-}
-
-// AppendHeadConditionSuffix is AppendConditionSuffix below version.ConditionalWrites, where only the leader checks the
-// condition, and every batch conflicts. It also returns the kind of the command.
-func AppendHeadConditionSuffix(
-	destination []byte, condition *AppendCondition, kind statemachine.Kind,
-) ([]byte, statemachine.Kind) {
-	destination = appendConditionTrailer(destination, condition, 0)
-	switch kind {
-	case CommandAppendChunk:
-		return destination, CommandAppendChunkAtHead
-	case CommandAppendKeyed:
-		return destination, CommandAppendKeyedAtHead
-	default:
-		return destination, CommandAppendAtHead
-	}
-}
-
-// IsConditionalAppend reports whether SplitConditionalAppend accepts kind.
-func IsConditionalAppend(kind statemachine.Kind) bool {
-	return kind == CommandAppendIf ||
-		kind == CommandAppendAtHead || kind == CommandAppendChunkAtHead || kind == CommandAppendKeyedAtHead
+	destination = wire.AppendUint32(destination, uint32(len(destination)-startIndex))
+	return wire.AppendUint64(wire.AppendUint64(destination, condition.Token), uint64(condition.ReadOffset))
 }
 
 // SplitConditionalAppend returns the append that a conditional one contains, and its condition.
@@ -91,19 +65,9 @@ func SplitConditionalAppend(command *statemachine.Command) (*statemachine.Comman
 	trailer := wire.NewReader(command.Body[trailerIndex:])
 	inner.Body = command.Body[:max(0, trailerIndex-int(trailer.ReadUint32()))]
 	condition := &AppendCondition{Token: trailer.ReadUint64(), ReadOffset: collection.Offset(trailer.ReadUint64())}
-	// In the other kinds, release 52382ff sends a filter instead of keys. Ignoring it only causes more conflicts.
 	keys := wire.NewReader(command.Body[len(inner.Body):trailerIndex])
-	switch command.Kind {
-	case CommandAppendAtHead:
-		inner.Kind = CommandAppend
-	case CommandAppendChunkAtHead:
-		inner.Kind = CommandAppendChunk
-	case CommandAppendKeyedAtHead:
-		inner.Kind = CommandAppendKeyed
-	default:
-		for inner.Kind = statemachine.Kind(keys.ReadUint8()); keys.Len() > 0; {
-			condition.Keys = append(condition.Keys, ConflictKey(keys.ReadUint64()))
-		}
+	for inner.Kind = statemachine.Kind(keys.ReadUint8()); keys.Len() > 0; {
+		condition.Keys = append(condition.Keys, ConflictKey(keys.ReadUint64()))
 	}
 	if trailer.Err() != nil || keys.Err() != nil || !IsAppend(inner.Kind) || !slices.IsSorted(condition.Keys) {
 		return nil, nil, errcode.Errorf(errcode.InvalidArgument,

@@ -17,7 +17,7 @@ const (
 	// CommandEnableTTL takes a collection.Reference, and sets WriteChecks.HasTTL permanently.
 	CommandEnableTTL
 
-	// CommandPostponeExpiry takes a Postponement, and needs version.StateValidation.
+	// CommandPostponeExpiry takes a Postponement.
 	CommandPostponeExpiry statemachine.Kind = 48
 
 	// ReadWriteChecks takes a collection.Reference.

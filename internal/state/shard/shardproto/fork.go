@@ -8,7 +8,6 @@ import (
 )
 
 // CommandReleaseDatabases takes a []collection.DatabaseID. The hidden ones among them no longer count for their tenant's name.
-// It needs version.StateValidation.
 const CommandReleaseDatabases statemachine.Kind = 52
 
 // ForkSpec is an element of CommandForkCollections, whose result counts the forks that were already deleted.

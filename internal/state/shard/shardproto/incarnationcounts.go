@@ -8,7 +8,7 @@ type IncarnationCount struct {
 	RecordsWritten  uint64
 }
 
-// IncarnationCounts needs version.StateValidation. It has several elements only if a rollback has undone the deletion
+// IncarnationCounts has several elements only if a rollback has undone the deletion
 // of a tenant. It omits the writes to collections whose IDs name no incarnation.
 type IncarnationCounts []IncarnationCount
 

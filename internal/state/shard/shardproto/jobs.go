@@ -17,10 +17,9 @@ type JobPlan struct {
 	PartitionRows int
 	// DeleteBefore makes the job delete the queued entries with lower sequence numbers.
 	DeleteBefore uint64
-	// Retentions is set by the acquisition. It needs version.ChangeFeed.
+	// Retentions is set by the acquisition.
 	Retentions TombstoneRetentions `cbor:",omitempty"`
 	// DeadRowTime, if not nil, is the earliest time at which a row of the outputs may have been deleted or overwritten.
-	// It needs version.StateValidation.
 	DeadRowTime *statemachine.Time `cbor:",omitempty"`
 }
 
@@ -36,7 +35,7 @@ type CommitRequest struct {
 	BlobSizes []uint64
 	// Segments holds, per task, a uvarint count and that many segments.
 	Segments []byte
-	// LacksWriteOffsets says that the job was read below version.ConditionalWrites. It needs version.StateValidation.
+	// LacksWriteOffsets says that the job was read below version.ConditionalWrites.
 	LacksWriteOffsets bool `cbor:",omitempty"`
 }
 

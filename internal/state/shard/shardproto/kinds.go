@@ -47,9 +47,8 @@ const (
 	CommandAppendChecked
 	CommandAppendChunk
 	CommandPrepareAppend
-	// Admit turns these two into CommandAppend and CommandAppendChunk, so they are never logged.
-	CommandAppendAtHead
-	CommandAppendChunkAtHead
+	_ // retired, and never logged
+	_ // likewise
 	CommandRequestPurge
 	CommandResetUsage
 	CommandForkCollections
@@ -72,10 +71,9 @@ const (
 	ReadHolds
 	ReadDueClassesInScope
 	ReadPurgeCandidates
-	// ReadResetSupport does nothing. Release 52382ff requires its success before it proposes CommandResetUsage.
-	ReadResetSupport
-	_ // reserved: release 52382ff sends it, and tolerates errcode.InvalidArgument
-	_ // reserved likewise
+	_ // retired
+	_ // retired
+	_ // retired
 	ReadStoredBytes
 	ReadForkAdmission
 )
@@ -84,8 +82,7 @@ const (
 const (
 	// CommandAppendKeyed is the body of another append, followed by AppendKeySuffix.
 	CommandAppendKeyed statemachine.Kind = iota + 40
-	// CommandAppendKeyedAtHead also ends with an AppendCondition. Admit turns it into CommandAppendKeyed.
-	CommandAppendKeyedAtHead
+	_                                    // retired, and never logged
 	CommandStoreKey
 )
 
@@ -95,7 +92,7 @@ const CommandAppendIf statemachine.Kind = 43
 // CommandRequestTextIndex takes a collection.Reference, and makes compactors store its text index from then on.
 const CommandRequestTextIndex statemachine.Kind = 60
 
-// CommandRequestCaseFoldedText is CommandRequestTextIndex that also replaces the text indexes from before version.StateValidation.
+// CommandRequestCaseFoldedText is CommandRequestTextIndex that also replaces the text indexes in lower case.
 const CommandRequestCaseFoldedText statemachine.Kind = 61
 
 // ReadKeyStatus looks up an idempotency key.

@@ -6,7 +6,7 @@ import (
 	"github.com/nerola/logvec/internal/statemachine/slottable"
 )
 
-// ReadLiveData takes a LiveDataRequest, and returns a LiveDataPage. It needs version.Usage.
+// ReadLiveData takes a LiveDataRequest, and returns a LiveDataPage.
 const ReadLiveData statemachine.Kind = 60
 
 // LiveDataRequest selects Slots among SlotCount hash slots.

@@ -9,7 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/statemachine/slottable"
 )
 
-// The commands of a slot move, which need version.SlotMoves. Package slots describes the protocol.
+// The commands of a slot move. Package slots describes the protocol.
 const (
 	CommandFreezeSlots    statemachine.Kind = iota + 70 // MoveOrder -> Move
 	CommandInstallSlots                                 // the reply to ReadSlotTransfer
@@ -23,7 +23,7 @@ const (
 	CommandMergeKeys                                    // KeyPage
 )
 
-// CommandRemoveDatabases takes the founding shard count, and needs version.StateValidation. No deletion reaches a shard
+// CommandRemoveDatabases takes the founding shard count. No deletion reaches a shard
 // without slots, so this removes its names of databases and tenants. It has no effect on any other shard.
 const CommandRemoveDatabases statemachine.Kind = 80
 
@@ -93,7 +93,7 @@ type Assignment struct {
 	// DecidedSequences says, by source, that no move up to that one is frozen. Runs has those that were released.
 	DecidedSequences   map[statemachine.ShardID]MoveSequence `cbor:",omitempty"`
 	FoundingShardCount int
-	// UsageSequence is another shard's element of SlotStatus.UsageSequences for this one. It needs version.StateValidation.
+	// UsageSequence is another shard's element of SlotStatus.UsageSequences for this one.
 	UsageSequence MoveSequence `cbor:",omitempty"`
 }
 

@@ -24,7 +24,7 @@ type Transfer struct {
 	FoundingShardCount int
 	// Time is a reading of the source's clock, to which all other times refer.
 	Time statemachine.Time
-	// History is the latest that the source had started. It needs version.StateValidation.
+	// History is the latest that the source had started.
 	History statemachine.HistoryNumber `cbor:",omitempty"`
 	// TargetRemovalCount is the TargetStatus.RemovalCount whose digest Databases complements.
 	TargetRemovalCount uint64 `cbor:",omitempty"`
@@ -38,7 +38,7 @@ type Transfer struct {
 	Locks          []deletelock.Lock               `cbor:",omitempty"`
 	Keys           MovedKeys                       `cbor:",omitzero"`
 	// PackedManifests, if not empty, replaces MovedCollection.Entries. It is a zstd stream of each one's uint32 length
-	// and bytes. It needs version.StateValidation.
+	// and bytes.
 	PackedManifests []byte `cbor:",omitempty"`
 	// RecordsWritten has the counts of all tenants if the source passes its last slots.
 	RecordsWritten map[string]uint64 `cbor:",omitempty"`
@@ -68,20 +68,16 @@ type MovedCollection struct {
 	CompactedOffset collection.Offset          `cbor:"9,keyasint,omitempty"`
 	LastFlushTime   statemachine.Time          `cbor:"10,keyasint,omitempty"`
 	// Fingerprint is that of the log before Tail.
-	Fingerprint uint32       `cbor:"11,keyasint,omitempty"`
-	Entries     []byte       `cbor:"12,keyasint,omitempty"`
-	Tail        []MovedBatch `cbor:"13,keyasint,omitempty"`
-	// These need version.Expiry.
-	NextExpiry collection.ExpirySecond `cbor:"14,keyasint,omitempty"`
-	HasTTL     bool                    `cbor:"15,keyasint,omitempty"`
-	// IndexesText needs version.TextSections.
-	IndexesText bool `cbor:"16,keyasint,omitempty"`
-	// These need version.StateValidation.
-	NeedsCaseFoldedText bool   `cbor:"17,keyasint,omitempty"`
-	ExpiryCount         uint32 `cbor:"18,keyasint,omitempty"`
-	// ChangeFeed needs version.ChangeFeed.
-	ChangeFeed *FeedState `cbor:"20,keyasint,omitempty"`
-	Origin     Origin     `cbor:"30,keyasint,omitzero"`
+	Fingerprint         uint32                  `cbor:"11,keyasint,omitempty"`
+	Entries             []byte                  `cbor:"12,keyasint,omitempty"`
+	Tail                []MovedBatch            `cbor:"13,keyasint,omitempty"`
+	NextExpiry          collection.ExpirySecond `cbor:"14,keyasint,omitempty"`
+	HasTTL              bool                    `cbor:"15,keyasint,omitempty"`
+	IndexesText         bool                    `cbor:"16,keyasint,omitempty"`
+	NeedsCaseFoldedText bool                    `cbor:"17,keyasint,omitempty"`
+	ExpiryCount         uint32                  `cbor:"18,keyasint,omitempty"`
+	ChangeFeed          *FeedState              `cbor:"20,keyasint,omitempty"`
+	Origin              Origin                  `cbor:"30,keyasint,omitzero"`
 	// The first FlushedBatchCount elements of Tail lie below CompactedOffset. Open transactions may need them.
 	FlushedBatchCount uint32 `cbor:"25,keyasint,omitempty"`
 }
@@ -162,7 +158,7 @@ type MovedKeys struct {
 	Entries []byte     `cbor:",omitempty"`
 	Cursors KeyCursors `cbor:",omitempty"`
 	// FirstSequences has the source's oldest key of each collection in Cursors whose target has older ones. Those have
-	// expired, and the target removes them. It needs version.StateValidation.
+	// expired, and the target removes them.
 	FirstSequences map[collection.ID]uint64 `cbor:",omitempty"`
 }
 
@@ -203,21 +199,6 @@ func DecodeTransfer(body []byte) (transfer *Transfer, tailPosition int, _ error)
 		return nil, 0, errcode.Errorf(errcode.InvalidArgument, "slot transfer of shard=%d: %v", transfer.Source, err)
 	}
 	return transfer, len(body) - reader.Len(), nil
-}
-
-// RemoveNewerFields makes a validated transfer what release 7af6b8b decodes, for a target below version.StateValidation.
-// It refuses the manifests that that release cannot read. A rollback can lower that version after ReadTargetStatus.
-func (t *Transfer) RemoveNewerFields() error {
-	t.History, t.TargetRemovalCount, t.IncarnationCounts = 0, 0, nil
-	return t.VisitManifests(func(moved *MovedCollection, encoded []byte) error {
-		moved.NeedsCaseFoldedText, moved.ExpiryCount = false, 0
-		entries, _ := manifest.DecodeEntries(encoded) // They were validated.
-		if len(t.PackedManifests) > 0 || slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return entry.IsTextCaseFolded }) {
-			return errcode.Errorf(errcode.InvalidArgument,
-				"slot transfer of shard=%d: the manifest of collection_id=%s needs shard_version=%d", t.Source, moved.ID, version.StateValidation)
-		}
-		return nil
-	})
 }
 
 func (t *Transfer) validateContent(tailBytes int) error {

@@ -49,9 +49,9 @@ type storedState struct {
 	// Copies and DecidedSequences are keyed by the source.
 	Copies           map[statemachine.ShardID]*Copy                   `cbor:",omitempty"`
 	DecidedSequences map[statemachine.ShardID]shardproto.MoveSequence `cbor:",omitempty"`
-	// RemovalCount is shardproto.TargetStatus.RemovalCount. It needs version.StateValidation.
+	// RemovalCount is shardproto.TargetStatus.RemovalCount.
 	RemovalCount uint64 `cbor:",omitempty"`
-	// UsageSequences is shardproto.SlotStatus.UsageSequences. It needs version.StateValidation.
+	// UsageSequences is shardproto.SlotStatus.UsageSequences.
 	UsageSequences map[statemachine.ShardID]shardproto.MoveSequence `cbor:",omitempty"`
 }
 
