@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -48,7 +47,7 @@ func newImportCommand() *cobra.Command {
 	var target transferFlags
 	var options transfer.ImportOptions
 	var client transfer.Client
-	var dataDirectory, space string
+	var dataDirectory, space, encodingName string
 	var isDryRun, merges bool
 	var chroma chromaFlags
 	target.addFlags(command, "jsonl, parquet, csv or pgdump")
@@ -62,10 +61,16 @@ func newImportCommand() *cobra.Command {
 		flags.StringVar(&options.Fields[index], name+"-field", name, "field or column with the "+name)
 	}
 	flags.StringVar((*string)(&options.OtherFields), "other-fields", string(transfer.RejectOtherFields), "treatment of any other field: error, metadata or ignore")
+	flags.StringSliceVar(&options.IgnoredFields, "ignore-fields", nil, "other fields that are skipped")
+	flags.StringVar((*string)(&options.NestedMetadata), "nested-metadata", string(transfer.SerializeNested), "treatment of nested metadata values: json, flatten or error")
+	flags.StringVar((*string)(&options.ElementType), "embedding-type", "", "elements of embeddings in bytes or base64: "+transfer.ElementTypeNames+" (default float32)")
+	flags.BoolVar(&options.SkipsMissingVectors, "skip-missing-embeddings", false, "skip and count the rows without an embedding, instead of failing")
+	flags.StringVar(&encodingName, "encoding", "", "encoding of a text file without a byte order mark, such as windows-1252 (default UTF-8)")
+	flags.StringSliceVar(&options.DirectoryFields, "directory-fields", nil, "keys of the levels of subdirectories whose names are only values, such as user")
 	flags.StringVar((*string)(&options.PartitionValues), "partition-values", "", "type of numbers and booleans in directory names such as year=2026: string or literal")
 	flags.StringToStringVar(&options.ColumnTypes, "column-types", nil, "types of CSV columns that become metadata, such as year=int: string, int, float, bool or json")
 	flags.StringVar(&options.Table, "table", "", "table of a pg_dump file (default: the only one with embeddings)")
-	flags.BoolVar(&merges, "merge", false, "import into a collection that has had records, which can undo its later writes and deletes")
+	flags.BoolVar(&merges, "merge", false, "import into a collection that has had records, which can undo its later writes and deletes, and combine the rows of one ID")
 	flags.BoolVar(&options.SkipsExisting, "skip-existing", false, "leave the records that the collection already has, instead of upserting them")
 	flags.IntVar(&options.BatchSize, "batch-size", transfer.DefaultBatchSize, "most records in one request")
 	// Off by default because it changes the insertion order; it gains throughput. See journal/decisions/import-export.md.
@@ -98,24 +103,19 @@ func newImportCommand() *cobra.Command {
 			return chroma.copyCollections(command, &client, target.collection, merges)
 		}
 		ctx, path, startTime := command.Context(), arguments[0], time.Now()
-		switch {
-		case target.collection == "" && !isDryRun:
+		if target.collection == "" && !isDryRun {
 			return errors.New("--collection is required")
-		case !slices.Contains([]transfer.OtherFields{transfer.RejectOtherFields, transfer.StoreOtherFields, transfer.IgnoreOtherFields}, options.OtherFields):
-			return fmt.Errorf("--other-fields=%s: expected error, metadata or ignore", options.OtherFields)
-		case !slices.Contains([]transfer.PartitionValues{"", transfer.StringPartitionValues, transfer.LiteralPartitionValues}, options.PartitionValues):
-			return fmt.Errorf("--partition-values=%s: expected string or literal", options.PartitionValues)
-		case options.BatchSize < 1 || options.Concurrency < 1:
-			return errors.New("--batch-size and --concurrency must be at least 1")
-		case len(slices.Compact(slices.Sorted(slices.Values(options.Fields[:])))) < len(options.Fields):
-			return fmt.Errorf("the field names %q are not distinct", options.Fields)
+		} else if err := options.Validate(); err != nil {
+			return err
 		}
+		bar := newProgressBar(command.ErrOrStderr())
+		options.RejectsRepeatedIDs, options.ReportNotice = !merges && !options.SkipsExisting, bar.reportNotice
 		for index, name := range payload.DefaultLineFields {
 			if flags.Changed(name+"-field") || options.Fields[index] != name {
 				options.NamedFields = append(options.NamedFields, options.Fields[index])
 			}
 		}
-		source, file, err := openSource(path, target.format, &options)
+		source, file, err := openSource(path, target.format, encodingName, &options)
 		if err != nil {
 			return err
 		}
@@ -130,7 +130,6 @@ func newImportCommand() *cobra.Command {
 		if len(source.GeneratedColumns) > 0 {
 			command.PrintErrf("The dump has no values of the generated columns %q. To import them, export the table as CSV.\n", source.GeneratedColumns)
 		}
-		bar := newProgressBar(command.ErrOrStderr())
 		destination, verb := transfer.Destination(discardDestination{}), "Validated"
 		if options.Progress = bar.reportProgress; !isDryRun {
 			if err := configureClient(bar); err != nil {
@@ -154,18 +153,38 @@ func newImportCommand() *cobra.Command {
 			}
 			if !merges {
 				writer := transfer.NewExclusiveWriter(&client)
+				writer.HasDistinctIDs = options.RejectsRepeatedIDs
 				if err := writer.ReadInitialOffset(ctx); err != nil {
 					return err
 				}
 				destination = writer
 			}
 		}
-		recordCount, err := transfer.Import(ctx, source, destination, &options)
+		summary, err := transfer.Import(ctx, source, destination, &options)
 		if bar.finishBar(); err != nil {
-			return fmt.Errorf("%s: %w (%s %d records before it)", path, err, strings.ToLower(verb), recordCount)
+			return fmt.Errorf("%s: %w (%s %d records before it)", path, err, strings.ToLower(verb), summary.RecordCount)
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "%s %d records in %s.\n", verb, recordCount, time.Since(startTime).Round(time.Millisecond))
+		_, err = fmt.Fprintf(command.OutOrStdout(), "%s %d records in %s.\n%s",
+			verb, summary.RecordCount, time.Since(startTime).Round(time.Millisecond), formatOtherRows(summary, options.SkipsExisting))
 		return err
 	}
 	return command
+}
+
+// formatOtherRows returns a line for each kind of row that has not become a record of its own.
+func formatOtherRows(summary transfer.ImportSummary, skipsExisting bool) (text string) {
+	repetitionEffect := "merged into its record"
+	if skipsExisting {
+		repetitionEffect = "skipped"
+	}
+	if summary.RepeatedCount > 0 {
+		text += fmt.Sprintf("%d further rows repeat the ID of an earlier row, and are %s.\n", summary.RepeatedCount, repetitionEffect)
+	}
+	if summary.ExpiredCount > 0 {
+		text += fmt.Sprintf("%d further records have already expired.\n", summary.ExpiredCount)
+	}
+	if summary.SkippedCount > 0 {
+		text += fmt.Sprintf("%d further rows have no embedding, and are skipped.\n", summary.SkippedCount)
+	}
+	return text
 }

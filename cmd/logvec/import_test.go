@@ -30,3 +30,17 @@ func TestExportRefusesTheSuffixOfGzip(t *testing.T) {
 		t.Errorf("error = %v", err)
 	}
 }
+
+func TestImportRefusesOrCountsRepeatedIDs(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "records.jsonl")
+	if err := os.WriteFile(path, []byte(strings.Repeat(`{"id":"a","embedding":[1],"metadata":{"loc":{"from":1}}}`+"\n", 3)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := executeCommand(t, "import", "--dry-run", path); !strings.Contains(fmt.Sprint(err), `line 2: id: "a" repeats`) {
+		t.Errorf("error = %v, expected the repeated ID", err)
+	}
+	output, err := executeCommand(t, "import", "--dry-run", "--merge", path)
+	if err != nil || !strings.Contains(output, "Validated 1 records") || !strings.Contains(output, "2 further rows repeat the ID") {
+		t.Errorf("output=%q error=%v", output, err)
+	}
+}

@@ -1,27 +1,29 @@
 package main
 
 import (
-	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"os"
-	"strings"
 
 	"github.com/nerola/logvec/internal/tools/transfer"
 )
 
 // openSource returns its input too, which the caller closes.
-func openSource(path, formatName string, options *transfer.ImportOptions) (*transfer.Source, io.Closer, error) {
-	if info, err := os.Stat(path); err == nil && info.IsDir() && (formatName == "" || formatName == string(transfer.FormatParquet)) {
-		source, closer, err := transfer.OpenParquetDirectory(os.DirFS(path), options)
+func openSource(path, formatName, encodingName string, options *transfer.ImportOptions) (*transfer.Source, io.Closer, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		source, closer, err := transfer.OpenDirectory(os.DirFS(path), formatName, encodingName, options)
 		if err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", path, err)
 		}
 		return source, closer, nil
 	}
-	plainPath, isCompressed := strings.CutSuffix(path, ".gz")
+	if len(options.DirectoryFields) > 0 {
+		return nil, nil, errors.New("--directory-fields needs a directory")
+	}
+	plainPath, compression := transfer.SplitCompression(path)
+	isCompressed := compression != ""
 	format, err := transfer.SelectImportFormat(formatName, plainPath)
 	file, size := os.Stdin, int64(-1)
 	if err == nil && path != "-" {
@@ -30,26 +32,20 @@ func openSource(path, formatName string, options *transfer.ImportOptions) (*tran
 	if err != nil {
 		return nil, nil, err
 	}
-	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() && !isCompressed {
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() && !isCompressed && encodingName == "" {
 		size = info.Size()
 	}
 	var source *transfer.Source
 	var stream io.Reader = file
-	if isCompressed && format != transfer.FormatParquet {
-		if stream, err = gzip.NewReader(file); err != nil {
-			err = fmt.Errorf("read the gzip header: %w", err)
-		}
+	if err = options.CheckFormat(format, encodingName); err == nil && format != transfer.FormatParquet {
+		stream, err = transfer.DecodeStream(file, compression, encodingName)
 	}
 	switch {
 	case err != nil:
-	case options.Table != "" && format != transfer.FormatPostgresDump:
-		err = errors.New("--table needs the format pgdump")
 	case format == transfer.FormatCSV:
 		source, err = transfer.OpenCSV(stream, size, options)
 	case format == transfer.FormatPostgresDump:
 		source, err = transfer.OpenPostgresDump(stream, size, options)
-	case len(options.ColumnTypes) > 0:
-		err = errors.New("--column-types needs the format csv or pgdump")
 	case format == transfer.FormatJSONLines:
 		var input io.ReadCloser
 		if input, err = openText(file, stream, size >= 0, options); err == nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,7 @@ type progressBar struct {
 	// bar is created by the first report on a terminal.
 	bar                 *progressbar.ProgressBar
 	lineTime, retryTime time.Time
+	notices             []string
 }
 
 func newProgressBar(output io.Writer) *progressBar {
@@ -59,6 +61,23 @@ func (p *progressBar) reportRetry(cause error, delay time.Duration) {
 		}
 		_, _ = fmt.Fprintf(p.output, "retrying in %s: %v\n", delay, cause)
 	}
+}
+
+// reportNotice prints each distinct notice once, up to maxNoticeCount of them.
+func (p *progressBar) reportNotice(notice string) {
+	const maxNoticeCount = 100
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.notices) > maxNoticeCount || slices.Contains(p.notices, notice) {
+		return
+	}
+	if p.notices = append(p.notices, notice); len(p.notices) > maxNoticeCount {
+		notice = "Further notices are omitted."
+	}
+	if p.bar != nil {
+		_ = p.bar.Clear()
+	}
+	_, _ = fmt.Fprintln(p.output, notice)
 }
 
 func (p *progressBar) finishBar() {

@@ -112,7 +112,7 @@ func TestImportRefusesMissingNamedFieldBeforeWriting(t *testing.T) {
 	}
 	for _, input := range []string{path, "-"} {
 		output, err := runImport(input, "--format=jsonl", "--document-field=Text", "--uri-field=link", "--merge")
-		if err != nil || !strings.Contains(output, "Imported 201 records") {
+		if err != nil || !strings.Contains(output, "199 further rows repeat") {
 			t.Errorf("input=%s: error=%v output=%s", input, err, output)
 		}
 	}

@@ -124,7 +124,7 @@ func (d *Decoder) ReadBase64Vector(destination []float32, maxDimension int) []fl
 	}
 	vector := destination[startIndex:]
 	d.checkDimension(len(vector), maxDimension)
-	if index := findNonFinite(vector); index >= 0 && d.failure == nil {
+	if index := FindNonFinite(vector); index >= 0 && d.failure == nil {
 		d.Failf("%v is not a finite number", vector[index])
 		d.prependIndex(index)
 	}
@@ -142,8 +142,8 @@ func appendBase64(destination []float32, text []byte) ([]float32, bool) {
 	return destination[:len(destination)+byteCount/4], true
 }
 
-// findNonFinite returns the index of the first NaN or infinity, or -1.
-func findNonFinite(vector []float32) int {
+// FindNonFinite returns the index of the first NaN or infinity, or -1.
+func FindNonFinite(vector []float32) int {
 	const exponentBits = 0x7f800000
 	for index, word := range wire.CastFromBytes[uint32](wire.CastToBytes(vector)) {
 		if word&exponentBits == exponentBits {

@@ -22,10 +22,24 @@ var DefaultLineFields = LineFields{"id", "embedding", "document", "uri", "metada
 // lineMetadataRules accept empty arrays and NaN, which data frame libraries write for an absent value.
 var lineMetadataRules = metadataRules{allowsNull: true, allowsArray: true, hasDataFrameNulls: true, isMerged: true}
 
+// MaxLineDimension is the limit of a write on the dimension.
+const MaxLineDimension = maxDimension
+
+// LineHooks has the parts of ParseLine that depend on an import's options.
+type LineHooks struct {
+	// ReadVector consumes an embedding that is not an array. It returns 1 to MaxLineDimension finite numbers, or fails decoder.
+	ReadVector func(decoder *jsoncodec.Decoder) []float32
+	// VisitOther receives each other field that is not null, with its JSON text, and may reject it.
+	VisitOther func(name, value []byte) error
+	// AllowsNoVector accepts a record whose embedding is missing, null or empty.
+	AllowsNoVector bool
+}
+
 // ParseLine decodes one record by the rules of an upsert, except that an integer ID becomes its text, that NaN is null,
-// that the embedding and the metadata may be strings of JSON, and that the metadata may be that of several upserts.
-// visitOther receives each other field that is not null, with its JSON text, and may reject it.
-func (p *Parser) ParseLine(line []byte, fields *LineFields, visitOther func(name, value []byte) error) (parsed record.Record, _ error) {
+// that the metadata may be a string of JSON, and that it may be that of several upserts. hooks may be nil for a line
+// in the form of AppendLine.
+func (p *Parser) ParseLine(line []byte, fields *LineFields, hooks *LineHooks) (parsed record.Record, _ error) {
+	allowsNoVector := hooks != nil && hooks.AllowsNoVector
 	err := p.parseBody(line, fields[:], func(name []byte) bool {
 		if p.decoder.SkipNaN() {
 			return true
@@ -34,8 +48,11 @@ func (p *Parser) ParseLine(line []byte, fields *LineFields, visitOther func(name
 		case columnIDs:
 			parsed.ID = p.readLineID()
 		case columnEmbeddings:
-			p.decoder.RejectDigitString()
-			p.decoder.ReadQuotedOrPlain('[', func() { parsed.Vector = p.readVector(new(int)) })
+			if hooks != nil && p.decoder.PeekKind() != jsoncodec.KindArray {
+				parsed.Vector = hooks.ReadVector(&p.decoder)
+			} else if !allowsNoVector || !p.decoder.SkipEmptyArray() {
+				parsed.Vector = p.readVector(new(int))
+			}
 		case columnDocuments:
 			parsed.Document = p.readText(maxDocumentBytes)
 		case columnURIs:
@@ -43,7 +60,7 @@ func (p *Parser) ParseLine(line []byte, fields *LineFields, visitOther func(name
 		case columnMetadatas:
 			p.decoder.ReadQuotedOrPlain('{', func() { parsed.Metadata = p.readMetadata(lineMetadataRules) })
 		default:
-			if err := visitOther(name, p.decoder.SkipValueWithNaN()); err != nil {
+			if err := hooks.VisitOther(name, p.decoder.SkipValueWithNaN()); err != nil {
 				p.decoder.Fail(err)
 			}
 		}
@@ -53,7 +70,7 @@ func (p *Parser) ParseLine(line []byte, fields *LineFields, visitOther func(name
 	case err != nil:
 	case parsed.ID == nil:
 		err = newInvalidError("%s: the field is missing or null", fields[columnIDs])
-	case parsed.Vector == nil:
+	case parsed.Vector == nil && !allowsNoVector:
 		err = newInvalidError("%s: the field is missing or null", fields[columnEmbeddings])
 	}
 	return parsed, err
@@ -105,15 +122,6 @@ func AppendBase64Vector(destination []byte, vector []float32) []byte {
 	destination = slices.Grow(append(destination, '"'), length+1)[:start+length]
 	base64.StdEncoding.Encode(destination[start:], wire.CastToBytes(vector))
 	return append(destination, '"')
-}
-
-// AppendLineVector appends a vector in a form that ParseLine decodes to the same bits, which is base64 unless that is ambiguous.
-func AppendLineVector(destination []byte, vector []float32) []byte {
-	appended := AppendBase64Vector(destination, vector)
-	if jsoncodec.IsDigitString(appended[len(destination):]) {
-		return jsoncodec.AppendVector(destination, vector)
-	}
-	return appended
 }
 
 // CheckReservedKeys returns the error that a write would get for the keys of metadata with reservedPrefix. ParseLine accepts

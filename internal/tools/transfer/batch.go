@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,11 +10,12 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"time"
+	"unicode/utf8"
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
 	"github.com/nerola/logvec/internal/gateway/payload"
-	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/catalog"
 )
 
@@ -29,6 +31,7 @@ type chunk struct {
 	position    int64
 
 	parser, otherParser payload.Parser
+	vectors             vectorDecoder
 	builder             payload.WriteBuilder
 	// otherFields is the JSON object, without its last brace, of the fields that become metadata.
 	otherFields []byte
@@ -40,8 +43,11 @@ var chunkPool = sync.Pool{New: func() any { return &chunk{text: make([]byte, 0, 
 // batch is the valid records at the start of a chunk.
 type batch struct {
 	body []byte
-	// idHashes has one element per record.
-	idHashes []uint64
+	rows []batchRow
+	// skippedCount rows have no embedding.
+	skippedCount int64
+	// chunk has the lines of the batch. The receiver returns it to chunkPool.
+	chunk *chunk
 	// firstNumber and lastNumber are lines or rows, counted from 1.
 	firstNumber, lastNumber int64
 	position                int64
@@ -85,8 +91,9 @@ func removeBytePosition(err error) error {
 var dataFrameLayout = regexp.MustCompile(`^\{("[^"]*":\{"0":|"columns":\[|"schema":\{"fields":)`)
 
 func (c *chunk) encodeBatch(source *Source, options *ImportOptions) *batch {
-	defer chunkPool.Put(c)
-	encoded, lineStart := &batch{position: c.position}, 0
+	encoded, lineStart := &batch{position: c.position, chunk: c, rows: make([]batchRow, 0, len(c.lineEnds))}, 0
+	c.vectors.options, c.vectors.checksElementType = options, c.firstNumber == 1 && options.ElementType == ""
+	hooks, unixSeconds := c.createHooks(source, options), float64(time.Now().UnixMicro())/1e6
 	// An export has the expiry time of each record that has one.
 	c.builder.IgnoresTTL = options.IgnoresTTL || strings.Contains(source.settingsText, catalog.TTLKey)
 	c.builder.ReserveBytes(len(c.text))
@@ -95,7 +102,11 @@ func (c *chunk) encodeBatch(source *Source, options *ImportOptions) *batch {
 		if lineStart = lineEnd; len(bytes.TrimSpace(line)) == 0 {
 			continue
 		}
-		parsed, err := c.parseRecord(line, source, options)
+		parsed, err := c.parseRecord(line, hooks, options)
+		if err == nil && parsed.Vector == nil {
+			encoded.skippedCount++
+			continue
+		}
 		if encoded.dimension == 0 {
 			encoded.dimension, encoded.firstNumber = len(parsed.Vector), number
 		}
@@ -112,13 +123,37 @@ func (c *chunk) encodeBatch(source *Source, options *ImportOptions) *batch {
 			if source.unit == "row" {
 				err = removeBytePosition(err)
 			}
+			if !utf8.Valid(line) {
+				err = fmt.Errorf("%w; %s", err, encodingRemedy)
+			}
 			encoded.err = fmt.Errorf("%s %d: %w", source.unit, number, err)
 			break
 		}
 		c.builder.AddRecord(&parsed)
-		encoded.idHashes, encoded.lastNumber = append(encoded.idHashes, collection.HashRecordID(parsed.ID)), number
+		row := batchRow{id: computeIDDigest(parsed.ID), isExpired: hasExpired(parsed.Metadata, unixSeconds), lineIndex: index}
+		encoded.rows, encoded.lastNumber = append(encoded.rows, row), number
 	}
 	encoded.body = c.builder.FinishBody()
+	return encoded
+}
+
+func hasExpired(metadata record.Metadata, unixSeconds float64) bool {
+	value := metadata.FindValue([]byte(record.ExpiresAtKey))
+	return value.GetType() == record.TypeInt && float64(value.GetInt()) <= unixSeconds || value.GetType() == record.TypeFloat && value.GetFloat() <= unixSeconds
+}
+
+// encodeBeforeRepetition returns the batch of the lines before the valid line at lineIndex, whose ID is a repetition.
+func (c *chunk) encodeBeforeRepetition(lineIndex int, source *Source, options *ImportOptions) *batch {
+	lineStart := 0
+	if lineIndex > 0 {
+		lineStart = c.lineEnds[lineIndex-1]
+	}
+	parsed, _ := c.parseRecord(c.text[lineStart:c.lineEnds[lineIndex]], c.createHooks(source, options), options)
+	err := fmt.Errorf("%s %d: %s: %.80q repeats the ID of an earlier %s; make the IDs unique, or set --merge to combine such rows into one record",
+		source.unit, c.firstNumber+int64(lineIndex), options.Fields[0], parsed.ID, source.unit)
+	c.lineEnds = c.lineEnds[:lineIndex]
+	encoded := c.encodeBatch(source, options)
+	encoded.err = err
 	return encoded
 }
 
@@ -126,27 +161,48 @@ func newDimensionError(options *ImportOptions, dimension, expected int) error {
 	return fmt.Errorf("%s: has dimension %d, expected %d", options.Fields[1], dimension, expected)
 }
 
-func (c *chunk) parseRecord(line []byte, source *Source, options *ImportOptions) (record.Record, error) {
+func (c *chunk) createHooks(source *Source, options *ImportOptions) *payload.LineHooks {
+	return &payload.LineHooks{ReadVector: c.vectors.readVector, AllowsNoVector: options.SkipsMissingVectors, VisitOther: func(name, value []byte) error {
+		switch {
+		case string(name) == spaceKey:
+			return source.checkLineSpace(value)
+		case string(name) == settingsKey:
+			return checkLineSettings(value)
+		case options.ignoresField(string(name)):
+		case options.OtherFields == RejectOtherFields:
+			return fmt.Errorf("unknown field %.80q, expected %s; rename it with a flag such as --document-field, or set --other-fields to metadata or ignore",
+				name, strings.Join(options.Fields[:], ", "))
+		case options.OtherFields == StoreOtherFields:
+			c.otherFields = append(append(jsoncodec.AppendString(append(c.otherFields, ','), name), ':'), value...)
+		}
+		return nil
+	}}
+}
+
+// parseRecord looks for nested values only after a failure, so that they cost other records nothing.
+func (c *chunk) parseRecord(line []byte, hooks *payload.LineHooks, options *ImportOptions) (record.Record, error) {
+	checksElementType := c.vectors.checksElementType
+	parsed, err := c.parseFlatRecord(line, hooks, options)
+	if err == nil || options.NestedMetadata != SerializeNested && options.NestedMetadata != FlattenNested || dataFrameLayout.Match(line) {
+		return parsed, err
+	}
+	rewritten, rewriteErr := rewriteNestedValues(line, options)
+	if rewritten == nil || rewriteErr != nil {
+		return parsed, cmp.Or(rewriteErr, err)
+	}
+	c.vectors.checksElementType = checksElementType
+	if parsed, err = c.parseFlatRecord(rewritten, hooks, options); err != nil {
+		err = removeBytePosition(err)
+	}
+	return parsed, err
+}
+
+func (c *chunk) parseFlatRecord(line []byte, hooks *payload.LineHooks, options *ImportOptions) (record.Record, error) {
 	if trimmed := bytes.TrimSpace(line); trimmed[0] == '[' || len(trimmed) == 1 {
 		return record.Record{}, fmt.Errorf("expected one whole JSON object per line, got %.20q; jq -c converts other JSON", trimmed)
 	}
 	c.otherFields = c.otherFields[:0]
-	parsed, err := c.parser.ParseLine(line, &options.Fields, func(name, value []byte) error {
-		switch string(name) {
-		case spaceKey:
-			return source.checkLineSpace(value)
-		case settingsKey:
-			return checkLineSettings(value)
-		}
-		switch options.OtherFields {
-		case RejectOtherFields:
-			return fmt.Errorf("unknown field %.80q, expected %s; rename it with a flag such as --document-field, or set --other-fields to metadata or ignore",
-				name, strings.Join(options.Fields[:], ", "))
-		case StoreOtherFields:
-			c.otherFields = append(append(jsoncodec.AppendString(append(c.otherFields, ','), name), ':'), value...)
-		}
-		return nil
-	})
+	parsed, err := c.parser.ParseLine(line, &options.Fields, hooks)
 	if err != nil {
 		if dataFrameLayout.Match(line) {
 			return parsed, errors.New(`the file has one object for all rows; in pandas, use to_json(orient="records")`)

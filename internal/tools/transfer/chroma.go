@@ -326,8 +326,8 @@ func (m *Migration) upsertRecords(ctx context.Context, ids []string, linesByID m
 	}
 	// A TTL would add an expiry time that the record does not have in Source.
 	options := &ImportOptions{Fields: payload.DefaultLineFields, IgnoresTTL: bytes.Contains(m.Destination.collection.Metadata, []byte(`"`+catalog.TTLKey+`":`))}
-	writtenCount, err := Import(ctx, OpenJSONLines(bytes.NewReader(lines), -1), m.writer, options)
-	return int(writtenCount), err
+	summary, err := Import(ctx, OpenJSONLines(bytes.NewReader(lines), -1), m.writer, options)
+	return int(summary.RecordCount + summary.ExpiredCount), err
 }
 
 func (m *Migration) deleteRecords(ctx context.Context, ids []string, result *MigrationResult) error {

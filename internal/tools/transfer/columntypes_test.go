@@ -121,7 +121,7 @@ func TestNaNInMetadataIsAnAbsentKeyInEveryTextFormat(t *testing.T) {
 }
 
 func TestParquetDirectorySkipsHiddenNamesWithAnEqualsSign(t *testing.T) {
-	files, err := listDatasetFiles(fstest.MapFS{"user=ann/f": {}, "._user=ann": {}, ".user=ann.old/f": {}, "_user=ann.log": {}})
+	files, err := listDatasetFiles(fstest.MapFS{"user=ann/f": {}, "._user=ann": {}, ".user=ann.old/f": {}, "_user=ann.log": {}}, &ImportOptions{})
 	if err != nil || len(files) != 1 {
 		t.Errorf("files=%v error=%v, expected only user=ann/f", files, err)
 	}

@@ -254,7 +254,7 @@ func TestNamedRangeIndexOfADirectoryIsNotDropped(t *testing.T) {
 	requireNoError(t, parquet.Write(&output, []textRow{{"a", "[1]"}}, description))
 	directory := fstest.MapFS{"part-0.parquet": {Data: output.Bytes()}, "part-1.parquet": {Data: output.Bytes()}}
 	for otherFields, isRefused := range map[OtherFields]bool{RejectOtherFields: true, StoreOtherFields: true, IgnoreOtherFields: false} {
-		_, _, err := OpenParquetDirectory(directory, &ImportOptions{Fields: payload.DefaultLineFields, OtherFields: otherFields})
+		_, _, err := OpenDirectory(directory, "", "", &ImportOptions{Fields: payload.DefaultLineFields, OtherFields: otherFields})
 		if (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), `index "page"`) {
 			t.Errorf("other_fields=%s: error = %v", otherFields, err)
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"strconv"
 
 	"github.com/nerola/logvec/internal/gateway/payload"
 )
@@ -14,13 +15,15 @@ import (
 type csvReader struct {
 	*lineReader
 	separator []byte
+	// hasPadding is set if a space follows each separator of the header. It is then no part of any value.
+	hasPadding bool
 }
 
 var (
 	// csvPreamble matches what precedes the header: blank lines, Excel's sep=; with its separator, and PowerShell's #TYPE.
 	csvPreamble = regexp.MustCompile(`^(?:(?: *|"?sep=(.)"?[,;\t]*|#TYPE [^\r\n]*)[\r\n]+)*`)
 	// csvHeader matches the header's text, and its line breaks.
-	csvHeader = regexp.MustCompile(`^((?:(?:^|[,;\t])"(?:[^"]|"")*"|[^\r\n])*)([\r\n]*)`)
+	csvHeader = regexp.MustCompile(`^((?:(?:^|[,;\t|] ?)"(?:[^"]|"")*"|[^\r\n])*)([\r\n]*)`)
 	// decimalCommaCell matches a number as a spreadsheet writes it in a locale that separates values by semicolons.
 	decimalCommaCell = regexp.MustCompile(`(?i)^\s*[-+]?\d[\d.]*,\d+(e[-+]?\d+)?\s*$`)
 )
@@ -40,6 +43,8 @@ func OpenCSV(input io.Reader, size int64, options *ImportOptions) (*Source, erro
 	if reader.separator = bytes.Clone(preamble[1]); reader.separator == nil {
 		reader.separator = selectSeparator(headerMatch[1], options.Fields[0])
 	}
+	separatorCount := bytes.Count(headerMatch[1], reader.separator)
+	reader.hasPadding = separatorCount > 0 && separatorCount == bytes.Count(headerMatch[1], append(slices.Clip(reader.separator), ' '))
 	_, _ = reader.text.Discard(len(preamble[0])) // It is buffered.
 	header, err := reader.readCSVCells()
 	if errors.Is(err, io.EOF) {
@@ -49,9 +54,11 @@ func OpenCSV(input io.Reader, size int64, options *ImportOptions) (*Source, erro
 	}
 	columns := make([]textColumn, len(header))
 	for index, name := range header {
-		if len(name) > 0 {
-			columns[index] = textColumn{string(name), reader.appendUntypedCell}
-		} else if index > 0 && options.OtherFields != IgnoreOtherFields { // pandas writes its index first, without a name.
+		if name = bytes.TrimSpace(name); len(name) > 0 {
+			columns[index] = textColumn{name: string(name), encode: reader.appendUntypedCell}
+		} else if index == 0 { // pandas writes its index first, without a name.
+			columns[index] = textColumn{name: unnamedIndexField, encode: createIndexEncoder(options), isIndex: true}
+		} else if options.OtherFields != IgnoreOtherFields {
 			columns[index].encode = func(destination, cell []byte) ([]byte, error) {
 				return destination, fmt.Errorf("column %d has the value %.40q, but no name in the header", index+1, cell)
 			}
@@ -60,11 +67,33 @@ func OpenCSV(input io.Reader, size int64, options *ImportOptions) (*Source, erro
 	return openTextColumns(reader.lineReader, columns, options, reader.readCSVCells)
 }
 
-// selectSeparator returns the comma, tab or semicolon that delimits the column idName, or else the first that header has.
+// createIndexEncoder skips an unnamed index whose first value is an integer, and keeps any other as strings.
+func createIndexEncoder(options *ImportOptions) cellEncoder {
+	var rowIndex int64
+	var isSkipped, isReported bool
+	return func(destination, cell []byte) ([]byte, error) {
+		number, err := strconv.ParseInt(string(cell), 10, 64)
+		if rowIndex == 0 {
+			isSkipped = err == nil
+		}
+		if rowIndex++; !isReported && (!isSkipped || number != rowIndex-1) {
+			isReported = true
+			reportUnnamedIndex(options, unnamedIndexField, isSkipped)
+		}
+		if !isSkipped {
+			return appendStringCell(destination, cell)
+		} else if err != nil {
+			return destination, fmt.Errorf("the unnamed index has %.40q after integers; set --column-types %s=string", cell, unnamedIndexField)
+		}
+		return append(destination, "null"...), nil
+	}
+}
+
+// selectSeparator returns the comma, tab, semicolon or vertical bar that delimits the column idName, or else the first that header has.
 func selectSeparator(header []byte, idName string) []byte {
-	separators := slices.DeleteFunc([][]byte{{','}, {'\t'}, {';'}}, func(separator []byte) bool { return !bytes.Contains(header, separator) })
+	separators := slices.DeleteFunc([][]byte{{','}, {'\t'}, {';'}, {'|'}}, func(separator []byte) bool { return !bytes.Contains(header, separator) })
 	index := slices.IndexFunc(separators, func(separator []byte) bool {
-		return slices.ContainsFunc(bytes.Split(header, separator), func(name []byte) bool { return string(bytes.Trim(name, `"`)) == idName })
+		return slices.ContainsFunc(bytes.Split(header, separator), func(name []byte) bool { return bytes.EqualFold(bytes.Trim(name, `" `), []byte(idName)) })
 	})
 	return append(separators, []byte{','})[max(index, 0)]
 }
@@ -98,6 +127,9 @@ func (r csvReader) readRow() (cells [][]byte, _ error) {
 	}
 	for hasMore := true; hasMore; {
 		var quoted, cell []byte
+		if r.hasPadding && len(cells) > 0 {
+			rest = bytes.TrimPrefix(rest, []byte(" "))
+		}
 		if bytes.HasPrefix(rest, []byte(`"`)) {
 			if quoted, rest, err = r.readQuotedCell(rest[1:]); err != nil {
 				return nil, err
@@ -106,7 +138,7 @@ func (r csvReader) readRow() (cells [][]byte, _ error) {
 		if cell, rest, hasMore = bytes.Cut(rest, r.separator); !hasMore {
 			cell = bytes.TrimRight(cell, "\r\n")
 		}
-		if len(cell) == 0 {
+		if len(cell) == 0 || quoted != nil && len(bytes.TrimSpace(cell)) == 0 {
 			cell = quoted
 		} else if quoted != nil {
 			return nil, fmt.Errorf("expected %q after the quoted value %.40q, got %.20q", r.separator, quoted, cell)

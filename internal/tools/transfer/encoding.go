@@ -3,16 +3,75 @@ package transfer
 import (
 	"bufio"
 	"bytes"
+	"compress/bzip2"
+	"compress/gzip"
 	"fmt"
 	"io"
+	"path/filepath"
+	"slices"
+	"strings"
 
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/encoding/unicode/utf32"
 	"golang.org/x/text/transform"
 )
 
 const byteOrderMark, replacementCharacter = "\ufeff", "\ufffd"
+
+const encodingRemedy = "set --encoding to that of the file, such as windows-1252"
+
+// SplitCompression returns path without the extension of a compression, and that extension in lower case or "".
+func SplitCompression(path string) (plainPath, compression string) {
+	extension := filepath.Ext(path)
+	if compression = strings.ToLower(extension); !slices.Contains([]string{".gz", ".zst", ".bz2"}, compression) {
+		return path, ""
+	}
+	return strings.TrimSuffix(path, extension), compression
+}
+
+// DecodeStream undoes a compression of SplitCompression, and converts the text from encodingName. Both may be empty.
+func DecodeStream(input io.Reader, compression, encodingName string) (_ io.Reader, err error) {
+	switch compression {
+	case ".gz":
+		if input, err = gzip.NewReader(input); err != nil {
+			return nil, fmt.Errorf("read the gzip header: %w", err)
+		}
+	case ".zst":
+		// A decoder without concurrency has no goroutine, and so needs no Close.
+		if input, err = zstd.NewReader(input, zstd.WithDecoderConcurrency(1)); err != nil {
+			return nil, err
+		}
+	case ".bz2":
+		input = bzip2.NewReader(input)
+	}
+	if encodingName == "" {
+		return input, nil
+	}
+	selected, err := htmlindex.Get(encodingName)
+	if err != nil {
+		return nil, fmt.Errorf("--encoding=%s: expected a name such as windows-1252, shift_jis or utf-16le", encodingName)
+	} else if selected == unicode.UTF8 {
+		return input, nil // The readers validate it.
+	}
+	return transform.NewReader(input, replacementRejecter{selected.NewDecoder(), encodingName}), nil
+}
+
+// replacementRejecter fails at U+FFFD, which its Transformer substitutes for bytes that the encoding does not define.
+type replacementRejecter struct {
+	transform.Transformer
+	encodingName string
+}
+
+func (r replacementRejecter) Transform(destination, source []byte, isEnd bool) (writtenBytes, readBytes int, err error) {
+	writtenBytes, readBytes, err = r.Transformer.Transform(destination, source, isEnd)
+	if position := bytes.Index(destination[:writtenBytes], []byte(replacementCharacter)); position >= 0 {
+		return position, readBytes, fmt.Errorf("the text is not valid in --encoding=%s", r.encodingName)
+	}
+	return writtenBytes, readBytes, err
+}
 
 // decodeText converts input to UTF-8 from the encoding that its byte order mark names.
 func decodeText(input *bufio.Reader) io.Reader {

@@ -35,6 +35,8 @@ var errRepeatedConflict = errors.New("a record of the request expired, or a flus
 // After such a write, it only inserts IDs that it has not sent, and a query node looks each of them up.
 type ExclusiveWriter struct {
 	*Client
+	// HasDistinctIDs says that no ID is written twice, so that sentIDs can stay empty.
+	HasDistinctIDs bool
 	// requests has a weight of 1 for each concurrent write, and all of its weight while operationCount is compared.
 	requests *semaphore.Weighted
 	// tokenRenewal admits one caller of acquireSharedToken.
@@ -126,7 +128,7 @@ func (w *ExclusiveWriter) UpsertRecords(ctx context.Context, body []byte) error 
 
 func (w *ExclusiveWriter) sendWrite(ctx context.Context, route string, body []byte) error {
 	ids := listWrittenIDs(body)
-	isInsertion := route != "delete" && !w.addSentIDs(ids)
+	isInsertion := route != "delete" && (w.HasDistinctIDs || !w.addSentIDs(ids))
 	err := w.commitConcurrently(ctx, route, body, len(ids))
 	// A flush ends a token, and an expiry conflicts with it. Each attempt compares the write count again.
 	for attemptCount := 0; errors.Is(err, errConcurrentWrite) && attemptCount < maxExclusiveAttemptCount; attemptCount++ {

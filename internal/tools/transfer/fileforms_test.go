@@ -31,8 +31,8 @@ func TestJSONFormsOfOtherToolsGiveTheSameRecord(t *testing.T) {
 func TestInvalidJSONFormsAreRefused(t *testing.T) {
 	const element = `{"id":"a","embedding":[1]}`
 	for text, expected := range map[string]string{
-		`{"id":"a","embedding":"[1] [2]"}`:              "line 1: embedding: expected the end of the string",
-		`{"id":"a","embedding":"[1,NaN]"}`:              "line 1: embedding[1]: expected",
+		`{"id":"a","embedding":"[1] [2]"}`:              `line 1: embedding: element 0 is "1]"`,
+		`{"id":"a","embedding":"[1,NaN]"}`:              `line 1: embedding: element 1 is "NaN"`,
 		`{"id":"a","embedding":[1],"metadata":"{'k'}"}`: "line 1: metadata: expected a string",
 		"[" + element:                        "element 2: the file ends inside the array",
 		"[" + element + ",":                  "element 2: the file ends inside the array",
@@ -103,7 +103,7 @@ func TestParquetDirectoryGivesItsPartitionsAsFields(t *testing.T) {
 		}
 		var recorder lineRecorder
 		options := &ImportOptions{Fields: payload.DefaultLineFields, OtherFields: StoreOtherFields, PartitionValues: test.values}
-		source, closer, err := OpenParquetDirectory(directory, options)
+		source, closer, err := OpenDirectory(directory, "", "", options)
 		if err == nil {
 			_, err = Import(t.Context(), source, &recorder, options)
 			requireNoError(t, closer.Close())

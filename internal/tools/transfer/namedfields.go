@@ -26,7 +26,10 @@ func (o *ImportOptions) findMissingField(fileNames []string) int {
 // CheckNamedFields reads JSON Lines until each of options.NamedFields has occurred, also as null. It fails if one
 // occurs in no record. It leaves the report of an invalid line to Import.
 func CheckNamedFields(input io.Reader, options *ImportOptions) error {
-	source := OpenJSONLines(input, -1)
+	return OpenJSONLines(input, -1).checkNamedFields(options)
+}
+
+func (s *Source) checkNamedFields(options *ImportOptions) error {
 	var decoder jsoncodec.Decoder
 	var names []string
 	var line []byte
@@ -37,7 +40,7 @@ func CheckNamedFields(input io.Reader, options *ImportOptions) error {
 			return nil
 		}
 		var err error
-		line, err = source.appendLine(line[:0])
+		line, err = s.appendLine(line[:0])
 		switch {
 		case errors.Is(err, io.EOF) && hasRecord:
 			return fmt.Errorf("no line has the field %q; set --%s-field to one of %.80q",
@@ -45,7 +48,7 @@ func CheckNamedFields(input io.Reader, options *ImportOptions) error {
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
-			return fmt.Errorf("%s %d: %w", source.unit, number, err)
+			return fmt.Errorf("%s %d: %w", s.unit, number, err)
 		}
 		decoder.Reset(line)
 		for key := range decoder.IterateObject() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 
@@ -13,7 +14,6 @@ import (
 	"github.com/x448/float16"
 
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
-	"github.com/nerola/logvec/internal/gateway/payload"
 )
 
 // errValueKind precedes any access to a value, which the library does not check against its kind.
@@ -177,8 +177,32 @@ func (s parquetSchema) createVectorEncoder(repeated, leaf *parquet.Column) value
 				return destination, fmt.Errorf("element %d is %v, expected a finite float32", index, number)
 			}
 		}
-		return payload.AppendLineVector(destination, vector), nil
+		return appendTypedVector(destination, vector), nil
 	}
+}
+
+// createBinaryVectorEncoder reads a column of bytes without an annotation. Old writers store text in such a column too.
+func createBinaryVectorEncoder(leaf *parquet.Column) valueEncoder {
+	kind := leaf.Type().Kind()
+	return func(destination []byte, columns [][]parquet.Value) ([]byte, error) {
+		switch value := columns[leaf.Index()][0]; {
+		case value.IsNull():
+			return append(destination, "null"...), nil
+		case value.Kind() != kind:
+			return destination, errValueKind
+		case isVectorText(value.ByteArray()):
+			return jsoncodec.AppendString(destination, value.ByteArray()), nil
+		default:
+			return appendUntypedVector(destination, value.ByteArray()), nil
+		}
+	}
+}
+
+// isVectorText reports whether data is printable ASCII, and is either in brackets or too long to be that by chance.
+func isVectorText(data []byte) bool {
+	const minUnbracketedBytes = 32
+	return len(data) > 0 && (len(data) >= minUnbracketedBytes || data[0] == '[' && data[len(data)-1] == ']') &&
+		!slices.ContainsFunc(data, func(character byte) bool { return character > '~' || character < ' ' && character != '\n' })
 }
 
 // createFloatReader returns nil unless leafType is a floating-point type.

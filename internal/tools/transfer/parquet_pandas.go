@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +14,42 @@ import (
 
 // pandasIndexPrefix starts the name of the column in which pandas stores an index that has no name, or a column's.
 const pandasIndexPrefix = "__index_level_"
+
+// unnamedIndexField is the field of the first such index, also in CSV.
+const unnamedIndexField = pandasIndexPrefix + "0__"
+
+func reportUnnamedIndex(options *ImportOptions, field string, isSkipped bool) {
+	if isSkipped {
+		options.reportNotice("Skipped an unnamed index of integers. To import it, give it a name, or set --id-field=%s.", field)
+	} else {
+		options.reportNotice("The unnamed index is read as the field %s.", field)
+	}
+}
+
+// skipsIndexColumn reports whether column is an index that repeats another column, or is the only index, without a name and of integers.
+func (s parquetSchema) skipsIndexColumn(file *parquet.File, column *parquet.Column, label pandasLabel, options *ImportOptions) bool {
+	if !strings.HasPrefix(column.Name(), pandasIndexPrefix) || options.isRecordField(column.Name()) {
+		return false
+	} else if label != "" && string(label) != column.Name() && file.Root().Column(string(label)) != nil {
+		return true
+	}
+	isInteger := s.getType(column) == typeSigned || s.getType(column) == typeUnsigned
+	isSkipped := file.NumRows() == 0 || isInteger && column.Name() == unnamedIndexField && file.Root().Column(pandasIndexPrefix+"1__") == nil
+	if file.NumRows() > 0 {
+		reportUnnamedIndex(options, column.Name(), isSkipped)
+	}
+	return isSkipped
+}
+
+// reportAbsentColumns names the columns of the data frame that fileNames lacks. A writer of partitions moves their values to the path.
+func reportAbsentColumns(columns map[string]pandasColumn, fileNames []string, options *ImportOptions) {
+	for _, name := range slices.Sorted(maps.Keys(columns)) {
+		if name != "" && !slices.Contains(fileNames, name) && !options.ignoresField(name) {
+			options.reportNotice("The data frame had the column %.80q, which is not in the file. If it is a partition key, "+
+				"import the data set's top directory, with --directory-fields unless the names are KEY=VALUE.", name)
+		}
+	}
+}
 
 // pandasLabel is the name of a column or an index in a data frame. It need not be a string.
 type pandasLabel string
@@ -55,7 +92,25 @@ func (i rangeIndex) formatValue(rowIndex int64) string {
 
 // hasLength reports whether the index describes rowCount rows. Otherwise a tool has filtered or split them.
 func (i rangeIndex) hasLength(rowCount int64) bool {
-	return i.Step != 0 && (i.Stop-i.Start+i.Step-int64(cmp.Compare(i.Step, 0)))/i.Step == rowCount
+	return i.Step != 0 && i.getLength() == rowCount
+}
+
+func (i rangeIndex) getLength() int64 {
+	return (i.Stop - i.Start + i.Step - int64(cmp.Compare(i.Step, 0))) / i.Step
+}
+
+// checkOmission takes an index whose values cannot be assigned to the rowCount rows of a source. Fewer rows are the result of a
+// filter, which has lost the index. Otherwise the data frame was written in chunks or as several files.
+func (i rangeIndex) checkOmission(rowCount int64, options *ImportOptions) error {
+	const remedy = "write the data frame after reset_index()"
+	switch {
+	case i.Label == "":
+	case i.Step != 0 && i.getLength() > rowCount:
+		options.reportNotice("Skipped the pandas index %.80q, which describes more rows than the input has. To import it, %s.", i.Label, remedy)
+	default:
+		return fmt.Errorf("the pandas index %q spans several files or chunks, which have no column for it; %s, or set --ignore-fields=%s", i.Label, remedy, i.Label)
+	}
+	return nil
 }
 
 // hasValue also accepts an integer in the notation of a float.

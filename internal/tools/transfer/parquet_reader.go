@@ -37,7 +37,11 @@ type parquetReader struct {
 
 // OpenParquet reads the columns of a Parquet file as the fields of JSON Lines.
 func OpenParquet(input io.ReaderAt, size int64, options *ImportOptions) (*Source, error) {
-	return openParquetPartition(input, size, options, nil)
+	source, err := openParquetPartition(input, size, options, nil)
+	if err != nil {
+		return nil, err
+	}
+	return source, source.omittedIndex.checkOmission(source.total, options)
 }
 
 // openParquetPartition adds those of partitionFields to each record that the file has no column for.
@@ -48,27 +52,32 @@ func openParquetPartition(input io.ReaderAt, size int64, options *ImportOptions,
 		return nil, fmt.Errorf("not a complete Parquet file: %w", err)
 	}
 	var names []string
-	var selected []*parquet.Column
 	for _, column := range file.Root().Columns() {
 		names = append(names, column.Name())
-		if slices.Contains(options.Fields[:], column.Name()) || column.Name() == spaceKey || column.Name() == settingsKey ||
-			(options.OtherFields != IgnoreOtherFields && !strings.HasPrefix(column.Name(), pandasIndexPrefix)) {
-			selected = append(selected, column)
-		}
 	}
+	options = options.matchFieldCase(names)
+	schema, pandasColumns := readSchema(file), readPandasColumns(file)
+	selected := slices.DeleteFunc(slices.Clone(file.Root().Columns()), func(column *parquet.Column) bool {
+		return options.ignoresField(column.Name()) || schema.skipsIndexColumn(file, column, pandasColumns[column.Name()].Label, options)
+	})
 	partitionFields = slices.DeleteFunc(slices.Clone(partitionFields), func(field partitionField) bool { return slices.Contains(names, field.name) })
 	for _, field := range partitionFields {
 		names = append(names, field.name)
 	}
 	pandasIndex, omittedIndex := readNamedRangeIndex(file), rangeIndex{}
 	indexName := string(pandasIndex.Label)
-	if slices.Contains(names, indexName) || options.OtherFields == IgnoreOtherFields && !slices.Contains(options.Fields[:], indexName) {
+	if slices.Contains(names, indexName) || options.ignoresField(indexName) {
 		pandasIndex.Label = ""
+	} else if indexName == "" {
+		if pandasIndex.Step != 0 && (pandasIndex.Start != 0 || pandasIndex.Step != 1) {
+			options.reportNotice("Skipped an unnamed pandas index of integers. To import it, write the data frame after reset_index().")
+		}
 	} else if !pandasIndex.hasLength(file.NumRows()) {
 		pandasIndex, omittedIndex = rangeIndex{}, pandasIndex
-	} else if indexName != "" {
+	} else {
 		names = append(names, indexName)
 	}
+	reportAbsentColumns(pandasColumns, names, options)
 	embeddingName, metadataName := options.Fields[1], options.Fields[4]
 	for index, name := range options.Fields {
 		isRequired := index < 2 || slices.Contains(options.NamedFields, name)
@@ -79,17 +88,18 @@ func openParquetPartition(input io.ReaderAt, size int64, options *ImportOptions,
 	}
 	reader := &parquetReader{input: input, file: file, buffer: make([]parquet.Row, readRowCount), columns: make([][]parquet.Value, len(file.Schema().Columns()))}
 	reader.partitionFields, reader.index = partitionFields, pandasIndex
-	if options.OtherFields != IgnoreOtherFields {
-		reader.shadowedIndexes = listShadowedIndexes(file)
-	}
+	reader.shadowedIndexes = slices.DeleteFunc(listShadowedIndexes(file), func(index shadowedIndex) bool {
+		return options.OtherFields == IgnoreOtherFields || options.ignoresField(index.column.Name())
+	})
 	for _, column := range selected {
 		reader.leaves = append(reader.leaves, listLeaves(column)...)
 	}
-	schema, pandasColumns := readSchema(file), readPandasColumns(file)
 	reader.encodeRecord = createObjectEncoder(selected, func(column *parquet.Column) valueEncoder {
 		switch repeated, leaves := schema.listContainerLeaves(column); {
 		case column.Name() == embeddingName && len(leaves) == 1:
 			return schema.createVectorEncoder(repeated, leaves[0])
+		case column.Name() == embeddingName && schema.isBinary(column):
+			return createBinaryVectorEncoder(column)
 		case column.Name() == metadataName && schema.getType(column) == typeText && !column.Repeated():
 			return createJSONEncoder(column)
 		case slices.Contains(options.Fields[:], column.Name()) && column.Leaf() && !column.Repeated():
@@ -103,7 +113,7 @@ func openParquetPartition(input io.ReaderAt, size int64, options *ImportOptions,
 	})
 	source := &Source{unit: "row", appendLine: reader.appendLine, getPosition: func() int64 { return reader.rowCount }, total: file.NumRows()}
 	source.Space, _ = file.Lookup(spaceKey)
-	source.hasSpaceColumn, source.omittedIndex = slices.Contains(names, spaceKey), omittedIndex
+	source.hasSpaceColumn, source.omittedIndex, source.fieldNames = slices.Contains(names, spaceKey), omittedIndex, names
 	source.peekCollectionFields()
 	if text, exists := file.Lookup(settingsKey); exists && (file.NumRows() == 0 || source.settingsText == settingsReference) {
 		source.settingsText = text

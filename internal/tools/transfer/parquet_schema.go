@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/deprecated"
@@ -85,6 +86,12 @@ func (s parquetSchema) formatType(column *parquet.Column) string {
 		return convertedTypeNames[element.ConvertedType.V] + " in " + physicalName
 	}
 	return physicalName
+}
+
+// isBinary reports whether column has one value of bytes per row, without an annotation.
+func (s parquetSchema) isBinary(column *parquet.Column) bool {
+	name := s.formatType(column)
+	return !column.Repeated() && (name == "BYTE_ARRAY" || strings.HasPrefix(name, "FIXED_LEN_BYTE_ARRAY"))
 }
 
 func (s parquetSchema) getType(column *parquet.Column) valueType {

@@ -149,7 +149,7 @@ func (s *dumpSchema) selectTable(options *ImportOptions) (string, error) {
 	return "", fmt.Errorf("set --table to one of %.80q", names[:min(len(names), maxListedFieldCount)])
 }
 
-// packedTypeName matches the types that hold a vector in a form that appendVectorCell does not read.
+// packedTypeName matches the types that hold a vector in a form that does not state its elements.
 var packedTypeName = regexp.MustCompile(`^(bit|bit varying|bytea|(.*\.)?sparsevec)(\[\])?$`)
 
 // createColumns takes the column list of a COPY.
@@ -158,7 +158,7 @@ func (t *dumpTable) createColumns(columnList, embeddingName string) (columns []t
 		return nil, fmt.Errorf("%s: the SQL type %s is not read as an embedding; convert the column to vector, halfvec or real[]", embeddingName, sqlType)
 	}
 	for _, name := range listColumnNames(columnList) {
-		columns = append(columns, textColumn{name, selectPostgresEncoder(t.types[name])})
+		columns = append(columns, textColumn{name: name, encode: selectPostgresEncoder(t.types[name])})
 	}
 	return columns, nil
 }

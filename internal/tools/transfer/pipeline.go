@@ -6,7 +6,8 @@
 //     writing every earlier record and no later one.
 //  2. Two writes of one ID reach the cluster in the order of the file.
 //  3. An export is the collection at one log offset, in insertion order.
-//  4. Memory does not depend on the size of the file, except for ExclusiveWriter's hash of each ID.
+//  4. Memory does not depend on the size of the file, except for hashes of each ID.
+//  5. Whatever a file holds is imported, or an error or a notice names it, unless the options say to ignore it.
 package transfer
 
 import (
@@ -50,7 +51,7 @@ func SelectFormat(name, path string) (Format, error) {
 
 // SelectImportFormat is SelectFormat with the formats that are only imported.
 func SelectImportFormat(name, path string) (Format, error) {
-	formatsByExtension := map[string]Format{".csv": FormatCSV, ".sql": FormatPostgresDump, ".dump": FormatPostgresDump}
+	formatsByExtension := map[string]Format{".csv": FormatCSV, ".tsv": FormatCSV, ".tab": FormatCSV, ".psv": FormatCSV, ".sql": FormatPostgresDump, ".dump": FormatPostgresDump}
 	format := cmp.Or(Format(name), formatsByExtension[strings.ToLower(filepath.Ext(path))])
 	if format == FormatCSV || format == FormatPostgresDump {
 		return format, nil

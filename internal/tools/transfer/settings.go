@@ -135,6 +135,9 @@ func (s *Source) readCollectionFields(line []byte) (hasNoRecord bool) {
 	if decoder.Finish() != nil || len(fields) == 0 {
 		return false
 	}
+	if s.fieldNames == nil {
+		s.fieldNames = slices.Collect(maps.Keys(fields))
+	}
 	var space string
 	if json.Unmarshal(fields[spaceKey], &space) == nil && slices.Contains(spaceNames[:], space) {
 		s.Space = space

@@ -19,6 +19,8 @@ type Source struct {
 	// settingsText is the value of settingsKey, or empty.
 	settingsText   string
 	hasSpaceColumn bool
+	// fieldNames are the columns, or the fields of the first record.
+	fieldNames []string
 	// omittedIndex is a pandas index of another length than the file's, which pyarrow ignores too.
 	omittedIndex rangeIndex
 	// unit is what an error calls a record's position: "line" or "row".
@@ -109,12 +111,15 @@ func (s *Source) peekCollectionFields() {
 	if hasNoRecord {
 		firstLine = nil
 	}
+	isRepeated := false
 	s.appendLine = func(destination []byte) ([]byte, error) {
-		if blankCount > 0 {
+		if isRepeated {
+			return appendNextLine(destination)
+		} else if blankCount > 0 {
 			blankCount--
 			return destination, nil
 		}
-		s.appendLine = appendNextLine
+		isRepeated = true
 		return append(destination, firstLine...), err
 	}
 }

@@ -3,12 +3,12 @@ package transfer
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
@@ -27,10 +27,13 @@ var encodersByType = map[string]cellEncoder{
 type textColumn struct {
 	name   string
 	encode cellEncoder
+	// isIndex marks the unnamed first column of CSV, whose encoder skips integers.
+	isIndex bool
 }
 
 // bindColumns replaces the encoders of the columns whose type the options determine.
 func bindColumns(columns []textColumn, options *ImportOptions) error {
+	typesByColumn, typesErr := matchColumnTypes(listTextColumnNames(columns), options)
 	var names []string
 	for index := range columns {
 		column := &columns[index]
@@ -40,16 +43,13 @@ func bindColumns(columns []textColumn, options *ImportOptions) error {
 			return fmt.Errorf("two columns have the name %.80q", column.name)
 		}
 		names = append(names, column.name)
-		switch typeName, hasType := options.ColumnTypes[column.name]; {
-		case column.name == options.Fields[1]:
-			column.encode = appendVectorCell
+		switch typeName, hasType := typesByColumn[column.name]; {
 		case column.name == options.Fields[4]:
 			column.encode = appendJSONCell
-		case slices.Contains(options.Fields[:], column.name), column.name == spaceKey, column.name == settingsKey,
-			options.OtherFields == RejectOtherFields:
-			column.encode = appendStringCell
-		case options.OtherFields == IgnoreOtherFields:
+		case options.ignoresField(column.name):
 			column.encode = nil
+		case options.isRecordField(column.name), options.OtherFields == RejectOtherFields && !column.isIndex:
+			column.encode = appendStringCell
 		case hasType:
 			column.encode = encodersByType[typeName]
 		}
@@ -60,17 +60,36 @@ func bindColumns(columns []textColumn, options *ImportOptions) error {
 				name, payload.DefaultLineFields[index], names[:min(len(names), maxListedFieldCount)])
 		}
 	}
-	for name, typeName := range options.ColumnTypes {
-		if !slices.Contains(names, name) || slices.Contains(options.Fields[:], name) || encodersByType[typeName] == nil {
-			return fmt.Errorf("--column-types %s=%s: expected a column that becomes metadata, and string, int, float, bool or json", name, typeName)
-		}
+	return typesErr
+}
+
+func listTextColumnNames(columns []textColumn) (names []string) {
+	for _, column := range columns {
+		names = append(names, column.name)
 	}
-	return nil
+	return names
+}
+
+// matchColumnTypes returns options.ColumnTypes with the letter case of names.
+func matchColumnTypes(names []string, options *ImportOptions) (map[string]string, error) {
+	typesByColumn := map[string]string{}
+	for name, typeName := range options.ColumnTypes {
+		index := slices.Index(names, name)
+		if index < 0 {
+			index = slices.IndexFunc(names, func(other string) bool { return strings.EqualFold(name, other) })
+		}
+		if index < 0 || slices.Contains(options.Fields[:], names[index]) || encodersByType[typeName] == nil {
+			return nil, fmt.Errorf("--column-types %s=%s: expected a column that becomes metadata, and string, int, float, bool or json", name, typeName)
+		}
+		typesByColumn[names[index]] = typeName
+	}
+	return typesByColumn, nil
 }
 
 // openTextColumns returns the Source of the rows of readCells, in which a nil cell is null.
 func openTextColumns(lines *lineReader, columns []textColumn, options *ImportOptions, readCells func() ([][]byte, error)) (*Source, error) {
-	if err := bindColumns(columns, options); err != nil {
+	names := listTextColumnNames(columns)
+	if err := bindColumns(columns, options.matchFieldCase(names)); err != nil {
 		return nil, err
 	}
 	source := lines.createSource("row", func(destination []byte) ([]byte, error) {
@@ -93,14 +112,14 @@ func openTextColumns(lines *lineReader, columns []textColumn, options *ImportOpt
 		}
 		return append(bytes.TrimSuffix(line, []byte(",")), '}'), nil
 	})
-	source.hasSpaceColumn = slices.ContainsFunc(columns, func(column textColumn) bool { return column.name == spaceKey })
+	source.hasSpaceColumn, source.fieldNames = slices.Contains(names, spaceKey), names
 	source.peekCollectionFields()
 	return source, nil
 }
 
 func appendStringCell(destination, cell []byte) ([]byte, error) {
 	if !utf8.Valid(cell) {
-		return destination, fmt.Errorf("%.40q is not UTF-8", cell)
+		return destination, fmt.Errorf("%.40q is not UTF-8; %s", cell, encodingRemedy)
 	}
 	return jsoncodec.AppendString(destination, cell), nil
 }
@@ -117,7 +136,7 @@ func appendUntypedCell(destination, cell []byte) ([]byte, error) {
 
 // appendIntegerCell accepts 2.0, which pandas writes for a column of integers with missing values.
 func appendIntegerCell(destination, cell []byte) ([]byte, error) {
-	number, err := strconv.ParseInt(string(bytes.TrimSuffix(cell, []byte(".0"))), 10, 64)
+	number, err := strconv.ParseInt(string(bytes.TrimSuffix(bytes.TrimSpace(cell), []byte(".0"))), 10, 64)
 	if err != nil {
 		return destination, fmt.Errorf("expected an integer of 64 bits, got %.40q", cell)
 	}
@@ -125,7 +144,7 @@ func appendIntegerCell(destination, cell []byte) ([]byte, error) {
 }
 
 func appendFloatCell(destination, cell []byte) ([]byte, error) {
-	switch number, err := strconv.ParseFloat(string(cell), 64); {
+	switch number, err := strconv.ParseFloat(string(bytes.TrimSpace(cell)), 64); {
 	case err != nil || math.IsInf(number, 0):
 		return destination, fmt.Errorf("expected a finite number, got %.40q", cell)
 	case math.IsNaN(number):
@@ -136,7 +155,7 @@ func appendFloatCell(destination, cell []byte) ([]byte, error) {
 }
 
 func appendBooleanCell(destination, cell []byte) ([]byte, error) {
-	value, err := strconv.ParseBool(string(cell))
+	value, err := strconv.ParseBool(string(bytes.TrimSpace(cell)))
 	if err != nil {
 		return destination, fmt.Errorf("expected true or false, got %.40q", cell)
 	}
@@ -150,28 +169,4 @@ func appendJSONCell(destination, cell []byte) ([]byte, error) {
 		return destination, fmt.Errorf("%.40q is not JSON; write the column with json.dumps in pandas, or to_json in DuckDB", cell)
 	}
 	return append(destination, cell...), nil
-}
-
-// appendVectorCell reads [1,2], PostgreSQL's array {1,2}, NumPy's [1. 2.] and base64.
-func appendVectorCell(destination, cell []byte) ([]byte, error) {
-	cell = bytes.TrimSpace(cell)
-	if len(cell) < 2 || !slices.Contains([]string{"[]", "{}"}, string([]byte{cell[0], cell[len(cell)-1]})) {
-		return appendStringCell(destination, cell)
-	}
-	if bytes.Contains(cell, []byte("...")) {
-		return destination, errors.New(`NumPy has replaced most of the vector with "..."; convert the arrays to lists before to_csv, or use Parquet`)
-	}
-	body := cell[1 : len(cell)-1]
-	elements := bytes.Split(body, []byte(","))
-	if len(elements) == 1 {
-		elements = bytes.Fields(body)
-	}
-	vector := make([]float32, len(elements))
-	for index, element := range elements {
-		number, err := strconv.ParseFloat(string(bytes.TrimSpace(element)), 32)
-		if vector[index] = float32(number); err != nil || math.IsNaN(number) || math.IsInf(number, 0) {
-			return destination, fmt.Errorf("element %d is %.40q, expected a finite float32", index, element)
-		}
-	}
-	return payload.AppendLineVector(destination, vector), nil
 }

@@ -82,7 +82,7 @@ func TestAmbiguousOrIncompleteTextIsRefused(t *testing.T) {
 	twoTables := strings.Replace(dump, "    name text", "    embedding text", 1)
 	for text, expected := range map[string]string{
 		"":                                        "the file has no header",
-		"ID,embedding\n":                          `no column has the name "id"`,
+		"key,embedding\n":                         `no column has the name "id"`,
 		"id,embedding,id\n":                       `two columns have the name "id"`,
 		"id,embedding\na,[1,2]\n":                 "row 1: has 3 values, expected 2",
 		"id,embedding\na,\"[1,2":                  "row 1: the file ends inside",

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/url"
 	"path"
@@ -42,58 +41,19 @@ type partitionField struct {
 type datasetFile struct {
 	path   string
 	fields []partitionField
-}
-
-// datasetReader reads the files of a directory in turn, and keeps one of them open.
-type datasetReader struct {
-	directory fs.FS
-	options   *ImportOptions
-	files     []datasetFile
-	// file and current belong to files[0]. They are nil between two files.
-	file     fs.File
-	current  *Source
-	rowCount int64
-}
-
-// OpenParquetDirectory reads every file below directory as Parquet, in the order of their paths. It skips names that
-// start with a period or an underscore. The files of directory must implement io.ReaderAt.
-func OpenParquetDirectory(directory fs.FS, options *ImportOptions) (*Source, io.Closer, error) {
-	files, err := listDatasetFiles(directory)
-	if err == nil {
-		err = selectPartitionFields(files, options)
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	reader := &datasetReader{directory: directory, options: options}
-	var source Source
-	var total int64
-	// An invalid file fails before any record is written. The first file with rows has the settings.
-	for reader.files = files; len(reader.files) > 0; reader.files = reader.files[1:] {
-		if err := reader.openFile(); err != nil {
-			return nil, nil, errors.Join(err, reader.Close())
-		}
-		if total == 0 {
-			source = *reader.current
-		}
-		total += reader.current.total
-		if err := reader.Close(); err != nil {
-			return nil, nil, err
-		}
-	}
-	// The order of the files need not be that of the data frame's rows.
-	if index := source.omittedIndex; index.Label != "" && index.hasLength(total) {
-		return nil, nil, fmt.Errorf("the pandas index %q spans several files, which have no column for it; "+
-			"write the data frame after reset_index(), or set --other-fields to ignore", index.Label)
-	}
-	reader.files = files
-	source.total, source.appendLine, source.getPosition = total, reader.appendLine, func() int64 { return reader.rowCount }
-	return &source, reader, nil
+	// directoryNames are the components of its path that are not KEY=VALUE.
+	directoryNames []string
 }
 
 var digitRun = regexp.MustCompile(`\d+`)
 
-func listDatasetFiles(directory fs.FS) (files []datasetFile, _ error) {
+// documentationFile matches the files that accompany a data set, and markerFile those that its writer or a file manager adds.
+var (
+	documentationFile = regexp.MustCompile(`(?i)^(readme|licen[cs]e|notice|citation|dataset_(infos?|dict)\.json|state\.json)(\.\w+)?$|\.(md|rst|txt|pdf|html|png|jpe?g|svg|py|ipynb|ya?ml)$`)
+	markerFile        = regexp.MustCompile(`^(_SUCCESS|_(common_)?metadata|_(started|committed)_\w+|\.git\w*|\.DS_Store|\..*\.crc)$`)
+)
+
+func listDatasetFiles(directory fs.FS, options *ImportOptions) (files []datasetFile, _ error) {
 	err := fs.WalkDir(directory, ".", func(filePath string, entry fs.DirEntry, err error) error {
 		if err != nil || filePath == "." {
 			return err
@@ -103,14 +63,22 @@ func listDatasetFiles(directory fs.FS) (files []datasetFile, _ error) {
 		switch {
 		case entry.Name() == "_delta_log" || entry.Name() == ".hoodie":
 			return fmt.Errorf("%s: the files of a Delta Lake or Hudi table include deleted rows; export the table first", filePath)
-		case isHidden && entry.IsDir():
-			return fs.SkipDir
-		case isHidden || entry.IsDir():
+		case isHidden || !entry.IsDir() && documentationFile.MatchString(entry.Name()):
+			if !markerFile.MatchString(entry.Name()) {
+				options.reportNotice("Skipped %q, which is hidden or is not a data file.", filePath)
+			}
+			if entry.IsDir() {
+				return fs.SkipDir
+			}
+			return nil
+		case entry.IsDir():
 			return nil
 		}
 		file := datasetFile{path: filePath}
 		for component := range strings.SplitSeq(path.Dir(filePath), "/") {
-			if escapedName, escapedValue, isPartition := strings.Cut(component, "="); isPartition && escapedValue != nullPartitionValue {
+			if escapedName, escapedValue, isPartition := strings.Cut(component, "="); !isPartition && component != "." {
+				file.directoryNames = append(file.directoryNames, component)
+			} else if isPartition && escapedValue != nullPartitionValue {
 				name, nameErr := url.PathUnescape(escapedName)
 				value, valueErr := url.PathUnescape(escapedValue)
 				if err := errors.Join(nameErr, valueErr); err != nil {
@@ -134,13 +102,37 @@ func listDatasetFiles(directory fs.FS) (files []datasetFile, _ error) {
 	return files, err
 }
 
+// addDirectoryFields gives the names of subdirectories the keys options.DirectoryFields. Without those, the names must not
+// distinguish files, because they may be the only place that has a record's user.
+func addDirectoryFields(files []datasetFile, options *ImportOptions) error {
+	for index, file := range files {
+		switch names := file.directoryNames; {
+		case len(options.DirectoryFields) > 0 && len(names) != len(options.DirectoryFields):
+			return fmt.Errorf("%s: has the directory names %q, expected one for each of --directory-fields=%q", file.path, names, options.DirectoryFields)
+		case len(options.DirectoryFields) > 0:
+			for level, name := range names {
+				// pyarrow decodes such a name as it does a value of Hive.
+				if unescaped, err := url.PathUnescape(name); err == nil {
+					name = unescaped
+				}
+				files[index].fields = append(files[index].fields, partitionField{name: options.DirectoryFields[level], value: name})
+			}
+		case options.OtherFields == IgnoreOtherFields:
+		case !slices.Equal(names, files[0].directoryNames):
+			return fmt.Errorf("the directories %q and %q may be the values of a partition key; set --directory-fields to a key for each level, "+
+				"such as user, and list it in --ignore-fields too if it is not needed", path.Dir(files[0].path), path.Dir(file.path))
+		case index == len(files)-1 && len(names) > 0:
+			options.reportNotice("The directory name %q is not imported. If it is the value of a partition key, set --directory-fields.", path.Join(names...))
+		}
+	}
+	return nil
+}
+
 // selectPartitionFields removes the fields that the import ignores, and sets isLiteral of the others.
 func selectPartitionFields(files []datasetFile, options *ImportOptions) error {
 	hasText := map[string]bool{}
 	for index := range files {
-		files[index].fields = slices.DeleteFunc(files[index].fields, func(field partitionField) bool {
-			return options.OtherFields == IgnoreOtherFields && !slices.Contains(options.Fields[:], field.name)
-		})
+		files[index].fields = slices.DeleteFunc(files[index].fields, func(field partitionField) bool { return options.ignoresField(field.name) })
 		for _, field := range files[index].fields {
 			isLiteral := json.Valid([]byte(field.value)) && strings.ContainsAny(field.value[:1], "-0123456789tf")
 			if !isLiteral && field.value != nullLiteral && !nonFiniteValue.MatchString(field.value) {
@@ -182,47 +174,4 @@ func appendPartitionFields(line []byte, isEmptyObject bool, fields []partitionFi
 		line, isEmptyObject = append(line, '}'), false
 	}
 	return line
-}
-
-func (r *datasetReader) openFile() (err error) {
-	if r.file, err = r.directory.Open(r.files[0].path); err != nil {
-		return err
-	}
-	info, err := r.file.Stat()
-	if err == nil {
-		r.current, err = openParquetPartition(r.file.(io.ReaderAt), info.Size(), r.options, r.files[0].fields)
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", r.files[0].path, err)
-	}
-	return nil
-}
-
-func (r *datasetReader) appendLine(destination []byte) ([]byte, error) {
-	for ; len(r.files) > 0; r.files = r.files[1:] {
-		if r.current == nil {
-			if err := r.openFile(); err != nil {
-				return destination, err
-			}
-		}
-		if line, err := r.current.appendLine(destination); err == nil {
-			r.rowCount++
-			return line, nil
-		} else if !errors.Is(err, io.EOF) {
-			return destination, fmt.Errorf("%s: %w", r.files[0].path, err)
-		}
-		if err := r.Close(); err != nil {
-			return destination, err
-		}
-	}
-	return destination, io.EOF
-}
-
-// Close closes the open file, if any.
-func (r *datasetReader) Close() (err error) {
-	if r.file != nil {
-		err = r.file.Close()
-	}
-	r.file, r.current = nil, nil
-	return err
 }
