@@ -492,6 +492,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [Three fields were gated only where they are produced](bugs/version-gates-since-7af6b8b.md)
 - Bug: [A finalization just after an election kept the old version](bugs/finalization-after-an-election.md)
 - Bug: [Tests of `7af6b8b` that failed now and then](bugs/intermittent-tests-of-7af6b8b.md)
+- Bug: [The history checker missed two kinds of violation](bugs/checker-gaps.md)
 
 ## Vector search
 
@@ -536,3 +537,4 @@ Each file records one design decision, bug or measurement, with the options that
 - Measurement: [Separate machines at `49a45f1`](measurements/separate-machines-baseline.md)
 - Measurement: [The write p99 follows the WAL's syncs](measurements/write-tail-latency.md)
 - Measurement: [What the fixes after `7af6b8b` cost](measurements/cost-of-the-fixes-after-7af6b8b.md)
+- Measurement: [A zone's loss and return, and restarts by zone, on nine servers](measurements/zones-on-nine-servers.md)

@@ -74,6 +74,8 @@ def print_report(directory: Path) -> None:
         if (
             operation["workload"] == "attempt"
             or operation.get("is_keyed")
+            # The client has abandoned this request.
+            or operation.get("error", "").endswith("context deadline exceeded")
             or any(operation["endpoint"] in other["endpoints"] for other in overlapping)
         ):
             continue

@@ -23,6 +23,10 @@ func buildWrite(kind string, status int, rows ...Row) Operation {
 	return Operation{Kind: kind, Status: status, Sent: rows}
 }
 
+func buildAbandonedWrite(closeTime int64, row Row) Operation {
+	return Operation{Kind: "upsert", Status: statusNoResponse, CloseTime: closeTime, Sent: []Row{row}}
+}
+
 func buildGet(rows ...Row) Operation { return Operation{Kind: "get", Status: 200, Returned: rows} }
 
 // buildBlockQuery returns an exact search of block 0 at version 1, without its skippedCount nearest rows.
@@ -68,7 +72,10 @@ func TestCheckerClassifiesHistories(t *testing.T) {
 		{"429 delete applied", "group", "not_linearizable_group", sequence{upsertFirst, buildWrite("delete", 429, Row{}), buildGet()}},
 		{"504 applied after a read", "group", "", sequence{buildWrite("upsert", 504, first), buildGet(), buildGet(first)}},
 		{"504 applied after a later write", "group", "not_linearizable_group", sequence{buildWrite("upsert", 504, first), upsertSecond, buildGet(first)}},
-		{"timeout applied after a later write", "group", "", sequence{buildWrite("upsert", statusNoResponse, first), upsertSecond, buildGet(first)}},
+		{"abandoned write applied after a read", "group", "", sequence{buildAbandonedWrite(2, first), buildGet(), buildGet(first)}},
+		{"abandoned write applied after a later write", "group", "not_linearizable_group", sequence{buildAbandonedWrite(2, first), upsertSecond, buildGet(first)}},
+		{"abandoned write applied after a later delete", "group", "not_linearizable_group", sequence{buildAbandonedWrite(2, first), buildWrite("delete", 200, Row{}), buildGet(first)}},
+		{"abandoned write applied after a write that precedes its close", "group", "", sequence{buildAbandonedWrite(1.5e9, first), upsertSecond, buildGet(first)}},
 		{"canceled write", "group", "", sequence{canceled, buildGet()}},
 		{"canceled write applied", "group", "refused_write_visible", sequence{canceled, buildGet(first)}},
 		{"status 500", "group", "unexpected_status", sequence{buildWrite("upsert", 500, first)}},

@@ -76,6 +76,8 @@ class FaultInjector:
     def crash_nodes(
         self, names: list[str], change_disk: Callable[[str], None] = lambda name: None
     ) -> None:
+        # One process can have several of the selected roles.
+        names = list(dict.fromkeys(names))
         log_event(f"  kill {names}")
         self.cluster.kill_nodes(*names)
         for name in names:
@@ -177,7 +179,7 @@ class FaultInjector:
         )
 
     def restore_older_copies(self, names: list[str]) -> None:
-        for name in names:
+        for name in set(names):
             self.cluster.copy_disk(name)
         time.sleep(random.choice([0.1, 0.5, 2, 7]))
         self.crash_nodes(names, self.cluster.restore_disk)

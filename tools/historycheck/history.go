@@ -56,10 +56,12 @@ type Operation struct {
 	Start      int64  `json:"start"`
 	End        int64  `json:"end"`
 	Status     int    `json:"status"`
-	Error      string `json:"error,omitempty"`
-	Malformed  string `json:"malformed,omitempty"`
-	IsKeyed    bool   `json:"is_keyed,omitempty"`
-	IsAudit    bool   `json:"is_audit,omitempty"`
+	// CloseTime, if not 0, is when the close of a request without a response has reached its node's machine.
+	CloseTime int64  `json:"close_time,omitempty"`
+	Error     string `json:"error,omitempty"`
+	Malformed string `json:"malformed,omitempty"`
+	IsKeyed   bool   `json:"is_keyed,omitempty"`
+	IsAudit   bool   `json:"is_audit,omitempty"`
 
 	Sent       []Row `json:"sent,omitempty"`
 	Label      int64 `json:"label,omitempty"`      // filter value; 0 selects the whole group
@@ -107,6 +109,17 @@ func (o *Operation) isRefused() bool {
 }
 
 func (o *Operation) isIndeterminate() bool { return !o.isSuccess() && !o.isRefused() }
+
+// getOrderTime returns a time such that the indeterminate write o cannot follow a write to the same data that begins later.
+func (o *Operation) getOrderTime() int64 {
+	switch {
+	case o.Status == 504:
+		return o.End
+	case o.CloseTime != 0:
+		return o.CloseTime
+	}
+	return math.MaxInt64
+}
 
 func (o *Operation) isTransientError() bool {
 	return slices.Contains([]int{statusNotSent, statusNoResponse, 429, 503, 504}, o.Status)

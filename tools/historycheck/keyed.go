@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -130,11 +131,16 @@ func (w *workload) sendKeyedWrite(o *Operation, collectionPath, route string, bo
 	}
 }
 
-// sendWrite sends a third of the writes with a key.
+// sendWrite sends a third of the writes with a key, and abandons some of the others.
 func (w *workload) sendWrite(o *Operation, collectionID, route string, body object) {
 	if w.hasKeyedWrites && rand.IntN(3) == 0 {
 		w.sendKeyedWrite(o, "/"+collectionID, route, body)
 		return
+	}
+	// A group's request is small, so its close does not wait behind unsent bytes while the node is paused.
+	if o.Workload == "group" && rand.Float64() < w.timeoutShare {
+		// From 1 ms to 2 s, so that a write is abandoned at any of its steps, also during a fault.
+		o.timeout = time.Duration(float64(time.Millisecond) * math.Exp2(11*rand.Float64()))
 	}
 	w.sendUnkeyedWrite(o, collectionID, route, body)
 }
@@ -143,4 +149,7 @@ func (r *recorder) sendUnkeyedWrite(o *Operation, collectionID, route string, bo
 	var response writeResponse
 	r.sendRequest(o, "POST", "/"+collectionID+"/"+route, body, &response)
 	o.RowCount = response.Deleted + response.Patched
+	if o.Status == statusNoResponse {
+		o.CloseTime = o.End + int64(r.closeDelay)
+	}
 }

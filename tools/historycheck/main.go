@@ -24,6 +24,7 @@ type options struct {
 	laneShapes                                 string
 	laneRate, abandoningClientCount            int
 	laneReadDelay, readPause                   time.Duration
+	timeoutShare                               float64
 	lineageRowCount                            int
 	recycleAge                                 time.Duration
 	hasTenants, hasKeyedWrites, hasExtensions  bool
@@ -82,6 +83,8 @@ func main() {
 	flag.DurationVar(&settings.recycleAge, "recycle-age", 12*time.Hour, "the cluster's --recycle-age")
 	flag.BoolVar(&settings.hasKeyedWrites, "keyed", true, "send keyed writes; --idempotency-age must outlast every fault")
 	flag.BoolVar(&settings.hasExtensions, "extensions", true, "send filtered counts, ordered gets, searches, patches, conditional writes, transactions and expiry times, and follow change feeds")
+	flag.Float64Var(&settings.timeoutShare, "timeout-share", 0.125, "share of the groups' unkeyed writes that have a random client timeout")
+	flag.DurationVar(&r.closeDelay, "close-delay", 20*time.Millisecond, "bound on the time in which a client's close reaches a node's machine; it must outlast a partition between them")
 	flag.Parse()
 
 	if *endpoints != "" {

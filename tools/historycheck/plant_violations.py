@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Prove that the checker works: record a real cluster through an HTTP proxy that falsifies a few responses.
 
-Usage: plant_violations.py DIRECTORY PORT. Exits with 0 if every planted violation is reported, and the control has none.
+Usage: plant_violations.py DIRECTORY PORT [PLANT...]. Exits with 0 if every planted violation is reported, and the control has none.
 """
 
 import http.client
@@ -11,6 +11,7 @@ import os
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -19,6 +20,9 @@ from typing import Any
 from local_cluster import LocalCluster
 
 PLANT_COUNT, EXTENSION_PLANT_COUNT = 20, 200
+# A repetition with a key settles a write whatever these plants do, so they skip keyed writes.
+UNKEYED_PLANTS = {"applied_503", "late_abandoned_write"}
+NO_RESPONSE = 0
 Response = tuple[int, bytes]
 # A Forward takes an optional function that modifies the decoded request.
 Forward = Callable[..., Response]
@@ -68,6 +72,17 @@ def change_request(change: Callable[[Any], Any]) -> Plant:
     return lambda forward: forward(change)
 
 
+def deliver_late(forward: Forward) -> Response:
+    """Close the client's connection, and deliver its request afterwards."""
+
+    def forward_after_delay() -> None:
+        time.sleep(0.5)
+        forward()
+
+    threading.Thread(target=forward_after_delay).start()
+    return NO_RESPONSE, b""
+
+
 def shift_expiry(seconds: float) -> Plant:
     def add_seconds(request: Any) -> None:
         request["metadatas"][0]["logvec:expires_at"] += seconds
@@ -105,6 +120,13 @@ PLANTS: dict[str, tuple[str, str, str, bytes, Plant]] = {
         "/upsert",
         b"group-",
         lambda forward: (503, forward()[1]),
+    ),
+    "late_abandoned_write": (
+        "not_linearizable_group",
+        "POST",
+        "/upsert",
+        b"group-",
+        deliver_late,
     ),
     "deleted_count": (
         "deleted_count",
@@ -351,10 +373,13 @@ def run_plant(cluster: LocalCluster, name: str, port: int) -> bool:
                 self.command == method
                 and self.path.endswith(suffix)
                 and body_part in body
+                and not (name in UNKEYED_PLANTS and "Idempotency-Key" in self.headers)
                 and planted_counts[0] < maximum_count
             )
             planted_counts[0] += is_planted
             status, content = plant(forward) if is_planted else forward()
+            if status == NO_RESPONSE:
+                return
             self.wfile.write(
                 f"HTTP/1.0 {status} X\r\nRetry-After: 1\r\nContent-Length: {len(content)}\r\n\r\n".encode()
                 + content
@@ -369,7 +394,8 @@ def run_plant(cluster: LocalCluster, name: str, port: int) -> bool:
         ).serve_forever,
         daemon=True,
     ).start()
-    flags = f"-endpoints 127.0.0.1:{port} -duration 15s -small-collections 1 -lanes 1x300 -abandoning-clients 0 -delay 30ms"
+    # The proxy does not pass a client's close on, so no client may abandon a write.
+    flags = f"-timeout-share 0 -endpoints 127.0.0.1:{port} -duration 15s -small-collections 1 -lanes 1x300 -abandoning-clients 0 -delay 30ms"
     flags += (
         " -clients 4 -large-collections 1 -blocks 10"
         if has_extensions
@@ -413,7 +439,7 @@ if __name__ == "__main__":
                         lambda item: run_plant(
                             local_cluster, item[1], first_port + 100 + item[0]
                         ),
-                        enumerate(PLANTS),
+                        enumerate(sys.argv[3:] or PLANTS),
                     )
                 )
             )

@@ -30,8 +30,10 @@ type recorder struct {
 	token     string
 	dimension int
 	client    *http.Client
-	startTime time.Time
-	lastID    atomic.Int64
+	// closeDelay bounds the time in which a close reaches the node's machine.
+	closeDelay time.Duration
+	startTime  time.Time
+	lastID     atomic.Int64
 
 	mutex   sync.Mutex
 	encoder *json.Encoder

@@ -179,6 +179,16 @@ func (w *workload) writeGroup(c *collection, endpoint int) *Operation {
 	return o
 }
 
+// verifyRefusal reads the group of a write that got 429 or 503, before further writes could hide its effect. It returns write.
+func (w *workload) verifyRefusal(c *collection, write *Operation) *Operation {
+	if write.isWrite() && (write.Status == 429 || write.Status == 503) {
+		read := w.createOperation(c.name, "group", write.Key, "get", write.Endpoint)
+		w.sendGet(read, c.id, object{"ids": formatIDs(read, groupSize)})
+		w.recordOperation(read)
+	}
+	return write
+}
+
 func (w *workload) selectQueryRoute() string {
 	if w.hasExtensions && rand.IntN(2) == 0 {
 		return "search"
@@ -342,7 +352,7 @@ func (w *workload) runLoad(ctx context.Context) {
 		for _, c := range w.collections {
 			if c.hasGroups {
 				for range w.clientCount {
-					startClient(w.delay, func() *Operation { return w.writeGroup(c, endpoint) })
+					startClient(w.delay, func() *Operation { return w.verifyRefusal(c, w.writeGroup(c, endpoint)) })
 					startClient(w.delay, func() *Operation { return w.readGroup(c, endpoint) })
 				}
 			}
