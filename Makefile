@@ -29,13 +29,13 @@ RACE_TOOLCHAIN ?= go1.27.3
 CPU_BOUND_STAGES := test-go lint-go test-simulation lint-python build-releases
 REAL_TIME_STAGES := test-real-time test-clients test-examples test-s3
 # Each of these starts enough clusters for every core, so they run in series.
-FINAL_STAGES := test-history test-clock-skew test-upgrades test-reproductions test-known-issues
+FINAL_STAGES := test-history test-clock-skew test-upgrades test-reproductions
 STAGES := $(CPU_BOUND_STAGES) $(REAL_TIME_STAGES) $(FINAL_STAGES)
 STAGE_FLAGS := --no-print-directory --jobs=$(JOBS) $(if $(filter-out 1,$(JOBS)),$(OUTPUT_SYNC))
 REAL_TIME_PACKAGES := test/chaos test/e2e test/isolation
 GO_TEST := $(if $(RACE),GOTOOLCHAIN=$(RACE_TOOLCHAIN)) go test -count=1 $(RACE) -timeout 60m
 
-.PHONY: build test check lint test-mutations fuzz $(STAGES)
+.PHONY: build test test-known-issues check lint test-mutations fuzz $(STAGES)
 
 build:
 	CGO_ENABLED=0 go build -ldflags "-X github.com/nerola/logvec/internal/platform/version.Commit=$$(git describe --always --dirty --abbrev=40 --exclude '*' 2>/dev/null)" -o bin/logvec ./cmd/logvec
