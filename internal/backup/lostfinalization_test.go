@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/backup"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/clock/clocktest"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -40,6 +41,7 @@ func (c *testCluster) requireBinaryVersion() {
 
 func TestRestoreLowersNoShardToTheVersionOfTheSystemShard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		clocktest.AdvanceToValidExpiryTimes()
 		source, early := startUpgradedCluster(t, time.Millisecond)
 		time.Sleep(30 * time.Second)
 		source.writeRecords("deleted", 0, 2, "document")

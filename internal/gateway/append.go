@@ -11,6 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/query/mutation"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
@@ -50,12 +51,27 @@ func (g *Gateway) createTarget(e *exchange) mutation.Target {
 func (g *Gateway) appendRecords(
 	ctx context.Context, e *exchange, batch []byte, options shardclient.AppendOptions,
 ) (offsets collection.OffsetRange, err error) {
-	if e.parser.HasExpiryKey() {
-		if batch, err = activateExpiry(ctx, batch, nil); err != nil {
+	if e.parser.HasFalseExpiry() {
+		if err := g.requirePermanentRecords(ctx, e.reference); err != nil {
 			return offsets, err
 		}
 	}
-	for {
+	if e.parser.HasExpiryKey() {
+		if batch, err = activateExpiry(ctx, batch, record.TTL{}); err != nil {
+			return offsets, err
+		}
+	}
+	// Each check starts from the unchecked batch, because a default expiry time must not pass as an explicit one.
+	uncheckedBatch := batch
+	// A shard requires no check of an update, but the effect of a null expiry time depends on the TTL.
+	header, _, _ := record.ReadBatch(batch)
+	for needsCheck := e.parser.HasNullExpiry() && header.Operation == record.OperationUpdate; ; needsCheck = true {
+		if needsCheck {
+			if batch, err = g.checkBatch(ctx, e, uncheckedBatch); err != nil {
+				return offsets, err
+			}
+			options.IsChecked = true
+		}
 		write := g.config.Queries.BeginWrite(e.reference, batch)
 		if offsets, err = g.config.Shards.AppendWithOptions(ctx, e.reference, batch, options); err == nil {
 			g.config.Queries.FinishWrite(write, offsets)
@@ -64,10 +80,6 @@ func (g *Gateway) appendRecords(
 		if errcode.GetCode(err) != errcode.CheckRequired {
 			return offsets, err
 		}
-		if batch, err = g.checkBatch(ctx, e, batch); err != nil {
-			return offsets, err
-		}
-		options.IsChecked = true
 	}
 }
 
@@ -90,17 +102,33 @@ func (g *Gateway) checkBatch(ctx context.Context, e *exchange, batch []byte) ([]
 	if err != nil || ttlSeconds == 0 {
 		return batch, err
 	}
+	var ttl record.TTL
+	if e.parser.HasNullExpiry() {
+		// Until that version is active, a null value only removes the time.
+		err := g.requirePermanentRecords(ctx, e.reference)
+		if ttl.MakesNullPermanent = err == nil; err != nil && errcode.GetCode(err) != errcode.VersionNotActive {
+			return nil, err
+		}
+	}
+	if header, _, _ := record.ReadBatch(batch); header.Operation == record.OperationUpdate {
+		return activateExpiry(ctx, batch, ttl)
+	}
 	if checks.UnixSeconds == 0 {
 		return nil, errcode.Errorf(errcode.Unavailable,
 			"cannot apply %s: the log nodes' machines have restarted, and the object store has not confirmed their clocks", catalog.TTLKey)
 	}
 	startSeconds := math.Ceil((checks.UnixSeconds+time.Since(checkTime).Seconds())*1000) / 1000
-	return activateExpiry(ctx, batch, record.AppendFloatValue(nil, startSeconds+ttlSeconds))
+	ttl.DefaultTime = record.AppendFloatValue(nil, startSeconds+ttlSeconds)
+	return activateExpiry(ctx, batch, ttl)
+}
+
+func (g *Gateway) requirePermanentRecords(ctx context.Context, reference collection.Reference) error {
+	return g.config.Shards.RequireVersion(ctx, reference, version.ScaleOut, "the value false of "+record.ExpiresAtKey)
 }
 
 // activateExpiry is record.ActivateExpiry as a metered step.
-func activateExpiry(ctx context.Context, batch []byte, defaultTime record.Value) ([]byte, error) {
-	return rewriteBatch(ctx, batch, func() ([]byte, error) { return record.ActivateExpiry(batch, defaultTime) })
+func activateExpiry(ctx context.Context, batch []byte, ttl record.TTL) ([]byte, error) {
+	return rewriteBatch(ctx, batch, func() ([]byte, error) { return record.ActivateExpiry(batch, ttl) })
 }
 
 // replaceExpiredRecords is record.ReplaceExpiredRecords as a metered step. It returns batch if its first expiry is later.

@@ -61,11 +61,11 @@ func TestWriteOfAPastTimeTakesEffectWithoutAnExpiry(t *testing.T) {
 			}
 			return execute()
 		})
-		const columns = `"embeddings":[[1],[1],[1]],"metadatas":[{"logvec:expires_at":1},{"logvec:expires_at":1},{"k":1}]}`
+		const columns = `"embeddings":[[1],[1],[1]],"metadatas":[{"logvec:expires_at":1e9},{"logvec:expires_at":1e9},{"k":1}]}`
 		s.requireResponse(owner.key, "POST", path+"/add", `{"ids":["added","absent","first"],`+columns, 201)
 		s.requireResponse(owner.key, "POST", path+"/upsert", `{"ids":["upserted","absent","second"],`+columns, 200)
 		s.requireResponse(owner.key, "POST", path+"/update", `{"ids":["updated","absent","third"],`+columns, 200)
-		s.requireResponse(owner.key, "POST", path+"/patch", `{"ids":["patched"],"metadata":{"logvec:expires_at":1}}`, 200, `"patched":1`)
+		s.requireResponse(owner.key, "POST", path+"/patch", `{"ids":["patched"],"metadata":{"logvec:expires_at":1e9}}`, 200, `"patched":1`)
 		s.requireResponse(owner.key, "POST", path+"/get", `{}`, 200, `"ids":["added","first","second"]`, `"metadatas":[null,{"k":1},{"k":1}]`)
 	})
 }
@@ -100,7 +100,7 @@ func TestInsertionFollowsAPastTimeOfTheSameRequest(t *testing.T) {
 		owner := s.createTenant("acme")
 		path := s.createEmptyCollection(owner)
 		s.requireResponse(owner.key, "POST", path+"/add", `{"ids":["a","b"],"embeddings":[[1],[1]],"documents":["old","old"]}`, 201)
-		const past = `{"logvec:expires_at":1}`
+		const past = `{"logvec:expires_at":1e9}`
 		s.requireResponse(owner.key, "POST", path+"/conditional/commit", `{"operations":[
 			{"operation":"update","payload":{"ids":["a","b"],"metadatas":[`+past+`,`+past+`]}},
 			{"operation":"add","payload":{"ids":["a"],"embeddings":[[2]],"documents":["new"]}},
@@ -118,7 +118,7 @@ func TestLaterOperationOfATransactionReplacesAPastTime(t *testing.T) {
 		owner := s.createTenant("acme")
 		path := s.createEmptyCollection(owner)
 		s.requireResponse(owner.key, "POST", path+"/add", `{"ids":["updated"],"embeddings":[[1]],"documents":["kept"]}`, 201)
-		const past = `{"logvec:expires_at":1}`
+		const past = `{"logvec:expires_at":1e9}`
 		s.requireResponse(owner.key, "POST", path+"/conditional/commit", `{"operations":[
 			{"operation":"add","payload":{"ids":["added","expired"],"embeddings":[[1],[1]],"metadatas":[`+past+`,`+past+`]}},
 			{"operation":"update","payload":{"ids":["updated"],"metadatas":[`+past+`]}},

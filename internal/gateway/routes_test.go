@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/nerola/logvec/internal/platform/clock/clocktest"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc/rpctest"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -27,6 +28,7 @@ import (
 // runInVirtualTime runs test against a server on an in-memory network.
 func runInVirtualTime(t *testing.T, config Config, test func(t *testing.T, s *testServer)) {
 	synctest.Test(t, func(t *testing.T) {
+		clocktest.AdvanceToValidExpiryTimes()
 		network := rpctest.NewNetwork()
 		listener, err := network.Listen("gateway:80")
 		requireNoError(t, err)

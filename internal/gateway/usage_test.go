@@ -105,13 +105,13 @@ func TestUsageOutlastsItsTenantWithoutTheName(t *testing.T) {
 			t.Fatalf("records=%+v, expected the deleted tenant and its successor", records)
 		}
 		s.requireResponse(testAdminKey, "GET", tenantBinPath, "", 200, fmt.Sprintf(`"id":%q`, records[0].TenantID))
-		for query, expectedCount := range map[string]int{"": 3, "to=1999-12-31": 0, "from=2000-01-01&to=2000-01-01": 3, "tenant=missing": 0} {
+		for query, expectedCount := range map[string]int{"": 3, "to=2001-12-31": 0, "from=2002-01-01&to=2002-01-01": 3, "tenant=missing": 0} {
 			if records := s.listUsage(query); len(records) != expectedCount {
 				t.Errorf("query=%q: records=%+v, expected %d", query, records, expectedCount)
 			}
 		}
 		for _, query := range []string{
-			"from=2000-1-1", "to=1969-12-31", "from=2000-01-02&to=2000-01-01", "limit=0", "limit=10001", "tenant=", "tenant=%zz", "cursor=00",
+			"from=2000-1-1", "to=1969-12-31", "from=2002-01-02&to=2002-01-01", "limit=0", "limit=10001", "tenant=", "tenant=%zz", "cursor=00",
 			"tenant=other&cursor=" + strings.Repeat("00", 20), "offset=1",
 		} {
 			s.requireResponse(testAdminKey, "GET", apiPath+"/usage?"+query, "", 400)

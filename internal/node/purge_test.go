@@ -18,6 +18,7 @@ import (
 
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/platform/clock/clocktest"
 	"github.com/nerola/logvec/internal/state/shard"
 )
 
@@ -170,6 +171,7 @@ func TestForkOutlivesItsSourceAndItsFamilyLeavesWithinPurgeAge(t *testing.T) {
 // No request follows the expiry. A collection in the recycle bin was deleted after it, so the earlier bound applies.
 func TestExpiredRecordsLeaveWithinPurgeAgeOfTheirTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		clocktest.AdvanceToValidExpiryTimes()
 		c, marker, liveMarker := startPurgeCluster(t), rand.Text(), rand.Text()
 		expiryTime := time.Now().Add(20 * time.Second).Truncate(time.Second)
 		for name, recordCount := range recordCountsByName {

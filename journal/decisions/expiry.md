@@ -108,3 +108,26 @@ conditional writes had 1 of 505 samples.
 - **That delay had no bound.** Beside a paced bulk load, a delete by a range filter kept records visible for 3.8 s after their time. A reservation now delays no expiry while it waits for paced appends.
   After that, reads pass a due expiry for 0.5 s, and then wait for the reservation. Letting the expiry proceed instead would fail every round that takes over a second.
 - An expiry that was due before the reservation still conflicted with its holder. After a round of over a second one is always due, so such a mutation never committed. The holder now logs it before it takes its offset.
+
+## Three ways to lose or keep data silently
+
+Real runs of `8c53c575` showed that an upsert gave a permanent record the TTL's time, that a change of a collection's description removed its TTL, and that `expires_at` accepted 0, 3600 and milliseconds.
+
+**Permanent records.** `null` left nothing in the record, so nothing distinguished it from a record that predates the TTL. Now it stores `false`.
+
+| Option | Result |
+|---|---|
+| The gateway reads the records before each upsert | Not built. It makes every upsert in a collection with a TTL a conditional write |
+| A second hidden key that the expiry's filter excludes | Not built. The visible key would show a time that has no effect, and filters would match it |
+| The operand marks a default time, and the fold ignores that over `false` | Chosen. It costs 21 bytes per logged upsert with a TTL |
+
+The mark is a key with a null value, which every release's merge drops. So gateways send it at any cluster version, and only storing `false` waits for `ScaleOut`. A gateway with a stale version therefore cannot overwrite a permanent record.
+Operands are also combined before their row is read, so the rule must be associative: a default after an explicit value becomes explicit. `TestEveryGroupingOfMergesKeepsARecordPermanent` checks all 3,125 sequences of five writes in each grouping.
+A filter on a row with large metadata read only its patches, and now also asks the segment whether the row is permanent. A repeated check of a write started from the batch that already had its default times, and could have turned one that had passed into a delete.
+
+Imports and copies sent `null` to omit the TTL, which would now add a key to their records. They send the literal key with `null` instead.
+
+**The TTL.** The gateway reads the stored metadata, adds its TTL, and proposes the result with a checksum of what it read. `Apply` cannot merge it, because large metadata is only on the disk.
+
+**Plausible times.** The bounds are constants, because a query node's clock must have no effect. Virtual clocks start in 2000, below the lower bound, so the test clusters first advance to 2002.
+An export writes a stored time from 1e11 as a literal key, so it can still be imported.

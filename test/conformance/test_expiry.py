@@ -79,7 +79,7 @@ class TestExpiry:
             {key: {EXPIRES_AT: expires_at, "user": "ann"} for key in "abcd"}
             | {"e": None},
         )
-        write_records(notes, "add", {"f": {EXPIRES_AT: 0}})
+        write_records(notes, "add", {"f": {EXPIRES_AT: 10**9}})
         database.get_collection("notes").wait_until_flushed()
         wait_until_expired(expires_at)
         write_records(notes, "add", {"a": {"level": 1}})
@@ -126,7 +126,10 @@ class TestExpiry:
             {"b": {"level": 1}, "c": {EXPIRES_AT: 2**33}, "d": {EXPIRES_AT: None}},
         )
         wait_until_expired(time.time() + EXPIRY_TOLERANCE_SECONDS + 0.5)
-        assert get_expiry_times(notes) == {"c": 2**33, "d": None}
+        assert get_expiry_times(notes) == {"c": 2**33, "d": False}
+        write_records(notes, "upsert", {"d": {"level": 2}})
+        wait_until_expired(time.time() + EXPIRY_TOLERANCE_SECONDS + 0.5)
+        assert get_expiry_times(notes) == {"c": 2**33, "d": False}
 
     def test_changed_ttl_applies_only_to_later_adds_and_upserts(
         self, client: Any
@@ -146,6 +149,9 @@ class TestExpiry:
             start_time + 3600, abs=time.time() - start_time + EXPIRY_TOLERANCE_SECONDS
         )
         notes.modify(metadata={"team": "a"})
+        stored = client.get_collection("notes", embedding_function=None)
+        assert stored.metadata == {"team": "a", TTL_SECONDS: 3600}
+        notes.modify(metadata={"team": "a", TTL_SECONDS: False})
         write_records(notes, "add", {"e": {"level": 1}})
         assert get_expiry_times(notes) == {
             "a": None,
@@ -158,7 +164,7 @@ class TestExpiry:
     def test_invalid_reserved_key_or_value_is_rejected(self, client: Any) -> None:
         notes = client.create_collection("notes", embedding_function=None)
         entries: list[tuple[str, Any]] = [
-            (EXPIRES_AT, value) for value in ("60", True, -1, [2**33])
+            (EXPIRES_AT, value) for value in ("60", True, -1, 0, 3600, 1.8e12, [2**33])
         ]
         for key, value in [*entries, (TTL_SECONDS, 60), ("logvec:other", 60)]:
             with pytest.raises(InvalidArgumentError):
@@ -182,7 +188,7 @@ def test_patch_sets_an_expiry_time_but_does_not_increment_it(
         collection.send_request("patch", ids=["a"], increment={EXPIRES_AT: 1}), 400
     )
     assert collection.call_route(
-        "patch", where={"user": "bob"}, metadata={EXPIRES_AT: 1}
+        "patch", where={"user": "bob"}, metadata={EXPIRES_AT: 10**9}
     ) == {"patched": 2}
     assert_conflict(
         collection.send_request("delete", ids=["b"], if_versions=[versions["b"]])

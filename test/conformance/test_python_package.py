@@ -308,7 +308,8 @@ def test_copy_keeps_every_field_and_the_exemption_from_the_ttl(client: Any) -> N
     assert not source.copy_changes(target, embed_as_seven, page.next_cursor).has_more
     expected = {key: ([7], *fields[1:]) for key, fields in read_fields(source).items()}
     copied = read_fields(target)
-    assert copied == expected and copied["permanent"] == ([7], None, "file:a", {})
+    assert copied == expected
+    assert copied["permanent"] == ([7], None, "file:a", {"logvec:expires_at": False})
     assert type(copied["expiring"][3]["score"]) is float
     with pytest.raises(ValueError, match="needs an empty collection"):
         source.copy_changes(target, embed_as_seven)
@@ -320,9 +321,10 @@ def test_copy_keeps_literal_keys_without_effect(client: Any) -> None:
     settings = {"metadata": {"logvec:ttl_seconds": 3600}}
     source, target = (create_collection(client, n, **settings) for n in ("old", "new"))
     source.add_records(
-        ids=["past", "text", "other", "expiring"],
-        embeddings=[[7.0]] * 4,
+        ids=["absent", "past", "text", "other", "expiring"],
+        embeddings=[[7.0]] * 5,
         metadatas=[
+            {"logvec:literal:expires_at": None},
             {"logvec:literal:expires_at": 1},
             {"logvec:literal:expires_at": "never"},
             {"logvec:literal:other": 1, "logvec:literal:literal:expires_at": 2},
@@ -453,7 +455,7 @@ def test_copy_keeps_metadata_above_the_limits_of_one_write(
             embeddings=[[7.0]] * 2,
             documents=["text", None],
             uris=["file:a", None],
-            metadatas=[metadata | {"logvec:expires_at": None}, None],
+            metadatas=[metadata | {"logvec:literal:expires_at": None}, None],
         )
     source.copy_changes(target, embed_as_seven)
     copied, expected = read_fields(target), read_fields(source)

@@ -157,20 +157,20 @@ func TestExportAndImportKeepExpiryTimesAndOrdinaryReservedKeys(t *testing.T) {
 		api.RequireSuccess(t, http.MethodPost, nodetest.DefaultCollectionsPath,
 			nodetest.Object{"name": name, "metadata": nodetest.Object{ttlKey: 3600}}, nil)
 		api.RequireSuccess(t, http.MethodPost, api.GetOrCreateCollection(t, name)+"/upsert", nodetest.Object{
-			"ids": []string{"a", "b", "c"}, "embeddings": [][]int{{1}, {1}, {1}},
-			"metadatas": []nodetest.Object{nil, {"logvec:expires_at": nil}, {"logvec:expires_at": nil, "logvec:literal:other": 1}},
+			"ids": []string{"absent", "b", "c", "a"}, "embeddings": [][]int{{1}, {1}, {1}, {1}},
+			"metadatas": []nodetest.Object{{"logvec:literal:expires_at": nil}, {"logvec:expires_at": nil}, {"logvec:expires_at": nil, "logvec:literal:other": 1}, nil},
 		}, nil)
 		api.RequireSuccess(t, http.MethodPost, api.GetOrCreateCollection(t, name)+"/update",
 			nodetest.Object{"ids": []string{"c"}, "metadatas": []nodetest.Object{{"logvec:literal:expires_at": 1}}}, nil)
 		path, copyName := filepath.Join(t.TempDir(), "export.jsonl"), name+"-copy"
 		requireCommand(t, "export", path, dataFlag, "--collection", name)
 		requireCommand(t, "import", path, dataFlag, "--collection", copyName)
-		if copied, expected := getMetadatas(copyName), getMetadatas(name); len(copied) != 3 || !reflect.DeepEqual(copied, expected) {
+		if copied, expected := getMetadatas(copyName), getMetadatas(name); len(copied) != 4 || !reflect.DeepEqual(copied, expected) {
 			t.Fatalf("%s: metadatas=%v, expected %v", name, copied, expected)
 		}
 		api.RequireSuccess(t, http.MethodPost, api.GetOrCreateCollection(t, copyName)+"/add",
 			nodetest.Object{"ids": []string{"d"}, "embeddings": [][]int{{1}}}, nil)
-		if added := getMetadatas(copyName)[3]; (added != nil) != (name == "current") {
+		if added := getMetadatas(copyName)[4]; (added != nil) != (name == "current") {
 			t.Errorf("%s: a record that was added to the copy has metadata=%v", name, added)
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/clock/clocktest"
 	"github.com/nerola/logvec/internal/platform/rpc/rpctest"
 	"github.com/nerola/logvec/internal/state/shard/policy"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
@@ -95,6 +96,7 @@ func runCluster(t *testing.T, random *rand.Rand, totals *counters, run func(*clu
 		}
 	})
 	synctest.Test(t, func(t *testing.T) {
+		clocktest.AdvanceToValidExpiryTimes()
 		startTime := time.Now()
 		c.t, c.logger = t, createLogger(&logs, startTime)
 		defer func() {

@@ -34,7 +34,7 @@ func TestReadsBesideExpiredWrites(t *testing.T) {
 
 func (r *rewritingClient) addExpiredRecords(ctx context.Context, id string) {
 	for clock.SleepFor(ctx, drawDuration(r.random, r.cluster.NetworkLatency+r.cluster.SyncLatency)) {
-		_ = r.sendRequest(http.MethodPost, "add", createExpiringBody(id, 1), nil) // Requests may fail during faults.
+		_ = r.sendRequest(http.MethodPost, "add", createExpiringBody(id, 1e9), nil) // Requests may fail during faults.
 		var answer struct{ IDs []string }
 		if r.sendRequest(http.MethodPost, "get", jsonObject{}, &answer) != nil {
 			continue

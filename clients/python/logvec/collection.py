@@ -77,15 +77,16 @@ class Page:
 RECORD_COLUMNS = ["versions", "documents", "metadatas"]
 EXPIRY_KEY, TTL_KEY = "logvec:expires_at", "logvec:ttl_seconds"
 RESERVED_PREFIX, LITERAL_PREFIX = "logvec:", "logvec:literal:"
-EXPIRY_KEYS = (EXPIRY_KEY, LITERAL_PREFIX + "expires_at")
+LITERAL_EXPIRY_KEY = LITERAL_PREFIX + "expires_at"
+EXPIRY_KEYS = (EXPIRY_KEY, LITERAL_EXPIRY_KEY)
 # With an expiry key, these stay within the limits of one written record. A byte of JSON takes at most 5 in binary form.
 MAX_PART_KEY_COUNT, MAX_PART_JSON_BYTES = 4095, 3 << 20
 
 
 def escape_metadata(metadata: Json, has_literal_expiry: bool) -> Json:
     """Return what a write must send to store metadata with the effect that it has in its source."""
-    # Without the null value, the target would apply its TTL. The literal key implies that value.
-    escaped: Json = {} if has_literal_expiry else {EXPIRY_KEY: None}
+    # Without either key, the target would apply its TTL.
+    escaped: Json = {} if EXPIRY_KEY in metadata else {LITERAL_EXPIRY_KEY: None}
     for key, value in metadata.items():
         if key.startswith(RESERVED_PREFIX) and (
             key != EXPIRY_KEY or has_literal_expiry

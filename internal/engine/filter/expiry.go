@@ -17,3 +17,8 @@ func IsExpiry(encoded []byte) bool {
 	decoded, err := Decode(encoded)
 	return err == nil && string(decoded.Key) == record.HiddenExpiryKey
 }
+
+// NewPermanent returns the filter of the records for which record.Metadata.IsPermanent holds.
+func NewPermanent() *Filter {
+	return NewEquals([]byte(record.HiddenExpiryKey), record.AppendBoolValue(nil, false))
+}

@@ -16,14 +16,16 @@ const (
 	HiddenExpiryKey = "#expires_at"
 )
 
-// findExpiryValue returns the value of HiddenExpiryKey, or nil. Few keys sort before it, so it usually reads one.
-func (m Metadata) findExpiryValue() Value {
+func (m Metadata) findExpiryValue() Value { return m.findHiddenValue(HiddenExpiryKey) }
+
+// findHiddenValue is FindValue for a key that starts with #. Few keys sort before it, so it usually reads one.
+func (m Metadata) findHiddenValue(hiddenKey string) Value {
 	for reader := wire.NewReader(m); reader.Len() > 0; {
 		key := reader.ReadBytes()
-		if string(key) > HiddenExpiryKey {
+		if string(key) > hiddenKey {
 			break
 		}
-		if value := reader.ReadBytes(); string(key) == HiddenExpiryKey {
+		if value := reader.ReadBytes(); string(key) == hiddenKey {
 			return value
 		}
 	}
@@ -45,7 +47,7 @@ func (m Metadata) GetExpiry() collection.ExpirySecond {
 
 // GetExpiry is Metadata.GetExpiry for the merged fields.
 func (m PatchedMetadata) GetExpiry() collection.ExpirySecond {
-	for _, patch := range slices.Backward(m.Patches) {
+	for _, patch := range slices.Backward(m.Patches[:m.countExpiryPatches()]) {
 		if patch.findExpiryValue() != nil {
 			return patch.GetExpiry()
 		}
@@ -53,11 +55,19 @@ func (m PatchedMetadata) GetExpiry() collection.ExpirySecond {
 	return m.Base.GetExpiry()
 }
 
-// ActivateExpiry returns a copy of one batch whose header has its first expiry. A record that may be inserted and
-// lacks HiddenExpiryKey gets defaultTime under both keys, unless that is nil. The copy has the offsets and the dimension
-// of the batch, also after ReplaceExpiredRecords.
-func ActivateExpiry(encoded []byte, defaultTime Value) ([]byte, error) {
-	const addedRecordBytes, spareBytes = 52, 256
+// TTL is the effect of a collection's TTL on one batch. The zero value has none.
+type TTL struct {
+	// DefaultTime, unless nil, is the expiry time of a record that may be inserted, lacks HiddenExpiryKey and is not permanent.
+	DefaultTime Value
+	// MakesNullPermanent replaces a null expiry time with PermanentMetadata.
+	MakesNullPermanent bool
+}
+
+// ActivateExpiry returns a copy of one batch with the effect of ttl, whose header has its first expiry. The copy has the
+// offsets and the dimension of the batch. ReplaceExpiredRecords may precede a call with a TTL, but must not follow it:
+// it would delete a permanent record for an expired default time.
+func ActivateExpiry(encoded []byte, ttl TTL) ([]byte, error) {
+	const addedRecordBytes, spareBytes = 72, 256
 	batch, _, err := ReadBatch(encoded)
 	if err != nil {
 		return nil, err
@@ -67,13 +77,20 @@ func ActivateExpiry(encoded []byte, defaultTime Value) ([]byte, error) {
 	builder.setDimension(batch.Dimension)
 	var firstExpiry collection.ExpirySecond
 	var merged Metadata
-	defaults := AppendMetadata(nil, []Field{{[]byte(HiddenExpiryKey), defaultTime}, {[]byte(ExpiresAtKey), defaultTime}})
+	fields := []Field{{[]byte(HiddenExpiryKey), ttl.DefaultTime}, {[]byte(ExpiresAtKey), ttl.DefaultTime}}
+	if batch.Operation.CanMerge() {
+		fields = append(fields, Field{[]byte(defaultExpiryKey), AppendNullValue(nil)})
+	}
+	defaults := AppendMetadata(nil, fields)
 	reader := wire.NewReader(batch.records)
 	for range batch.RecordCount {
 		operand := ReadRecord(&reader)
 		canInsert := operand.ID != nil && GetEffect(batch.GetOperation(&operand), false) == EffectInsert
-		if defaultTime != nil && canInsert && operand.Metadata.findExpiryValue() == nil {
+		if ttl.DefaultTime != nil && canInsert && operand.Metadata.findExpiryValue() == nil {
 			merged = CombineMetadata(merged[:0], operand.Metadata, defaults)
+			operand.Metadata = merged
+		} else if ttl.MakesNullPermanent && operand.Metadata.removesExpiry() {
+			merged = CombineMetadata(merged[:0], operand.Metadata, PermanentMetadata)
 			operand.Metadata = merged
 		}
 		firstExpiry = firstExpiry.SelectEarlier(operand.Metadata.GetExpiry())

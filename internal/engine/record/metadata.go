@@ -155,12 +155,13 @@ func (m Metadata) FindValue(key []byte) Value {
 }
 
 // mergeMetadata appends current with the keys of patch replaced or, where null and without keepsNulls, removed. It returns
-// nil if no key remains.
+// nil if no key remains. A default expiry time does not replace that of a permanent record.
 func mergeMetadata(destination []byte, current, patch Metadata, keepsNulls bool) Metadata {
 	destination = wire.GrowBytes(destination, len(current)+len(patch))
 	currentReader, patchReader := wire.NewReader(current), wire.NewReader(patch)
-	currentField, hasCurrent := readField(&currentReader)
-	patchField, hasPatch := readField(&patchReader)
+	fromCurrent, fromPatch := selectExpiryExclusions(current, patch, keepsNulls)
+	currentField, hasCurrent := fromCurrent.readIncludedField(&currentReader)
+	patchField, hasPatch := fromPatch.readIncludedField(&patchReader)
 	for hasCurrent || hasPatch {
 		order := 1
 		if !hasPatch {
@@ -174,10 +175,10 @@ func mergeMetadata(destination []byte, current, patch Metadata, keepsNulls bool)
 			if keepsNulls || patchField.Value.GetType() != TypeNull {
 				destination = appendField(destination, patchField)
 			}
-			patchField, hasPatch = readField(&patchReader)
+			patchField, hasPatch = fromPatch.readIncludedField(&patchReader)
 		}
 		if order <= 0 {
-			currentField, hasCurrent = readField(&currentReader)
+			currentField, hasCurrent = fromCurrent.readIncludedField(&currentReader)
 		}
 	}
 	if len(destination) == 0 {

@@ -62,16 +62,29 @@ func (m PatchedMetadata) IsEqual(other Metadata) bool {
 
 // FindValue returns the value of key, or nil.
 func (m PatchedMetadata) FindValue(key []byte) Value {
-	value := m.Base.FindValue(key)
-	for _, patch := range m.Patches {
-		if patched := patch.FindValue(key); patched != nil {
-			value = patched
-		}
+	value := m.FindPatchedValue(key)
+	if value == nil {
+		value = m.Base.FindValue(key)
 	}
 	if value.GetType() == TypeNull {
 		return nil
 	}
 	return value
+}
+
+// FindPatchedValue returns the value with which the patches replace that of key, which may be null, or else nil. Of Base
+// it reads only whether that is permanent, and only if IsExpiryKey(key).
+func (m PatchedMetadata) FindPatchedValue(key []byte) Value {
+	patches := m.Patches
+	if IsExpiryKey(key) {
+		patches = patches[:m.countExpiryPatches()]
+	}
+	for _, patch := range slices.Backward(patches) {
+		if value := patch.FindValue(key); value != nil {
+			return value
+		}
+	}
+	return nil
 }
 
 // IterateFields yields the keys and values in ascending key order.
@@ -88,9 +101,14 @@ func (m PatchedMetadata) iterateNewestFields(keepsNulls bool) iter.Seq2[[]byte, 
 		}
 		// cursors is in descending key order, and for one key in ascending layer order.
 		cursors := make([]fieldCursor, 0, len(m.Patches)+1)
+		expiryPatchCount := m.countExpiryPatches()
 		advanceCursor := func(cursor fieldCursor) {
 			var hasField bool
-			if cursor.Field, hasField = readField(&cursor.reader); hasField {
+			exclusion := excludesNothing
+			if cursor.layerIndex > expiryPatchCount {
+				exclusion = excludesExpiryKeys
+			}
+			if cursor.Field, hasField = exclusion.readIncludedField(&cursor.reader); hasField {
 				index, _ := slices.BinarySearchFunc(cursors, cursor, func(left, right fieldCursor) int {
 					return cmp.Or(bytes.Compare(right.Key, left.Key), left.layerIndex-right.layerIndex)
 				})

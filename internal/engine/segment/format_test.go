@@ -271,7 +271,7 @@ func TestExpiryFixture(t *testing.T) {
 	const expiryTime = 1_800_000_000
 	builder := record.StartBatch(nil, record.OperationAdd, nil)
 	builder.AddRecord(&record.Record{ID: []byte("a"), Vector: []float32{1}})
-	expected, err := record.ActivateExpiry(builder.FinishBatch(), record.AppendFloatValue(nil, expiryTime-0.5))
+	expected, err := record.ActivateExpiry(builder.FinishBatch(), record.TTL{DefaultTime: record.AppendFloatValue(nil, expiryTime-0.5)})
 	requireNoError(t, err)
 	var output bytes.Buffer
 	written, err := WriteDelta(&output, 7, expected)

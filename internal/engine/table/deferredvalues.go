@@ -115,6 +115,16 @@ func (m *memtable) markDeferredMatches(ctx context.Context, outer *scratch, grou
 	s := acquireScratch() // applyFilter would release the plan in outer.
 	defer s.releaseScratch()
 	s.meter = outer.meter
+	// A default expiry time in a patch has no effect on a permanent source row.
+	var permanentRows []uint64
+	if record.IsExpiryKey(leaf.Key) {
+		selection := group.sourceRows.cloneRows(outer)
+		if err := group.source.applyFilter(ctx, s, &selection, filter.NewPermanent()); err != nil {
+			return err
+		}
+		selection.convertToBitmap(s)
+		permanentRows = slices.Clone(selection.bitmap)
+	}
 	sourceMatches := &group.sourceRows
 	if err := group.source.applyFilter(ctx, s, sourceMatches, leaf); err != nil {
 		return err
@@ -126,11 +136,12 @@ func (m *memtable) markDeferredMatches(ctx context.Context, outer *scratch, grou
 			return err
 		}
 		isMatch := hasBit(sourceMatches.bitmap, value.sourceRow)
-		for _, patch := range slices.Backward(value.patches) {
-			if patched := patch.FindValue(leaf.Key); patched != nil {
-				isMatch = leaf.MatchValue(patched) // A null, which removes the key, matches like a missing key.
-				break
-			}
+		metadata := record.PatchedMetadata{Patches: value.patches}
+		if permanentRows != nil && hasBit(permanentRows, value.sourceRow) {
+			metadata.Base = record.PermanentMetadata
+		}
+		if patched := metadata.FindPatchedValue(leaf.Key); patched != nil {
+			isMatch = leaf.MatchValue(patched) // A null, which removes the key, matches like a missing key.
 		}
 		if isMatch {
 			matches[value.row/64] |= 1 << (value.row % 64)

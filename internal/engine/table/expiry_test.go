@@ -104,3 +104,36 @@ func TestExpiriesScanASegmentWithoutTheirPostingsOnce(t *testing.T) {
 		t.Errorf("later expiries accessed %d bytes, expected less than half of the metadata", accessedBytes)
 	}
 }
+
+func TestDefaultExpiryTimeSparesAPermanentRowInEveryRepresentation(t *testing.T) {
+	isPermanent := filter.NewEquals([]byte(record.ExpiresAtKey), record.AppendBoolValue(nil, false))
+	builder := record.StartBatch(nil, record.OperationDeleteWhere, filter.EncodeExpiry(200))
+	expiry := builder.FinishBatch()
+	operands := []record.Record{{ID: []byte("permanent"), Vector: []float32{2}}, {ID: []byte("other"), Vector: []float32{2}}}
+	upsert, err := record.ActivateExpiry(appendBatch(nil, record.OperationUpsert, nil, operands...), record.TTL{DefaultTime: makeInt(100)})
+	requireNoError(t, err)
+	// Large metadata is patched instead of copied, and stays in its segment.
+	for _, paddingBytes := range []int{1, 1 << 20} {
+		other := makeOperand("other", record.Field{Key: []byte("padding"), Value: makeString(string(make([]byte, paddingBytes)))})
+		other.Vector = []float32{1}
+		permanent := record.Record{ID: []byte("permanent"), Vector: other.Vector, Metadata: record.CombineMetadata(nil, other.Metadata, record.PermanentMetadata)}
+		added := appendBatch(nil, record.OperationAdd, nil, permanent, other)
+		batches := [][]byte{added, upsert, upsert}
+		for flushedCount := range len(batches) + 1 {
+			stored := newStoredCollection()
+			stored.config.SetMaxWholeReadBytes(1)
+			for _, batch := range batches[:flushedCount] {
+				stored.flushIndexed(t, batch)
+			}
+			rows := stored.loadTable(t)
+			for _, batch := range batches[flushedCount:] {
+				applyAtEnd(t, rows, batch)
+			}
+			permanentCount := countRows(t, rows, table.Selector{Filter: isPermanent})
+			if applyAtEnd(t, rows, expiry); permanentCount != 1 || rows.GetRowCount() != 1 {
+				t.Errorf("padding_bytes=%d flushed_count=%d: permanent_count=%d and row_count=%d after the expiry, expected 1 and 1",
+					paddingBytes, flushedCount, permanentCount, rows.GetRowCount())
+			}
+		}
+	}
+}

@@ -80,11 +80,11 @@ func DecodeFeedCursor(id collection.ID, text []byte) (query.FeedCursor, error) {
 	return cursor, nil
 }
 
-// ListLiteralExpiryIDs returns the IDs of the rows whose record.ExpiresAtKey is ordinary metadata.
+// ListLiteralExpiryIDs returns the IDs of the rows whose record.ExpiresAtKey a write must send as a literal key.
 func ListLiteralExpiryIDs(lists [][]query.Row) (ids [][]byte) {
 	for _, rows := range lists {
 		for index := range rows {
-			if metadata := rows[index].Metadata; metadata.GetExpiry() == 0 && metadata.FindValue([]byte(record.ExpiresAtKey)).GetType() != record.TypeNull {
+			if metadata := rows[index].Metadata; !hasWritableExpiry(metadata) && metadata.FindValue([]byte(record.ExpiresAtKey)).GetType() != record.TypeNull {
 				ids = append(ids, rows[index].ID)
 			}
 		}

@@ -72,7 +72,10 @@ func (p *Parser) ParseUpdateCollection(body []byte) (catalog.UpdateRequest, erro
 			request.Name = p.readName()
 		case "new_metadata":
 			metadata := p.readCollectionMetadata(metadataRules{allowsNull: true})
-			request.Metadata = p.encodeCollectionMetadata(metadata)
+			request.Metadata, request.UpdateMetadata = p.encodeCollectionMetadata(metadata), nil
+			if metadata.FindValue([]byte(catalog.TTLKey)) == nil {
+				request.UpdateMetadata = func(current []byte) []byte { return encodeWithStoredTTL(metadata, current) }
+			}
 			if space := metadata.FindValue([]byte("hnsw:space")); space.GetType() != record.TypeNull {
 				metadataSpace = string(appendScalar(nil, space))
 			}

@@ -206,14 +206,14 @@ func (b *WriteBuilder) appendColumns(operand *record.Record) {
 	columns[columnDocuments] = append(appendNullableString(columns[columnDocuments], operand.Document), ',')
 	columns[columnURIs] = append(appendNullableString(columns[columnURIs], operand.URI), ',')
 	metadatas := appendMetadata(columns[columnMetadatas], operand.Metadata)
-	if b.IgnoresTTL && !operand.Metadata.FindValue([]byte(record.ExpiresAtKey)).IsNumber() &&
-		operand.Metadata.FindValue([]byte(EscapeKey(record.ExpiresAtKey))) == nil {
+	if b.IgnoresTTL && operand.Metadata.FindValue([]byte(record.ExpiresAtKey)).GetType() == record.TypeNull &&
+		operand.Metadata.FindValue([]byte(literalExpiryKey)).GetType() == record.TypeNull {
 		if prefix, isEmpty := bytes.CutSuffix(metadatas, []byte("null")); isEmpty {
 			metadatas = append(prefix, '{')
 		} else {
 			metadatas[len(metadatas)-1] = ','
 		}
-		metadatas = append(metadatas, `"`+record.ExpiresAtKey+`":null}`...)
+		metadatas = append(metadatas, `"`+literalExpiryKey+`":null}`...)
 	}
 	columns[columnMetadatas] = append(metadatas, ',')
 }

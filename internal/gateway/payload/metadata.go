@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/gateway/jsoncodec"
+	"github.com/nerola/logvec/internal/state/catalog"
 )
 
 // metadataRules says which values a metadata object may have besides scalars.
@@ -32,7 +33,8 @@ func (p *Parser) readMetadata(rules metadataRules) record.Metadata {
 		}
 		startIndex := len(p.valueArena)
 		switch {
-		case (rules.allowsNull || string(key) == record.ExpiresAtKey) && p.decoder.SkipNull(),
+		case (rules.allowsNull || string(key) == record.ExpiresAtKey || string(key) == literalExpiryKey) && p.decoder.SkipNull(),
+			rules.reservedKey == catalog.TTLKey && string(key) == catalog.TTLKey && p.skipFalse(),
 			rules.hasDataFrameNulls && (p.decoder.SkipEmptyArray() || p.decoder.SkipNaN()):
 			p.valueArena = record.AppendNullValue(p.valueArena)
 		case rules.allowsArray && p.decoder.PeekKind() == jsoncodec.KindArray:

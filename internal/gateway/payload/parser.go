@@ -35,6 +35,8 @@ type Parser struct {
 	vectors [][]float32
 	// hasReservedKey is set if some metadata has the reservedKey of its rules.
 	hasReservedKey bool
+	hasNullExpiry  bool
+	hasFalseExpiry bool
 	// preconditions is nil without the field if_versions.
 	preconditions []mutation.Precondition
 	// These arenas only grow during a parse, so earlier slices of them stay valid.
@@ -69,7 +71,7 @@ func (p *Parser) parseBody(body []byte, validNames []string, readField func(name
 	p.indexUses = p.indexUses[:0]
 	p.resetArenas()
 	p.chargeWork(time.Duration(len(body)) * textByteCost)
-	p.preconditions, p.hasReservedKey = nil, false
+	p.preconditions, p.hasReservedKey, p.hasNullExpiry, p.hasFalseExpiry = nil, false, false, false
 	p.readRequestObject(validNames, readField)
 	if cap(p.valueArena) > maxRetainedScratchBytes {
 		p.valueArena = nil

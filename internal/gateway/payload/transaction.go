@@ -129,7 +129,7 @@ func findOperandProblem(operand *record.Record) string {
 		return "has values besides its ID"
 	}
 	for key, value := range operand.Metadata.IterateFields() {
-		isExpiry := string(key) == record.ExpiresAtKey || string(key) == record.HiddenExpiryKey
+		isExpiry := record.IsExpiryKey(key) || string(key) == record.LiteralNullKey
 		if operand.Operation == record.OperationAdd && value.GetType() == record.TypeNull && !isExpiry {
 			return "has a null metadata value"
 		}

@@ -36,7 +36,7 @@ func createExpiringCollection(t *testing.T, config shard.Config, lifetime time.D
 	ctx, shards := startConfiguredShard(t, config)
 	c := &expiringCollection{NewCoordinator(shards, nil), t, ctx, time.Now().Add(lifetime)}
 	unixSeconds := record.AppendFloatValue(nil, float64(c.expiryTime.UnixMilli())/1000)
-	batch, err := record.ActivateExpiry(encodeUpserts(1), unixSeconds)
+	batch, err := record.ActivateExpiry(encodeUpserts(1), record.TTL{DefaultTime: unixSeconds})
 	c.checkError(err)
 	c.appendBatch(batch)
 	_, err = c.readHeadOffset(ctx, reference, false) // It waits until the shard has a clock.

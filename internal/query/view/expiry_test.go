@@ -24,7 +24,7 @@ func (f *fixture) insertExpiringDocument(id string, document []byte, lifetime ti
 	f.t.Helper()
 	builder := record.StartBatch(nil, record.OperationUpsert, nil)
 	builder.AddRecord(&record.Record{ID: []byte(id), Vector: []float32{1}, Document: document})
-	batch, err := record.ActivateExpiry(builder.FinishBatch(), record.AppendIntValue(nil, time.Now().Add(lifetime).Unix()))
+	batch, err := record.ActivateExpiry(builder.FinishBatch(), record.TTL{DefaultTime: record.AppendIntValue(nil, time.Now().Add(lifetime).Unix())})
 	f.requireNoError(err)
 	_, err = f.shards.AppendWithOptions(f.t.Context(), f.reference, batch, shardclient.AppendOptions{IsChecked: true})
 	f.requireNoError(err)

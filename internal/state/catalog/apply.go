@@ -299,10 +299,14 @@ func (m *machine) addEntry(database *databaseState, described *Collection) *entr
 	return added
 }
 
-func (m *machine) updateCollection(arguments *request, _ *reply, _ *statemachine.Command) error {
+func (m *machine) updateCollection(arguments *request, _ *reply, command *statemachine.Command) error {
 	current, err := m.findEntry(arguments)
 	if err != nil {
 		return err
+	}
+	if expected := arguments.ExpectedMetadataChecksum; expected != nil && command.Version >= version.ScaleOut &&
+		*expected != current.getMetadataChecksum() {
+		return errcode.Errorf(errcode.Fenced, "metadata of collection [%s] changed concurrently", current.id)
 	}
 	updated, changes := *current.detachEntry(), &arguments.Collection
 	if changes.Name != "" && changes.Name != current.name {

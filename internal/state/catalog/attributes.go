@@ -118,3 +118,11 @@ func (m *machine) setMetadata(target *entry, metadata []byte) {
 	}
 	target.metadata, target.largeMetadata = nil, m.createAttribute(makeKey(keyEntry, target.id), metadata, tenantBytes)
 }
+
+// getMetadataChecksum reads no disk.
+func (e *entry) getMetadataChecksum() uint64 {
+	if e.largeMetadata != nil {
+		return e.largeMetadata.checksum
+	}
+	return xxhash.Sum64(e.metadata)
+}

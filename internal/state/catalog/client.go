@@ -161,18 +161,26 @@ func (c *Client) UpdateCollection(ctx context.Context, owner *tenant.Tenant, dat
 	for {
 		arguments := newRequest(owner, database)
 		arguments.Collection = Collection{ID: id}
-		if update.UpdateConfiguration != nil {
+		var current Collection
+		if update.UpdateConfiguration != nil || update.UpdateMetadata != nil {
 			result, err := c.lookUpCollection(ctx, readCollection, *arguments)
 			if err != nil {
 				return err
 			}
-			current := result.Collections[0].Configuration
-			arguments.ExpectedConfiguration = new(hashConfiguration(current))
-			if arguments.Collection.Configuration, err = update.UpdateConfiguration(current); err != nil {
+			current = result.Collections[0]
+		}
+		arguments.Collection.Name, arguments.Collection.Metadata = update.Name, update.Metadata
+		if update.UpdateMetadata != nil {
+			arguments.ExpectedMetadataChecksum = new(xxhash.Sum64(current.Metadata))
+			arguments.Collection.Metadata = update.UpdateMetadata(current.Metadata)
+		}
+		if update.UpdateConfiguration != nil {
+			var err error
+			arguments.ExpectedConfiguration = new(hashConfiguration(current.Configuration))
+			if arguments.Collection.Configuration, err = update.UpdateConfiguration(current.Configuration); err != nil {
 				return err
 			}
 		}
-		arguments.Collection.Name, arguments.Collection.Metadata = update.Name, update.Metadata
 		if err := validateAttributes(&arguments.Collection); err != nil {
 			return err
 		}

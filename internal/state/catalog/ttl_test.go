@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -111,4 +112,23 @@ func TestRepeatedUndeleteSetsTheLostFlagOfATTL(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestMetadataUpdateIsRepeatedAfterAConcurrentChange(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for name, concurrent := range map[string]string{"small": "a", "large": strings.Repeat("a", 2*maxSmallAttributeBytes)} {
+			id := f.createCollection(defaultTenant, name, errcode.OK).ID
+			changeConcurrently := sync.OnceFunc(func() {
+				requireCode(t, f.UpdateCollection(t.Context(), defaultTenant, DefaultDatabaseName, id, UpdateRequest{Metadata: []byte(concurrent)}), errcode.OK)
+			})
+			update := UpdateRequest{UpdateMetadata: func(current []byte) []byte {
+				changeConcurrently()
+				return []byte(string(current) + "b")
+			}}
+			requireCode(t, f.UpdateCollection(t.Context(), defaultTenant, DefaultDatabaseName, id, update), errcode.OK)
+			if stored, err := f.GetCollectionByID(t.Context(), defaultTenant, DefaultDatabaseName, id); string(stored.Metadata) != concurrent+"b" {
+				t.Errorf("metadata=%q error=%v, expected %q", stored.Metadata, err, concurrent+"b")
+			}
+		}
+	})
 }

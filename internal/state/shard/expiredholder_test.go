@@ -23,7 +23,7 @@ func TestReservedAppendWithAnExpiredRecordPrecedesAPacedAppend(t *testing.T) {
 			writes.Go(func() { f.appendRecords(f.reference, 1990) })
 			time.Sleep(2500 * time.Millisecond)
 			expiryTime := record.AppendFloatValue(nil, float64(time.Now().Add(lifetime).UnixMilli())/1000)
-			batch := requireResult(record.ActivateExpiry(makeBatch(record.OperationUpsert, 1, 2), expiryTime))
+			batch := requireResult(record.ActivateExpiry(makeBatch(record.OperationUpsert, 1, 2), record.TTL{DefaultTime: expiryTime}))
 			startTime := time.Now()
 			condition := shardproto.AppendCondition{Token: 1, ReadOffset: requireResult(f.client.ReserveAppend(f.Context(), f.reference, 1, reservationDuration))}
 			_, err := f.client.AppendWithOptions(f.Context(), f.reference, batch, shardclient.AppendOptions{Condition: &condition, IsChecked: true})
@@ -45,7 +45,7 @@ func TestPacedAppendFollowsTheExpiryOfAnAppendThatOvertookIt(t *testing.T) {
 		synctest.Wait()
 		headOffset := requireResult(f.client.WaitForEarlierWrites(f.Context(), f.reference))
 		expiryTime := record.AppendFloatValue(nil, float64(time.Now().Unix()-5))
-		batch := requireResult(record.ActivateExpiry(makeBatch(record.OperationUpsert, 1, 2), expiryTime))
+		batch := requireResult(record.ActivateExpiry(makeBatch(record.OperationUpsert, 1, 2), record.TTL{DefaultTime: expiryTime}))
 		// A small conditional append is not paced for the others.
 		condition := shardproto.AppendCondition{ReadOffset: headOffset, Keys: []shardproto.ConflictKey{1}}
 		_, err := f.client.AppendWithOptions(f.Context(), f.reference, batch, shardclient.AppendOptions{Condition: &condition, IsChecked: true})

@@ -44,7 +44,7 @@ func runWithExpiryFixture(t *testing.T, config Config, test func(f expiryFixture
 // appendExpiring sends a checked append of records that expire after lifetime.
 func (f expiryFixture) appendExpiring(recordCount int, lifetime time.Duration) error {
 	expiryTime := record.AppendFloatValue(nil, float64(time.Now().Add(lifetime).UnixMilli())/1000)
-	batch, err := record.ActivateExpiry(makeBatch(record.OperationUpsert, recordCount, 2), expiryTime)
+	batch, err := record.ActivateExpiry(makeBatch(record.OperationUpsert, recordCount, 2), record.TTL{DefaultTime: expiryTime})
 	if err == nil {
 		_, err = f.client.AppendWithOptions(f.Context(), f.reference, batch, shardclient.AppendOptions{IsChecked: true})
 	}

@@ -120,7 +120,7 @@ func (r *Recorder) createConditionalBody(
 ) (route string, body jsonObject) {
 	if op.kind == kindExpire {
 		ids := append([]string{}, listRecordIDs(groupIndex, op.members)...)
-		unixSeconds := 1.0
+		unixSeconds := 1e9
 		if age := maxExpiryDelay + time.Duration(op.writer%128)*100*time.Millisecond; r.config.HasExactClocks && age <= maxRecentExpiryAge {
 			unixSeconds = float64(time.Now().Add(-age).UnixMilli()) / 1000
 		}

@@ -206,7 +206,7 @@ func (c *collectionCopy) addRecords(ctx context.Context, rows []table.Row, batch
 		for _, row := range batchRows {
 			builder.AddRecord(&record.Record{ID: row.ID, Vector: row.Vector, Document: row.Document, URI: row.URI, Metadata: row.Metadata})
 		}
-		batch, err := record.ActivateExpiry(builder.FinishBatch(), nil)
+		batch, err := record.ActivateExpiry(builder.FinishBatch(), record.TTL{})
 		if err == nil {
 			err = c.appendBatch(ctx, batch)
 		}

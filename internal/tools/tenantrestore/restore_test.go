@@ -20,6 +20,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
+	"github.com/nerola/logvec/internal/platform/clock/clocktest"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/catalog"
@@ -175,6 +176,7 @@ func (l *interceptedLog) Propose(ctx context.Context, address statemachine.Addre
 
 func TestRestoreKeepsSettingsRecordsAndExpiry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		clocktest.AdvanceToValidExpiryTimes()
 		c := startCluster(t)
 		c.sendPost("/tenants/acme/databases", object{"name": "unused"})
 		c.api.RequireSuccess(t, http.MethodPut, "/tenants/acme/quota", object{"max_collections": 6}, nil)

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/nerola/logvec/internal/platform/clock/clocktest"
 )
 
 // delayingTransport calls delayCommit before it forwards each commit.
@@ -36,6 +38,7 @@ func TestExpiriesDuringManyCommitsAreNoConcurrentWrite(t *testing.T) {
 		"another client": {time.Hour, maxExclusiveAttemptCount + 3, errConcurrentWrite},
 	} {
 		synctest.Test(t, func(t *testing.T) {
+			clocktest.AdvanceToValidExpiryTimes()
 			c := startCluster(t)
 			application, writer := c.openCollection("notes", ""), NewExclusiveWriter(c.openCollection("notes", ""))
 			var expiringLines, repeatedLines []byte

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nerola/logvec/internal/platform/clock/clocktest"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -48,9 +49,10 @@ func TestImportWithoutMergeKeepsConcurrentWrites(t *testing.T) {
 
 func TestConcurrentBatchesWithRepeatedIDsAreNoConflict(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		clocktest.AdvanceToValidExpiryTimes()
 		var lines []byte
 		for index := range 200 {
-			lines = fmt.Appendf(lines, `{"id":"%d","embedding":[1],"metadata":{"logvec:expires_at":%d}}`+"\n", index%70, 4e9*int64(index%3))
+			lines = fmt.Appendf(lines, `{"id":"%d","embedding":[1],"metadata":{"logvec:expires_at":%d}}`+"\n", index%70, 1e9+3e9*int64(index%3))
 		}
 		writer := NewExclusiveWriter(startCluster(t).openCollection("notes", ""))
 		requireNoError(t, importBytes(t.Context(), FormatJSONLines, lines, writer, ImportOptions{BatchSize: 7, Concurrency: 4}))
@@ -107,6 +109,7 @@ func TestInitialOffsetIncludesOnlyOperationsThatLeftNoRecord(t *testing.T) {
 
 func TestExpiryDuringAFirstMigrationIsNoConflict(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		clocktest.AdvanceToValidExpiryTimes()
 		c := startCluster(t)
 		line := fmt.Sprintf(`{"id":"a","embedding":[1],"metadata":{"logvec:literal:expires_at":%d}}`, time.Now().Unix()+20)
 		migration := Migration{Source: c.fillCollection("source", "l2", line), Progress: func(_, _, _ int64) { time.Sleep(time.Minute) }}
@@ -224,6 +227,7 @@ func TestKnownIssueImportBesideAnotherWriterReadsSegments(t *testing.T) {
 
 func TestExpiryIsNoConflictForARepeatedID(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		clocktest.AdvanceToValidExpiryTimes()
 		client := startCluster(t).openCollection("notes", "")
 		writer := NewExclusiveWriter(client)
 		lines := fmt.Appendf(nil, `{"id":"expired","embedding":[1],"metadata":{"logvec:expires_at":%d}}`+"\n"+`{"id":"kept","embedding":[1]}`, time.Now().Unix()+20)
@@ -293,13 +297,14 @@ func TestImportKeepsAWriteBetweenItsTokenAndItsCommit(t *testing.T) {
 
 func TestSkippingImportDoesNotRestoreADeletedRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		clocktest.AdvanceToValidExpiryTimes()
 		client := startCluster(t).openCollection("notes", "")
 		client.SkipsExisting = true
 		writer := NewExclusiveWriter(client)
 		importLines := func(lines string) error {
 			return importBytes(t.Context(), FormatJSONLines, []byte(lines), writer, ImportOptions{SkipsExisting: true, BatchSize: 1})
 		}
-		requireNoError(t, importLines(`{"id":"expired","embedding":[1],"metadata":{"logvec:expires_at":1}}`+"\n"+
+		requireNoError(t, importLines(`{"id":"expired","embedding":[1],"metadata":{"logvec:expires_at":1e9}}`+"\n"+
 			`{"id":"kept","embedding":[1]}`+"\n"+`{"id":"kept","embedding":[2]}`+"\n"+`{"id":"deleted","embedding":[1]}`))
 		requireNoError(t, client.sendWrite(t.Context(), "delete", []byte(`{"ids":["deleted"]}`)))
 		requireNoError(t, client.sendWrite(t.Context(), "upsert", []byte(`{"ids":["other"],"embeddings":[[1]]}`)))

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/nerola/logvec/internal/platform/clock/clocktest"
 )
 
 // In these tests the source is another collection of the cluster, which has Chroma's API.
@@ -166,9 +168,10 @@ func TestCreationKeepsMetadataThatContradictsTheConfiguration(t *testing.T) {
 // Chroma stores a key that starts with logvec: like any other.
 func TestMigrationOfReservedKeysFinishesOrNamesTheRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		clocktest.AdvanceToValidExpiryTimes()
 		c := startCluster(t)
 		createSource := func(name, key string) Migration {
-			return Migration{Source: c.fillCollection(name, "l2", `{"id":"a","embedding":[1]}`+"\n"+`{"id":"b","embedding":[1],"metadata":{"`+key+`":1}}`)}
+			return Migration{Source: c.fillCollection(name, "l2", `{"id":"a","embedding":[1]}`+"\n"+`{"id":"b","embedding":[1],"metadata":{"`+key+`":1e9}}`)}
 		}
 		expired := createSource("expired", "logvec:literal:expires_at")
 		for _, expectedCount := range []int{1, 0} {

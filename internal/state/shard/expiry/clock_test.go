@@ -87,7 +87,7 @@ func TestConfirmedClocksOnlyAdvanceTheClock(t *testing.T) {
 func TestBatchWithAnExpiringRecordIsLongerThanADelete(t *testing.T) {
 	builder := record.StartBatch(nil, record.OperationAdd, nil)
 	builder.AddRecord(&record.Record{ID: []byte("a")})
-	if batch, err := record.ActivateExpiry(builder.FinishBatch(), record.AppendIntValue(nil, 1)); err != nil || len(batch) <= deleteBatchBytes {
+	if batch, err := record.ActivateExpiry(builder.FinishBatch(), record.TTL{DefaultTime: record.AppendIntValue(nil, 1)}); err != nil || len(batch) <= deleteBatchBytes {
 		t.Errorf("length=%d error=%v, expected more than %d bytes", len(batch), err, deleteBatchBytes)
 	}
 }

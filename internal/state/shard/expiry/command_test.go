@@ -13,7 +13,7 @@ func TestShortestExpiringBatchIsLongerThanAnExpiry(t *testing.T) {
 	builder.AddRecord(&record.Record{ID: []byte("a"), Metadata: record.AppendMetadata(nil, []record.Field{
 		{Key: []byte(record.HiddenExpiryKey), Value: expiryTime}, {Key: []byte(record.ExpiresAtKey), Value: expiryTime},
 	})})
-	if batch, err := record.ActivateExpiry(builder.FinishBatch(), nil); err != nil || len(batch) <= deleteBatchBytes {
+	if batch, err := record.ActivateExpiry(builder.FinishBatch(), record.TTL{}); err != nil || len(batch) <= deleteBatchBytes {
 		t.Errorf("batch_bytes=%d error=%v, expected more than %d", len(batch), err, deleteBatchBytes)
 	}
 }
