@@ -5,6 +5,7 @@ info:
   description: >-
     The Chroma v2 HTTP API, plus tenant administration. api.md has the semantics and the limits.
     x-access is the least access that a route needs. A null request field equals an absent one.
+    Every route accepts the traceparent header, and then responds with Server-Timing. They are listed for the routes of records.
 servers:
   - url: http://127.0.0.1:8000
 security:
@@ -357,6 +358,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/database"
       - $ref: "#/components/parameters/collection_id"
+      - $ref: "#/components/parameters/traceparent"
     get:
       operationId: getCollectionByID
       summary: Get a collection by UUID
@@ -369,6 +371,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/database"
       - $ref: "#/components/parameters/collection_id"
+      - $ref: "#/components/parameters/traceparent"
     post:
       operationId: addRecords
       summary: Insert records, skipping present IDs
@@ -383,6 +386,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/database"
       - $ref: "#/components/parameters/collection_id"
+      - $ref: "#/components/parameters/traceparent"
     post:
       operationId: upsertRecords
       summary: Insert records, merging into present IDs
@@ -397,6 +401,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/database"
       - $ref: "#/components/parameters/collection_id"
+      - $ref: "#/components/parameters/traceparent"
     post:
       operationId: updateRecords
       summary: Merge into records, skipping absent IDs
@@ -411,6 +416,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/database"
       - $ref: "#/components/parameters/collection_id"
+      - $ref: "#/components/parameters/traceparent"
     post:
       operationId: deleteRecords
       summary: Delete the records that match every selector
@@ -425,6 +431,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/database"
       - $ref: "#/components/parameters/collection_id"
+      - $ref: "#/components/parameters/traceparent"
     post:
       operationId: patchRecords
       summary: Merge metadata into the selected records, and increment numbers
@@ -439,6 +446,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/database"
       - $ref: "#/components/parameters/collection_id"
+      - $ref: "#/components/parameters/traceparent"
     post:
       operationId: getSnapshotRecords
       summary: Get records in a transaction's snapshot
@@ -452,6 +460,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/database"
       - $ref: "#/components/parameters/collection_id"
+      - $ref: "#/components/parameters/traceparent"
     post:
       operationId: commitTransaction
       summary: Apply operations atomically, unless their records changed after the snapshot
@@ -466,6 +475,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/database"
       - $ref: "#/components/parameters/collection_id"
+      - $ref: "#/components/parameters/traceparent"
     post:
       operationId: createIssueTime
       summary: Get an issue time for keyed writes
@@ -478,6 +488,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/database"
       - $ref: "#/components/parameters/collection_id"
+      - $ref: "#/components/parameters/traceparent"
     post:
       operationId: cancelWrite
       summary: Cancel the write with an idempotency key, unless it was applied
@@ -493,6 +504,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/database"
       - $ref: "#/components/parameters/collection_id"
+      - $ref: "#/components/parameters/traceparent"
     post:
       operationId: getRecords
       summary: Get a page of records
@@ -501,7 +513,7 @@ paths:
       responses:
         "200":
           description: Success
-          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}}
+          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}, Server-Timing: {$ref: "#/components/headers/ServerTiming"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/GetResult"}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/changes:
@@ -509,6 +521,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/database"
       - $ref: "#/components/parameters/collection_id"
+      - $ref: "#/components/parameters/traceparent"
     post:
       operationId: getChanges
       summary: Get the records that were written or deleted after a cursor
@@ -517,7 +530,7 @@ paths:
       responses:
         "200":
           description: Success
-          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}}
+          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}, Server-Timing: {$ref: "#/components/headers/ServerTiming"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/ChangesResult"}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/query:
@@ -525,6 +538,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/database"
       - $ref: "#/components/parameters/collection_id"
+      - $ref: "#/components/parameters/traceparent"
     post:
       operationId: queryRecords
       summary: Find the nearest records for each vector
@@ -533,7 +547,7 @@ paths:
       responses:
         "200":
           description: Success
-          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}}
+          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}, Server-Timing: {$ref: "#/components/headers/ServerTiming"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/QueryResult"}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/search:
@@ -541,6 +555,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/database"
       - $ref: "#/components/parameters/collection_id"
+      - $ref: "#/components/parameters/traceparent"
     post:
       operationId: searchRecords
       summary: Rank records by vectors, keywords and metadata
@@ -549,7 +564,7 @@ paths:
       responses:
         "200":
           description: Success
-          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}}
+          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}, Server-Timing: {$ref: "#/components/headers/ServerTiming"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/SearchResult"}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v2/tenants/{tenant}/databases/{database}/collections/{collection_id}/count:
@@ -557,6 +572,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/database"
       - $ref: "#/components/parameters/collection_id"
+      - $ref: "#/components/parameters/traceparent"
     get:
       operationId: countRecords
       summary: Count records exactly
@@ -566,7 +582,7 @@ paths:
       responses:
         "200":
           description: Success
-          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}}
+          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}, Server-Timing: {$ref: "#/components/headers/ServerTiming"}}
           content: {application/json: {schema: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
     post:
@@ -587,7 +603,7 @@ paths:
       responses:
         "200":
           description: Success
-          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}}
+          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}, Server-Timing: {$ref: "#/components/headers/ServerTiming"}}
           content:
             application/json:
               schema:
@@ -608,6 +624,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/database"
       - $ref: "#/components/parameters/collection_id"
+      - $ref: "#/components/parameters/traceparent"
     get:
       operationId: getIndexingStatus
       summary: Get the unindexed backlog
@@ -620,6 +637,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/database"
       - $ref: "#/components/parameters/collection_id"
+      - $ref: "#/components/parameters/traceparent"
     post:
       operationId: forkCollection
       summary: Create a collection with the settings and records of this one
@@ -633,6 +651,7 @@ paths:
       - $ref: "#/components/parameters/tenant"
       - $ref: "#/components/parameters/database"
       - $ref: "#/components/parameters/collection_id"
+      - $ref: "#/components/parameters/traceparent"
     get:
       operationId: countForks
       summary: Count the forks ever made in the tree of this collection
@@ -776,7 +795,7 @@ paths:
       responses:
         "200":
           description: Success
-          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}}
+          headers: {x-logvec-cache: {$ref: "#/components/headers/CacheTier"}, Server-Timing: {$ref: "#/components/headers/ServerTiming"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/CollectionsQueryResult"}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v2/tenants/{tenant}/databases/{database}/swap_collections:
@@ -806,6 +825,11 @@ components:
       in: header
       description: A repetition returns the first response and applies nothing. Another request with the key gets 409
       schema: {type: string, minLength: 1, maxLength: 128}
+    traceparent:
+      name: traceparent
+      in: header
+      description: W3C trace context. Its trace ID becomes the chroma-trace-id. An invalid one is ignored
+      schema: {type: string}
     issue_time:
       name: x-logvec-issue-time
       in: header
@@ -821,6 +845,9 @@ components:
       description: Accepted and ignored, because every read is current
       schema: {enum: [index_and_wal, index_only, index_and_bounded_wal]}
   headers:
+    ServerTiming:
+      description: The metrics total, queue, log, load and compute in milliseconds; sent only for a valid traceparent
+      schema: {type: string}
     CacheTier:
       description: The tier from which the read loaded its collection
       schema: {enum: [memory, disk, object-store]}
@@ -829,6 +856,7 @@ components:
       description: 4xx and 503 mean that nothing was written. After 504 the outcome is unknown.
       headers:
         chroma-trace-id: {description: The request_id in the server log, schema: {type: string}}
+        Server-Timing: {$ref: "#/components/headers/ServerTiming"}
         Retry-After: {description: Seconds; sent with 429 and 503, schema: {type: integer}}
       content:
         application/json:

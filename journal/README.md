@@ -432,6 +432,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [Charging work to the tenant that causes it](decisions/tenant-scheduling.md)
 - Decision: [One controller for admission and background work](decisions/load-controller.md)
 - Decision: [Refuse only while the CPU is saturated](decisions/saturation.md)
+- Decision: [The stages of a request](decisions/request-stages.md)
 - Decision: [The tail near and above capacity](decisions/overload-tail.md)
 - Decision: [One controller for background work](decisions/background-controller.md)
 - Bug: [A7: a deleted tenant's key reached the next tenant of that name](bugs/a7-tenant-incarnations.md)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -90,10 +91,28 @@ func newQueryPolicyFlags(config *node.QueryConfig) *pflag.FlagSet {
 	addSizeFlag(flags, &config.Query.FillRate, "fill-rate", "highest bytes per second with which a query node copies the segments that it owns to its disk cache (default 32MiB per core)")
 	flags.BoolVar(&config.Query.DisableFill, "no-fill", false, "cache only the segments that queries have read")
 	flags.DurationVar(&config.KeyCacheTimeout, "key-cache-timeout", tenant.DefaultKeyCacheTimeout, "time for which a query node accepts tenant keys while it cannot read the system shard")
+	config.Gateway.SlowRequestThreshold = gateway.DefaultSlowRequestThreshold
+	flags.Var((*positiveDuration)(&config.Gateway.SlowRequestThreshold), "slow-request-threshold", "duration from which a query node logs a tenant's request with its stages, at most once per second after a burst of 10")
 	flags.BoolVar(&config.Gateway.NoAuth, "no-auth", false, "accept requests without an API key; only on loopback")
 	flags.BoolVar(&config.Gateway.AllowReset, "allow-reset", false, "enable POST /reset, which deletes all data; only on loopback")
 	return flags
 }
+
+// positiveDuration is a pflag.Value.
+type positiveDuration time.Duration
+
+func (d *positiveDuration) Set(text string) error {
+	parsed, err := time.ParseDuration(text)
+	if err != nil || parsed <= 0 {
+		return errors.New("expected a positive duration, such as 100ms")
+	}
+	*d = positiveDuration(parsed)
+	return nil
+}
+
+func (d *positiveDuration) String() string { return time.Duration(*d).String() }
+
+func (*positiveDuration) Type() string { return "duration" }
 
 // checkPlainHTTP refuses an address on which other hosts would send their keys without encryption.
 func checkPlainHTTP(address string, isAllowed bool) error {

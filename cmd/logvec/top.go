@@ -20,46 +20,58 @@ import (
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
+type topOptions struct {
+	tenantName string
+	ranking    accounting.Ranking
+	rowCount   int
+	isJSON     bool
+}
+
 func newTopCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "top", Args: cobra.NoArgs, Short: "List the tenants and collections with the most CPU time, slow requests or refusals",
 	}
 	var connection connectionFlags
+	var options topOptions
 	flags := command.Flags()
 	connection.addFlags(flags)
-	ranking := (*accounting.Ranking)(flags.String("sort", string(accounting.ByCPU), fmt.Sprintf("one of %s", accounting.Rankings)))
-	rowCount := flags.Int("rows", 10, "length of each list")
-	isJSON := flags.Bool("json", false, "print JSON")
+	flags.StringVar(&options.tenantName, "tenant", "", "list this tenant's collections by name and route, with their latencies")
+	flags.StringVar((*string)(&options.ranking), "sort", "", fmt.Sprintf("one of %s (default cpu; with --tenant, requests)", accounting.Rankings))
+	flags.IntVar(&options.rowCount, "rows", 10, "length of each list")
+	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if !slices.Contains(accounting.Rankings, *ranking) {
-			return fmt.Errorf("--sort=%s: expected one of %s", *ranking, accounting.Rankings)
+		switch {
+		case flags.Changed("tenant") && options.tenantName == "":
+			return errors.New("--tenant is empty: expected the name of a tenant")
+		case options.tenantName == "":
+			options.ranking = cmp.Or(options.ranking, accounting.ByCPU)
+		case options.ranking == accounting.ByCPU:
+			return errors.New("--sort=cpu is not available with --tenant, because CPU time is not recorded by route")
+		default:
+			options.ranking = cmp.Or(options.ranking, accounting.ByRequests)
 		}
-		if *rowCount < 1 || *rowCount > accounting.MaxRowCount {
-			return fmt.Errorf("--rows=%d: expected 1 to %d", *rowCount, accounting.MaxRowCount)
+		if !slices.Contains(accounting.Rankings, options.ranking) {
+			return fmt.Errorf("--sort=%s: expected one of %s", options.ranking, accounting.Rankings)
 		}
-		report, err := fetchTopReport(command.Context(), &connection)
-		if err != nil {
-			return err
+		if options.rowCount < 1 || options.rowCount > accounting.MaxRowCount {
+			return fmt.Errorf("--rows=%d: expected 1 to %d", options.rowCount, accounting.MaxRowCount)
 		}
-		if report = report.SelectTop(*rowCount, *ranking); *isJSON {
-			return json.NewEncoder(command.OutOrStdout()).Encode(report)
-		}
-		return writeTopTables(command.OutOrStdout(), report, *ranking)
+		return runTop(command.Context(), &connection, options, command.OutOrStdout())
 	}
 	return command
 }
 
-func fetchTopReport(ctx context.Context, connection *connectionFlags) (accounting.Report, error) {
+func runTop(ctx context.Context, connection *connectionFlags, options topOptions, output io.Writer) error {
 	log, err := connection.connectToLog(ctx)
 	if err != nil {
-		return accounting.Report{}, err
+		return err
 	}
 	defer log.Close()
 	statusContext, cancel := context.WithTimeout(ctx, statemachine.RequestTimeout)
 	defer cancel()
 	status, err := membership.NewClient(log).GetStatus(statusContext)
 	if err != nil {
-		return accounting.Report{}, err
+		return err
 	}
 	var queryNodes []*placement.Member
 	for _, node := range status.Nodes {
@@ -67,7 +79,21 @@ func fetchTopReport(ctx context.Context, connection *connectionFlags) (accountin
 			queryNodes = append(queryNodes, &node.Member)
 		}
 	}
-	return accounting.FetchReport(ctx, connection.network, queryNodes), nil
+	if options.tenantName != "" {
+		report, err := fetchTenantReport(ctx, log, connection.network, queryNodes, options)
+		if err != nil {
+			return err
+		}
+		if options.isJSON {
+			return json.NewEncoder(output).Encode(report)
+		}
+		return writeTenantTable(output, report, options.ranking)
+	}
+	report := accounting.FetchReport(ctx, connection.network, queryNodes).SelectTop(options.rowCount, options.ranking)
+	if options.isJSON {
+		return json.NewEncoder(output).Encode(report)
+	}
+	return writeTopTables(output, report, options.ranking)
 }
 
 // escapeName keeps a user's text from controlling the terminal.
@@ -93,10 +119,14 @@ func writeTopTables(output io.Writer, report accounting.Report, ranking accounti
 	for _, row := range report.Collections {
 		writeRow(row, row.Tenant, row.Database, row.CollectionID)
 	}
-	if len(report.MissingNodes) > 0 {
-		fmt.Fprintf(&text, "\nThese nodes did not report: %s.\n", strings.Join(report.MissingNodes, ", "))
+	return writeAlignedText(output, text.String(), report.MissingNodes)
+}
+
+func writeAlignedText(output io.Writer, text string, missingNodes []string) error {
+	if len(missingNodes) > 0 {
+		text += fmt.Sprintf("\nThese nodes did not report: %s.\n", strings.Join(missingNodes, ", "))
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	_, err := io.WriteString(table, text.String())
+	_, err := io.WriteString(table, text)
 	return errors.Join(err, table.Flush())
 }

@@ -7,18 +7,20 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/stages"
 	"github.com/nerola/logvec/internal/query/accounting"
 	"github.com/nerola/logvec/internal/state/usage"
 )
 
 const (
-	// A request that takes minLoggedDuration is logged, within a rate that is separate from that of failures.
-	minLoggedDuration                  = time.Second
+	// DefaultSlowRequestThreshold is the default of Config.SlowRequestThreshold.
+	DefaultSlowRequestThreshold = 100 * time.Millisecond
+	// The rate of slow requests in the log is separate from that of failures.
 	maxSlowLogsPerSecond, slowLogBurst = 1, 10
 )
 
 // accountExchange charges a finished request to the tenant of its key, or for the admin key to that of its path.
-func (g *Gateway) accountExchange(e *exchange, duration time.Duration) {
+func (g *Gateway) accountExchange(e *exchange) {
 	if e.owner == nil || e.route.access == accessAdmin {
 		return
 	}
@@ -30,14 +32,25 @@ func (g *Gateway) accountExchange(e *exchange, duration time.Duration) {
 		target = collection.Reference{Tenant: e.owner.Name}
 	}
 	cost := accounting.Cost{
-		Duration: duration, CPUTime: e.admitted.GetCPUTime(),
+		Route: e.route.name, Duration: e.duration, CPUTime: e.admitted.GetCPUTime(),
 		IsRefused: e.status == http.StatusTooManyRequests || e.status == http.StatusUnprocessableEntity,
 	}
 	g.config.Queries.GetRecorder().RecordRequest(target, cost)
-	if duration >= minLoggedDuration && g.slowLogLimiter.Allow() {
-		g.config.Logger.LogAttrs(context.Background(), slog.LevelInfo, "slow request",
-			append(g.describeExchange(e, duration), slog.Duration("cpu_time", cost.CPUTime), slog.String("cache", e.cacheTier))...)
+	if e.duration >= g.config.SlowRequestThreshold && g.slowLogLimiter.Allow() {
+		g.logSlowRequest(e, target)
 	}
+}
+
+func (g *Gateway) logSlowRequest(e *exchange, target collection.Reference) {
+	attributes := append(g.describeExchange(e), slog.String("tenant_hash", g.hashName(target.Tenant)))
+	if target.ID != (collection.ID{}) {
+		attributes = append(attributes, slog.String("collection_id", target.ID.String()))
+	}
+	for stage := range stages.Count {
+		attributes = append(attributes, slog.Duration(stage.String(), e.stageDurations[stage]))
+	}
+	attributes = append(attributes, slog.Duration("cpu_time", e.admitted.GetCPUTime()), slog.String("cache", e.cacheTier))
+	g.config.Logger.LogAttrs(context.Background(), slog.LevelInfo, "slow request", attributes...)
 }
 
 // countUsage counts a request that has succeeded, if it reads or writes records.

@@ -20,7 +20,7 @@ func TestSlowRequestsAreRankedAndLoggedWithoutNames(t *testing.T) {
 		const requestCount = 3 * slowLogBurst
 		owner := s.createTenant("acme")
 		s.interceptAppends(func(_ context.Context, execute func() ([]byte, error)) ([]byte, error) {
-			time.Sleep(minLoggedDuration)
+			time.Sleep(DefaultSlowRequestThreshold)
 			return execute()
 		})
 		var clients sync.WaitGroup

@@ -23,7 +23,7 @@ func (g *Gateway) admitRequest(ctx context.Context, e *exchange) error {
 	// Thousands of waiting requests would otherwise hold hundreds of MiB, which evicts views.
 	g.buffers.detachBuffers(e)
 	defer g.buffers.attachBuffers(e)
-	e.admitted, err = g.scheduler.AdmitRequestWithin(ctx, &e.getContexts().admitted, e.reference.Tenant, queueTimeout)
+	e.admitted, err = g.scheduler.AdmitRequestWithin(ctx, &e.contexts.admitted, e.reference.Tenant, queueTimeout)
 	return err
 }
 

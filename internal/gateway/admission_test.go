@@ -44,6 +44,7 @@ func TestRequestHoldsNoBuffersWhileItWaitsForAdmission(t *testing.T) {
 	runInVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		s.fillRequestLimit("busy")
 		e := s.gateway.acquireExchange()
+		e.contexts = &requestContexts{}
 		e.connection, e.reference = &connection{input: &requestInput{}}, collection.Reference{Tenant: "busy"}
 		ctx, cancel := context.WithCancel(t.Context())
 		result := make(chan error)

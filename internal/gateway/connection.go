@@ -142,10 +142,9 @@ func (c *connection) serveRequest(isFirst bool) bool {
 func (c *connection) rejectRequest(err error) {
 	status, message := classifyHeaderError(err)
 	rejection := exchange{
-		request: request{isLast: true}, response: response{status: status},
+		request: request{isLast: true}, response: response{status: status, requestID: createRequestID(nil)},
 		exchangeBuffers: &exchangeBuffers{responseBody: appendErrorBody(nil, getErrorName(status), message)},
 	}
-	rejection.generateRequestID()
 	if c.writeResponse(&rejection) == nil {
 		c.discardInput()
 	}

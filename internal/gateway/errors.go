@@ -71,7 +71,7 @@ func (e *exchange) classifyError(err error) (int, string) {
 		}
 		return http.StatusGatewayTimeout, "the request timed out, and may have been applied"
 	}
-	return http.StatusInternalServerError, "internal error; the server log has details for request_id=" + string(e.requestID[:])
+	return http.StatusInternalServerError, "internal error; the server log has details for request_id=" + string(e.requestID.getDigits())
 }
 
 func (e *exchange) setErrorResponse(err error) {

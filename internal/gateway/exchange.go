@@ -3,12 +3,9 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -18,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/lazy"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
+	"github.com/nerola/logvec/internal/platform/stages"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/state/tenant"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -62,8 +60,11 @@ type request struct {
 // response is the part of a response that is not its body.
 type response struct {
 	status     int
-	requestID  [16]byte
+	requestID  requestID
 	retryAfter time.Duration
+	// duration is the time from the request header to the rendered response.
+	duration       time.Duration
+	stageDurations stages.Durations
 	// cacheTier is the x-logvec-cache header, or empty.
 	cacheTier string
 	// bodyStream, if not nil, replaces responseBody.
@@ -86,7 +87,6 @@ type scope struct {
 	owner     *tenant.Tenant
 	// writeKey is nil without an Idempotency-Key header.
 	writeKey *shardproto.WriteKey
-	// contexts is nil until getContexts.
 	contexts *requestContexts
 	// admitted is nil for a route without a tenant, and for administration.
 	admitted                  *overload.Request
@@ -96,51 +96,38 @@ type scope struct {
 
 // requestContexts holds the contexts of a request in one allocation. It is not reused, because detached work may retain it.
 type requestContexts struct {
+	timer      stages.Timer
 	admitted   overload.Request
 	cancelable lazy.Context
 	checked    statemachine.CheckedContext
 }
 
-func (s *scope) getContexts() *requestContexts {
-	if s.contexts == nil {
-		s.contexts = &requestContexts{}
-	}
-	return s.contexts
-}
-
-func (e *exchange) generateRequestID() {
-	var randomBytes [len(e.requestID) / 2]byte
-	binary.LittleEndian.PutUint64(randomBytes[:], rand.Uint64())
-	hex.Encode(e.requestID[:], randomBytes[:])
-}
-
 // handleExchange fills in the response of e.
 func (g *Gateway) handleExchange(e *exchange) {
 	startTime := time.Now()
-	e.generateRequestID()
+	e.requestID, e.contexts = createRequestID(e.connection.peekTraceparent()), &requestContexts{}
 	e.route, e.status = &g.unknownRoute, http.StatusOK
 
-	err := g.dispatchRequest(e, startTime)
+	err := g.dispatchRequest(e.contexts.timer.AttachTo(g.deadlines.getContext(startTime, g.config.RequestTimeout), startTime), e)
 	if err != nil {
 		e.setErrorResponse(err)
 	} else if len(e.responseBody) == 0 {
 		e.responseBody = append(e.responseBody, "{}"...)
 	}
 	g.finishProcessing(e)
-	duration := time.Since(startTime)
-	e.route.metrics.observeResponse(e.status, duration)
-	g.accountExchange(e, duration)
-	g.logExchange(e, duration, err)
+	e.duration, e.stageDurations = e.contexts.timer.Measure()
+	e.route.metrics.observeResponse(&e.response)
+	g.accountExchange(e)
+	g.logExchange(e, err)
 }
 
-func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) {
+func (g *Gateway) dispatchRequest(ctx context.Context, e *exchange) (err error) {
 	// One tenant's request must not stop the node that serves the others.
 	defer panics.Recover(&err)
 	collectionID, err := g.matchRoute(e)
 	if err != nil {
 		return err
 	}
-	ctx := g.deadlines.getContext(startTime, g.config.RequestTimeout)
 	if e.route.hasCollectionID {
 		e.reference.ID, err = parseCollectionID(collectionID)
 	}
@@ -170,7 +157,7 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 	}
 	if len(e.requestBody) > largeBodyBytes {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(context.Background(), g.config.RequestTimeout*time.Duration(1+len(e.requestBody)/bodyBytesPerTimeout))
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), g.config.RequestTimeout*time.Duration(1+len(e.requestBody)/bodyBytesPerTimeout))
 		defer cancel()
 	}
 	if err := g.confirmKey(ctx, e); err != nil {
@@ -181,7 +168,7 @@ func (g *Gateway) dispatchRequest(e *exchange, startTime time.Time) (err error) 
 		if err := e.connection.checkConnected(); err != nil {
 			return err
 		}
-		checked := &e.getContexts().checked
+		checked := &e.contexts.checked
 		checked.Context, checked.Check, ctx = ctx, e.connection.callerCheck, checked
 	}
 	if e.admitted != nil {
@@ -224,7 +211,7 @@ func (g *Gateway) readBody(ctx context.Context, e *exchange) error {
 		}
 		if readCount > 0 {
 			// The waits of this step get their own timeout, because transferTimeout bounds the upload.
-			ctx = g.deadlines.getContext(time.Now(), g.config.RequestTimeout)
+			ctx = e.contexts.timer.AttachToDetached(g.deadlines.getContext(time.Now(), g.config.RequestTimeout))
 		}
 		if err := e.admitted.ReserveMemory(ctx, requestExpansionFactor*stepBytes); err != nil {
 			return err
@@ -259,6 +246,9 @@ func (g *Gateway) readBodyPart(ctx context.Context, e *exchange, destination []b
 			e.meter.Stop()
 			e.connection.chunkMeter = nil
 		}()
+	}
+	if len(destination) > e.connection.input.reader.Buffered() {
+		defer stages.BeginSpan(ctx, stages.Network).End()
 	}
 	return io.ReadFull(e.bodyReader, destination)
 }

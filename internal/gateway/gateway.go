@@ -56,6 +56,8 @@ type Config struct {
 	NodeName string
 
 	RequestTimeout time.Duration
+	// SlowRequestThreshold is the duration from which a tenant's request is logged.
+	SlowRequestThreshold time.Duration
 	// PollSchedule, if not nil, is shared with the log node of this process.
 	PollSchedule *rawsocket.PollSchedule
 	// MaxConnections bounds open connections. Further ones evict those without a valid key or above
@@ -94,6 +96,7 @@ func New(config Config) (*Gateway, error) {
 		return nil, errors.New("create gateway: AdminKey is empty and NoAuth is false")
 	}
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, statemachine.RequestTimeout)
+	config.SlowRequestThreshold = cmp.Or(config.SlowRequestThreshold, DefaultSlowRequestThreshold)
 	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	g := &Gateway{

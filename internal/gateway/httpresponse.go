@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nerola/logvec/internal/placement/routetable"
+	"github.com/nerola/logvec/internal/platform/stages"
 )
 
 // writeResponse sends a response of up to connectionBufferBytes with one system call.
@@ -43,7 +44,7 @@ func (r *response) hasContent() bool {
 	return r.status != http.StatusNoContent && r.status != http.StatusNotModified
 }
 
-// appendResponseHeader writes no text that a client has supplied.
+// appendResponseHeader writes no text that a client has supplied, except the hexadecimal digits of a trace ID.
 func (e *exchange) appendResponseHeader(text []byte, nodeName string) []byte {
 	text = strconv.AppendInt(append(text, "HTTP/1.1 "...), int64(e.status), 10)
 	text = append(append(text, ' '), http.StatusText(e.status)...)
@@ -59,7 +60,10 @@ func (e *exchange) appendResponseHeader(text []byte, nodeName string) []byte {
 	case e.isHTTP11:
 		text = append(text, "\r\nTransfer-Encoding: chunked"...)
 	}
-	text = append(append(text, "\r\nChroma-Trace-Id: "...), e.requestID[:]...)
+	text = append(append(text, "\r\nChroma-Trace-Id: "...), e.requestID.getDigits()...)
+	if e.requestID.isTraceID {
+		text = stages.AppendServerTiming(append(text, "\r\nServer-Timing: "...), e.duration, e.stageDurations)
+	}
 	if e.cacheTier != "" {
 		text = append(append(text, "\r\nX-Logvec-Cache: "...), e.cacheTier...)
 	}

@@ -5,13 +5,15 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/nerola/logvec/internal/platform/stages"
+	"github.com/nerola/logvec/internal/query/accounting"
 )
 
-var durationBuckets = [...]float64{0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10}
+var durationBuckets = accounting.LatencyBounds
 
 // statusesByRouteName holds the statuses that only one route returns.
 var statusesByRouteName = map[string]int{
@@ -19,10 +21,10 @@ var statusesByRouteName = map[string]int{
 }
 
 type metrics struct {
-	windows            []*latencyWindow
-	requests           *prometheus.CounterVec
-	durations          *prometheus.HistogramVec
-	evictedConnections prometheus.Counter
+	windows                   []*latencyWindow
+	requests                  *prometheus.CounterVec
+	durations, stageDurations *prometheus.HistogramVec
+	evictedConnections        prometheus.Counter
 }
 
 // routeMetrics holds the series of one route, so that the common case needs no label lookup.
@@ -30,6 +32,8 @@ type routeMetrics struct {
 	requests  *prometheus.CounterVec
 	successes prometheus.Counter
 	durations prometheus.Observer
+	// stageDurations is indexed by stages.Stage. It is empty for a route that neither reads nor writes records.
+	stageDurations []prometheus.Observer
 }
 
 func newMetrics(g *Gateway) *metrics {
@@ -49,6 +53,10 @@ func newMetrics(g *Gateway) *metrics {
 			Name: "logvec_http_request_duration_seconds", Help: "Time from the request header to the rendered response.",
 			Buckets: durationBuckets[:],
 		}, []string{"route"}),
+		stageDurations: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "logvec_http_stage_duration_seconds", Help: "Time of each read and write of records in the stages queue, log, load and compute.",
+			Buckets: durationBuckets[:],
+		}, []string{"kind", "stage"}),
 	}
 }
 
@@ -61,14 +69,25 @@ func (m *metrics) createRouteMetrics(routeName string) routeMetrics {
 	if status, hasOwnStatus := statusesByRouteName[routeName]; hasOwnStatus {
 		requests.WithLabelValues(strconv.Itoa(status))
 	}
-	return routeMetrics{requests: requests, successes: requests.WithLabelValues("200"), durations: m.durations.WithLabelValues(routeName)}
+	created := routeMetrics{requests: requests, successes: requests.WithLabelValues("200"), durations: m.durations.WithLabelValues(routeName)}
+	for _, window := range m.windows {
+		if slices.Contains(window.routeNames, routeName) {
+			for stage := range stages.Count {
+				created.stageDurations = append(created.stageDurations, m.stageDurations.WithLabelValues(window.name, stage.String()))
+			}
+		}
+	}
+	return created
 }
 
-func (m *routeMetrics) observeResponse(status int, duration time.Duration) {
-	m.durations.Observe(duration.Seconds())
-	if status == http.StatusOK {
+func (m *routeMetrics) observeResponse(observed *response) {
+	m.durations.Observe(observed.duration.Seconds())
+	for stage, histogram := range m.stageDurations {
+		histogram.Observe(observed.stageDurations[stage].Seconds())
+	}
+	if observed.status == http.StatusOK {
 		m.successes.Inc()
 	} else {
-		m.requests.WithLabelValues(strconv.Itoa(status)).Inc()
+		m.requests.WithLabelValues(strconv.Itoa(observed.status)).Inc()
 	}
 }

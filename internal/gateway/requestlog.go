@@ -10,14 +10,13 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
-	"time"
 )
 
 // errRequestRefused replaces the message of a client's error in the log, because that message quotes the request.
 var errRequestRefused = errors.New("the request was refused; only its response has the cause")
 
 // logExchange logs server errors as warnings, administrative changes and deletions as information, and all other requests at the debug level.
-func (g *Gateway) logExchange(e *exchange, duration time.Duration, err error) {
+func (g *Gateway) logExchange(e *exchange, err error) {
 	level := slog.LevelDebug
 	if e.status == http.StatusInternalServerError {
 		level = slog.LevelError
@@ -33,14 +32,14 @@ func (g *Gateway) logExchange(e *exchange, duration time.Duration, err error) {
 	if err != nil && (e.status < http.StatusInternalServerError || e.status == http.StatusNotImplemented) {
 		err = errRequestRefused
 	}
-	g.config.Logger.LogAttrs(context.Background(), level, "request", append(g.describeExchange(e, duration), slog.Any("error", err))...)
+	g.config.Logger.LogAttrs(context.Background(), level, "request", append(g.describeExchange(e), slog.Any("error", err))...)
 }
 
-func (g *Gateway) describeExchange(e *exchange, duration time.Duration) []slog.Attr {
+func (g *Gateway) describeExchange(e *exchange) []slog.Attr {
 	return []slog.Attr{
-		slog.String("request_id", string(e.requestID[:])), slog.String("route", e.route.name),
+		slog.String("request_id", string(e.requestID.getDigits())), slog.String("route", e.route.name),
 		slog.String("path", g.formatLoggedPath(e)),
-		slog.String("key_id", e.principal.KeyID), slog.Int("status", e.status), slog.Duration("duration", duration),
+		slog.String("key_id", e.principal.KeyID), slog.Int("status", e.status), slog.Duration("duration", e.duration),
 	}
 }
 

@@ -94,6 +94,7 @@ func StartQuery(ctx context.Context, config QueryConfig) (*Node, error) {
 	settings.Receipts = client
 	settings.BulkPeers = rpc.NewClient(config.Network, rpc.ClientOptions{IsPaced: true, Fallback: peers})
 	node.addClose(settings.BulkPeers.Close)
+	settings.IsScaleOutActive = func() bool { return tenants.IsVersionActive(version.ScaleOut) }
 	service := query.NewService(settings)
 	startedService.Store(service)
 	node.addClose(service.Close)

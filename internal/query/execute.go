@@ -14,6 +14,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/stages"
 	"github.com/nerola/logvec/internal/query/accounting"
 	"github.com/nerola/logvec/internal/query/attempt"
 	"github.com/nerola/logvec/internal/query/poolagent"
@@ -175,6 +176,8 @@ func (e *executor) takeBarrier(ctx context.Context, root *view.View, op *operati
 // handleExecute runs another node's operation here, whether or not this node is its owner.
 func (e *executor) handleExecute(ctx context.Context, method rpc.Method, body []byte) (_ []byte, err error) {
 	defer panics.Recover(&err)
+	timer := new(stages.Timer)
+	ctx = timer.AttachTo(ctx, time.Now())
 	op, forwarded, err := decodeForwardedOperation(method, body)
 	if err != nil {
 		return nil, err
@@ -185,6 +188,9 @@ func (e *executor) handleExecute(ctx context.Context, method rpc.Method, body []
 	}
 	if err != nil {
 		return nil, err
+	}
+	if e.config.IsScaleOutActive != nil && e.config.IsScaleOutActive() {
+		_, answered.stageDurations = timer.Measure()
 	}
 	return encodeAnswer(&answered), nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/stages"
 	"github.com/nerola/logvec/internal/query/attempt"
 	"github.com/nerola/logvec/internal/query/routing"
 )
@@ -100,7 +101,7 @@ func (f *forwarder) sendOperation(ctx context.Context, node *routing.Node, metho
 }
 
 // callNode sends body, which encodes original or a part of it. It does not use body after it returns.
-func (f *forwarder) callNode(ctx context.Context, node *routing.Node, method rpc.Method, original *operation, body []byte) (_ answer, err error) {
+func (f *forwarder) callNode(ctx context.Context, node *routing.Node, method rpc.Method, original *operation, body []byte) (answered answer, err error) {
 	defer panics.Recover(&err)
 	if node.IsLocal {
 		op, err := decodeOperation(body)
@@ -114,6 +115,8 @@ func (f *forwarder) callNode(ctx context.Context, node *routing.Node, method rpc
 	if original.maxUnreservedBytes == 0 || len(body) >= rpc.MinLargeMessageBytes {
 		peers = f.bulkPeers
 	}
+	span := stages.BeginSpan(ctx, stages.Delegated)
+	defer func() { span.EndWithStages(answered.stageDurations) }()
 	var reply []byte
 	overload.GetRequest(ctx).RunPeerCall(func() { reply, err = peers.Call(ctx, node.Address, method, body) })
 	if err != nil {

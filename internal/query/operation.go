@@ -3,12 +3,14 @@ package query
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/stages"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/query/mutation"
 	"github.com/nerola/logvec/internal/query/plan"
@@ -59,6 +61,8 @@ type answer struct {
 	tier Tier
 	// heldRowCount is the number of live rows in the tables that were read.
 	heldRowCount int
+	// stageDurations is the time on the node that has sent the answer. It is zero below version.ScaleOut.
+	stageDurations stages.Durations
 }
 
 // appendSnapshot appends: uvarint head offset, manifest version and batch offset; length-prefixed batches; uint8 partition
@@ -216,11 +220,18 @@ func decodeOperation(body []byte) (operation, error) {
 	return op, nil
 }
 
-// encodeAnswer returns: uint8 tier, uvarint count, the lists, uvarint heldRowCount, a reserved zero byte, and the summary.
+// encodeAnswer returns: uint8 tier, uvarint count, the lists, uvarint heldRowCount, a bool and if that is true the
+// stageDurations as uvarint microseconds, and the summary.
 func encodeAnswer(answered *answer) []byte {
-	body := make([]byte, 0, answered.GetSizeBytes()+8*len(answered.Lists)+16)
+	body := make([]byte, 0, answered.GetSizeBytes()+8*len(answered.Lists)+32)
 	body = appendByteStrings(wire.AppendUvarint(append(body, byte(answered.tier)), uint64(answered.RowCount)), answered.Lists)
-	return append(append(wire.AppendUvarint(body, uint64(answered.heldRowCount)), 0), answered.Summary...)
+	hasStages := answered.stageDurations != stages.Durations{}
+	if body = wire.AppendBool(wire.AppendUvarint(body, uint64(answered.heldRowCount)), hasStages); hasStages {
+		for _, duration := range answered.stageDurations {
+			body = wire.AppendUvarint(body, uint64(duration.Microseconds()))
+		}
+	}
+	return append(body, answered.Summary...)
 }
 
 // decodeAnswer returns an answer that aliases body.
@@ -228,7 +239,12 @@ func decodeAnswer(body []byte) (answer, error) {
 	reader := wire.NewReader(body)
 	answered := answer{tier: Tier(reader.ReadUint8()), Output: plan.Output{RowCount: int(reader.ReadUvarint()), Lists: readByteStrings[table.Rows](&reader)}}
 	answered.heldRowCount = int(min(reader.ReadUvarint(), maxRowCount))
-	if reserved := reader.ReadUint8(); reader.Err() != nil || answered.tier >= view.TierCount || reserved != 0 {
+	if reader.ReadBool() {
+		for stage := range stages.Count {
+			answered.stageDurations[stage] = time.Duration(min(reader.ReadUvarint(), math.MaxUint32)) * time.Microsecond
+		}
+	}
+	if reader.Err() != nil || answered.tier >= view.TierCount {
 		return answer{}, errcode.Errorf(errcode.Internal, "malformed query answer: tier=%d, length=%d", uint8(answered.tier), len(body))
 	}
 	answered.Summary = reader.PeekRemaining()

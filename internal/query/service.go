@@ -55,6 +55,8 @@ type Config struct {
 	BulkPeers *rpc.Client
 	// Receipts, if not nil, is the log client of Shards. Forwarded reads then carry its receipts.
 	Receipts ReceiptClient
+	// IsScaleOutActive, if not nil, reports whether the cluster has version.ScaleOut.
+	IsScaleOutActive func() bool
 	// MemoryBytes is the budget of all views. The default is 1 GiB.
 	MemoryBytes int64
 	// WatchHeap, if not nil, registers a function for the size of the process's heap after each garbage collection.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/stages"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -41,6 +42,7 @@ func (c *Client) ReadFollower(ctx context.Context, address statemachine.Address,
 	if follower == "" {
 		return nil, errcode.Errorf(errcode.Unavailable, "shard=%d has no available follower", address.Shard)
 	}
+	defer stages.BeginSpan(ctx, stages.Log).End()
 	timeout := followerTimeout
 	if options.IsBackground {
 		timeout = backgroundTimeout

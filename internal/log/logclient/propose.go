@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/stages"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -36,6 +37,7 @@ func (c *Client) Propose(ctx context.Context, address statemachine.Address, body
 	if len(body) > logproto.MaxCommandBytes {
 		return nil, errcode.Errorf(errcode.TooLarge, "command of %d bytes exceeds the limit of %d", len(body), logproto.MaxCommandBytes)
 	}
+	defer stages.BeginSpan(ctx, stages.Log).End()
 	ctx, cancel := statemachine.LimitDeadline(ctx)
 	defer cancel()
 	deadline, _ := ctx.Deadline()

@@ -8,6 +8,7 @@ import (
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/rpc"
+	"github.com/nerola/logvec/internal/platform/stages"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -62,6 +63,7 @@ func (c *Client) sendRead(ctx context.Context, isBulk bool, method rpc.Method, a
 	if err := c.checkShard(address.Shard); err != nil {
 		return nil, err
 	}
+	defer stages.BeginSpan(ctx, stages.Log).End()
 	ctx, cancel, onProgress := c.limitRead(ctx, isBulk)
 	defer cancel()
 	var buffer [logproto.RequestHeaderBytes]byte

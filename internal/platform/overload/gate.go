@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/nerola/logvec/internal/platform/stages"
 )
 
 const (
@@ -216,7 +218,9 @@ func (g *gate) waitForAdmissionLocked(ctx context.Context, owner *account, timeo
 	if timeout > 0 {
 		deadline = waiting.startTime.Add(timeout)
 	}
+	span := stages.BeginSpan(ctx, stages.Queue)
 	err := waitForGrant(ctx, waiting.granted, deadline)
+	span.End()
 	g.mutex.Lock()
 	switch {
 	case waiting.isRefused:

@@ -27,9 +27,9 @@ const (
 // Only one goroutine may call Charge and Stop. The methods of the context are safe for concurrent use.
 type Meter struct {
 	context.Context
-	pool              *processorPool
-	tenant            string
-	isUninterruptible bool
+	pool                        *processorPool
+	tenant                      string
+	isUninterruptible, isWorker bool
 	// maxTime, if not 0, bounds usedTime.
 	maxTime time.Duration
 	// pendingWork is the estimate of the work since the last yield.
@@ -249,7 +249,7 @@ func (m *Meter) renewSlot(ctx context.Context, deadline time.Time) error {
 		return m.newTimeLimitError()
 	}
 	if pool.waiterCount > 0 || pool.tryTakeSlotLocked(m.owner) != decisionGrant {
-		request := waiter{priority: m.sequence}
+		request := waiter{priority: m.sequence, isOfWorker: m.isWorker}
 		if m.usedTime >= maxShortWork {
 			request.priority += lowPriority
 		}
@@ -302,7 +302,7 @@ func RunWorkers(ctx context.Context, workerCount int, work func(context.Context)
 				return work(ctx)
 			}
 			meter := &meters[index]
-			*meter = Meter{Context: ctx, pool: parent.pool, tenant: parent.tenant, isUninterruptible: parent.isUninterruptible, pendingWork: quantum}
+			*meter = Meter{Context: ctx, pool: parent.pool, tenant: parent.tenant, isUninterruptible: parent.isUninterruptible, isWorker: true, pendingWork: quantum}
 			if parent.maxTime > 0 {
 				meter.maxTime = max(1, (parent.maxTime-parent.GetUsedTime())/time.Duration(workerCount))
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/stages"
 )
 
 const (
@@ -57,6 +58,8 @@ type waiter struct {
 	priority int64
 	granted  chan struct{}
 	isQueued bool
+	// isOfWorker marks a wait beside which the other workers of the request compute.
+	isOfWorker bool
 }
 
 // decision is a policy's answer for the next waiter of an account.
@@ -221,7 +224,12 @@ func (q *fairQueue) waitLocked(ctx context.Context, owner *account, request wait
 	default:
 	}
 	q.mutex.Unlock()
+	var span stages.Span
+	if !request.isOfWorker {
+		span = stages.BeginSpan(ctx, stages.Queue)
+	}
 	err = waitForGrant(ctx, request.granted, deadline)
+	span.End()
 	q.mutex.Lock()
 	if err == nil || !q.removeWaiterLocked(owner, &request) {
 		return nil

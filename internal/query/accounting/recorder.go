@@ -32,6 +32,8 @@ const (
 
 // Cost is what one request took on one node.
 type Cost struct {
+	// Route is the name of the HTTP route. It is retained.
+	Route             string
 	Duration, CPUTime time.Duration
 	IsRefused         bool
 }
@@ -65,6 +67,8 @@ type Recorder struct {
 	// unsampledCount belongs to the period with latestPeriodIndex. A busy node only reads them for most of a period.
 	unsampledCount, latestPeriodIndex atomic.Int64
 	tenants, collections              table
+	// routes has an entry per collection and route. Every tenant should find its own there, so it is larger.
+	routes [4]table
 }
 
 // RecordRequest counts a client's request. A zero target.ID means no collection. The names of target are copied.
@@ -76,17 +80,17 @@ func (r *Recorder) RecordRequest(target collection.Reference, cost Cost) {
 	if cost.Duration >= slowDuration {
 		added.SlowCount, added.SlowDuration = 1, cost.Duration
 	}
-	r.sampleTotals(target, added)
+	r.sampleTotals(target, cost.Route, added)
 }
 
 // RecordForwardedWork adds the CPU time of a part of a request that another node counts.
 func (r *Recorder) RecordForwardedWork(target collection.Reference, cpuTime time.Duration) {
 	if cpuTime > 0 {
-		r.sampleTotals(target, Totals{CPUTime: cpuTime})
+		r.sampleTotals(target, "", Totals{CPUTime: cpuTime})
 	}
 }
 
-func (r *Recorder) sampleTotals(target collection.Reference, added Totals) {
+func (r *Recorder) sampleTotals(target collection.Reference, route string, added Totals) {
 	switch {
 	case added.RefusalCount > 0 || added.SlowCount > 0 || added.CPUTime >= expensiveCPUTime:
 	case r.unsampledCount.Load() < maxUnsampledCount:
@@ -100,9 +104,13 @@ func (r *Recorder) sampleTotals(target collection.Reference, added Totals) {
 	if r.latestPeriodIndex.Load() != periodIndex && r.latestPeriodIndex.Swap(periodIndex) != periodIndex {
 		r.unsampledCount.Store(0)
 	}
-	r.tenants.addTotals(collection.Reference{Tenant: target.Tenant}, periodIndex, added)
-	if target.ID != (collection.ID{}) {
-		r.collections.addTotals(target, periodIndex, added)
+	r.tenants.addTotals(collection.Reference{Tenant: target.Tenant}, "", periodIndex, added)
+	if target.ID == (collection.ID{}) {
+		return
+	}
+	r.collections.addTotals(target, "", periodIndex, added)
+	if route != "" {
+		r.routes[maphash.Comparable(hashSeed, target.ID)%uint64(len(r.routes))].addTotals(target, route, periodIndex, added)
 	}
 }
 
@@ -129,10 +137,13 @@ type entry struct {
 	// A replacement reuses the capacity of tenant and database.
 	tenant, database []byte
 	collectionID     collection.ID
+	// route and latencies are set only in Recorder.routes.
+	route     string
+	latencies Histogram
 }
 
-func (t *table) addTotals(target collection.Reference, periodIndex int64, added Totals) {
-	hash := maphash.Comparable(hashSeed, target)
+func (t *table) addTotals(target collection.Reference, route string, periodIndex int64, added Totals) {
+	hash := maphash.Comparable(hashSeed, target) ^ maphash.String(hashSeed, route)
 	set := &t[hash%setCount]
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
@@ -143,10 +154,14 @@ func (t *table) addTotals(target collection.Reference, periodIndex int64, added 
 	selected, isNew := current.selectEntry(hash)
 	if isNew {
 		selected.hash, selected.totals, selected.collectionID = hash, Totals{}, target.ID
+		selected.route, selected.latencies = route, Histogram{}
 		selected.tenant, selected.database = append(selected.tenant[:0], target.Tenant...), append(selected.database[:0], target.Database...)
 	}
 	selected.weight += added.computeWeight()
 	selected.totals.addTotals(added)
+	if route != "" {
+		selected.latencies.addRequests(added.Duration/time.Duration(added.RequestCount), added.RequestCount)
+	}
 }
 
 // selectEntry returns the entry with hash, or else the one to overwrite.
@@ -170,6 +185,12 @@ func (p *period) selectEntry(hash uint64) (selected *entry, isNew bool) {
 
 // collectRows returns a row for each entry of the last two periods.
 func (t *table) collectRows() (rows []Row) {
+	t.visitEntries(func(visited *entry) { rows = append(rows, visited.convertToRow()) })
+	return rows
+}
+
+// visitEntries calls visit, which must not retain its argument, for each entry of the last two periods.
+func (t *table) visitEntries(visit func(*entry)) {
 	periodIndex := getPeriodIndex()
 	for setIndex := range t {
 		set := &t[setIndex]
@@ -177,13 +198,12 @@ func (t *table) collectRows() (rows []Row) {
 		for _, stored := range set.periods {
 			if stored.index == periodIndex || stored.index == periodIndex-1 {
 				for index := range stored.entries {
-					rows = append(rows, stored.entries[index].convertToRow())
+					visit(&stored.entries[index])
 				}
 			}
 		}
 		set.mutex.Unlock()
 	}
-	return rows
 }
 
 func (e *entry) convertToRow() Row {

@@ -112,31 +112,48 @@ func (r *Recorder) CreateReport() Report {
 	return Report{Tenants: r.tenants.collectRows(), Collections: r.collections.collectRows()}.SelectTop(MaxRowCount, Rankings...)
 }
 
-// RegisterHandler makes server answer FetchReport.
+// RegisterHandler makes server answer FetchReport and FetchRouteReport.
 func (r *Recorder) RegisterHandler(server *rpc.Server) {
 	server.HandleBlocking(methodReport, func(context.Context, []byte) ([]byte, error) { return wire.Marshal(r.CreateReport()), nil })
+	server.HandleBlocking(methodRouteReport, r.handleRouteReport)
 }
 
 // FetchReport concatenates the reports of queryNodes. The caller merges them with SelectTop.
 func FetchReport(ctx context.Context, network rpc.Network, queryNodes []*placement.Member) (combined Report) {
+	reports, missingNodes := callNodes[Report](ctx, network, queryNodes, methodReport, nil)
+	for _, report := range reports {
+		combined.Tenants, combined.Collections = append(combined.Tenants, report.Tenants...), append(combined.Collections, report.Collections...)
+	}
+	combined.MissingNodes = missingNodes
+	return combined
+}
+
+// callNodes returns the replies of queryNodes, and the names of those without one.
+func callNodes[Reply any](
+	ctx context.Context, network rpc.Network, queryNodes []*placement.Member, method rpc.Method, request []byte,
+) (replies []Reply, missingNodes []string) {
 	// With the client of queries, a connection to every node would stay open.
 	client := rpc.NewClient(network, rpc.ClientOptions{})
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	reports := make([]Report, len(queryNodes))
+	received := make([]*Reply, len(queryNodes))
 	var calls sync.WaitGroup
 	for index, node := range queryNodes {
 		calls.Go(func() {
-			if body, err := client.Call(ctx, node.Address, methodReport, nil); err != nil || wire.Unmarshal(body, &reports[index]) != nil {
-				reports[index] = Report{MissingNodes: []string{node.Name}}
+			var reply Reply
+			if body, err := client.Call(ctx, node.Address, method, request); err == nil && wire.Unmarshal(body, &reply) == nil {
+				received[index] = &reply
 			}
 		})
 	}
 	calls.Wait()
-	for _, report := range reports {
-		combined.Tenants, combined.Collections = append(combined.Tenants, report.Tenants...), append(combined.Collections, report.Collections...)
-		combined.MissingNodes = append(combined.MissingNodes, report.MissingNodes...)
+	for index, reply := range received {
+		if reply == nil {
+			missingNodes = append(missingNodes, queryNodes[index].Name)
+		} else {
+			replies = append(replies, *reply)
+		}
 	}
-	return combined
+	return replies, missingNodes
 }

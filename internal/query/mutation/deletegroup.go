@@ -15,6 +15,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
+	"github.com/nerola/logvec/internal/platform/stages"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -58,6 +59,7 @@ func (c *Coordinator) waitForGroup(pending *pendingDelete) {
 		}
 	})
 	defer stop()
+	defer stages.BeginSpan(pending.ctx, stages.Queue).End()
 	<-pending.isDone
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/stages"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 	"github.com/nerola/logvec/internal/statemachine"
@@ -233,6 +234,7 @@ func (c *Coordinator) enterReservationQueue(ctx context.Context, reference colle
 			delete(c.reservationQueues, reference)
 		}
 	}
+	defer stages.BeginSpan(ctx, stages.Queue).End()
 	if queue.slot.Acquire(ctx, 1) != nil {
 		removeMember()
 		return nil, errcode.Errorf(errcode.Unavailable,

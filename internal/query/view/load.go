@@ -3,6 +3,8 @@ package view
 import (
 	"context"
 	"errors"
+	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/nerola/logvec/internal/engine/segment"
@@ -11,6 +13,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/pagefault"
+	"github.com/nerola/logvec/internal/platform/stages"
 )
 
 const (
@@ -67,6 +70,16 @@ type manifestLoad struct {
 	err  error
 }
 
+// loadInterval is the latest time in which a barrier has waited for a load, in Unix nanoseconds.
+type loadInterval struct{ startTime, endTime atomic.Int64 }
+
+// endBarrierWait ends span, in which a request has waited since startTime for a barrier on another goroutine.
+func (i *loadInterval) endBarrierWait(span stages.Span, startTime time.Time) {
+	now := time.Now()
+	loadTime := time.Duration(max(0, min(i.endTime.Load(), now.UnixNano())-max(i.startTime.Load(), startTime.UnixNano())))
+	span.EndWithStages(stages.Durations{stages.Load: loadTime, stages.Log: max(0, now.Sub(startTime)-loadTime)})
+}
+
 func newLoadLimiter(scheduler *overload.Scheduler, tier Tier, maxLoadCount int) *overload.Limiter {
 	return scheduler.NewLimiter(overload.LimiterConfig{
 		Name: tier.String() + " loads", Capacity: maxLoadCount, YieldsProcessors: tier == TierCold,
@@ -118,6 +131,10 @@ func (v *View) admitPrefetch(manifest *collection.Manifest, priority loadPriorit
 
 // loadManifest waits until rows has applied manifest or a later one.
 func (v *View) loadManifest(ctx context.Context, rows *table.Table, manifest *collection.Manifest, priority loadPriority) (Tier, error) {
+	defer stages.BeginSpan(ctx, stages.Load).End()
+	v.awaitedLoad.endTime.Store(math.MaxInt64)
+	v.awaitedLoad.startTime.Store(time.Now().UnixNano())
+	defer func() { v.awaitedLoad.endTime.Store(time.Now().UnixNano()) }()
 	for {
 		load, isStarted := v.startLoad(rows, manifest, false)
 		load.skipDownload()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/table"
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/stages"
 	"github.com/nerola/logvec/internal/query/push"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
@@ -28,7 +29,9 @@ func (v *View) applyPushedBatches(ctx context.Context, rows *table.Table, headOf
 			timeout = 0
 		}
 		waitContext, cancel := context.WithTimeout(ctx, timeout)
+		span := stages.BeginSpan(ctx, stages.Log)
 		batch := v.cache.pushed.WaitForBatch(waitContext, v.key.Collection, v.key.Hashes, offset)
+		span.End()
 		cancel()
 		v.cache.pushedCount.Add(float64(min(len(batch), 1)))
 		if batch == nil && rows.GetOffset() == offset {

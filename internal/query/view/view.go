@@ -16,6 +16,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/bufferpool"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/pagefault"
+	"github.com/nerola/logvec/internal/platform/stages"
 	"github.com/nerola/logvec/internal/storage/blobcache"
 )
 
@@ -95,6 +96,7 @@ type View struct {
 	requiredOffset atomic.Uint64
 	// excerptCount counts the calls of RecordExcerptSearch.
 	excerptCount atomic.Int32
+	awaitedLoad  loadInterval
 	// The fields up to mutex belong to the goroutine that runs a barrier.
 	snapshotRetryTime, lastLargePageTime time.Time
 	// hasUnfoldedRecords is set once the running barrier has found records that the table lacked.
@@ -241,6 +243,7 @@ func (v *View) waitForBarrierLocked(ctx context.Context) error {
 	done := v.barrierDone
 	v.mutex.Unlock()
 	defer v.mutex.Lock()
+	defer v.awaitedLoad.endBarrierWait(stages.BeginSpan(ctx, stages.Delegated), time.Now())
 	return v.cache.barrierWaiter.WaitForClose(ctx, done)
 }
 
@@ -299,6 +302,7 @@ func (v *View) startBackgroundBarrier(priority loadPriority) (waitForResult func
 		return nil
 	}
 	return func(ctx context.Context) (State, error) {
+		defer v.awaitedLoad.endBarrierWait(stages.BeginSpan(ctx, stages.Delegated), time.Now())
 		select {
 		case <-done:
 			return state, err

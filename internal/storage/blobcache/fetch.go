@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/stages"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -120,6 +121,7 @@ func (m *mapping) fetchSpans(ctx context.Context, spans []span, concurrency int)
 
 // fetchBlocks fetches the missing blocks that no other caller is fetching, and waits for the others' requests.
 func (m *mapping) fetchBlocks(ctx context.Context, blocks blockRange, priority priority) error {
+	defer stages.BeginSpan(ctx, stages.Load).End()
 	ownRuns, otherRuns := m.claimBlocks(blocks, priority == priorityBackground || overload.GetFlow(ctx).IsPaced())
 	var requests errgroup.Group
 	for _, run := range ownRuns {

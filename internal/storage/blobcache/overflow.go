@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/nerola/logvec/internal/platform/stages"
 )
 
 var systemPageBytes = os.Getpagesize()
@@ -49,6 +51,7 @@ func (m *mapping) TryClaimSpace(sizeBytes int64) (release func(), isClaimed bool
 
 // DownloadRange reads a range of the segment from the object store, in parallel requests, and does not cache it.
 func (m *mapping) DownloadRange(ctx context.Context, position int64, destination []byte) error {
+	defer stages.BeginSpan(ctx, stages.Load).End()
 	requests, requestContext := errgroup.WithContext(ctx)
 	for start := 0; start < len(destination); start += maxRunBytes {
 		chunk := destination[start:min(start+maxRunBytes, len(destination))]

@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/stages"
 )
 
 // sharedFetchTimeout bounds a fetch, which outlives a canceled caller because others may have joined it.
@@ -24,6 +25,7 @@ const maxStoreWait = 2 * time.Millisecond
 // ReadRange returns a range that passed verify, from the disk or else the object store. Concurrent callers
 // share one fetch and its result, which must not be modified.
 func (c *Cache) ReadRange(ctx context.Context, object collection.ObjectID, position, length int64, verify func([]byte) error) ([]byte, error) {
+	defer stages.BeginSpan(ctx, stages.Load).End()
 	key := rangeKey{object, position, length}
 	if data := c.readCachedRange(key, verify); data != nil {
 		c.reads.WithLabelValues("disk").Inc()
