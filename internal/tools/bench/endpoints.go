@@ -132,6 +132,7 @@ func (p *connectionPool) runHealthChecks(ctx context.Context, origin string, pol
 			if p.isDown.Store(isDown); isDown && policy.endsRequests {
 				p.closeConnections()
 			}
+			p.client.CloseIdleConnections() // Unlike HAProxy, the client does not notice that a restart has closed them.
 		}
 	}
 }
