@@ -20,6 +20,10 @@ const (
 	minDownSilence = 5 * time.Second
 	// A node may lag in one of maxLaggingDivisor of its shards, as one bulk load makes it do, and still lead the others.
 	maxLaggingDivisor = 8
+	// A node with recurring faults would lose each returned shard again. After a fault within relapsePeriod of the previous return,
+	// the next one waits for minReturnDelay, and then four times as long. Reports within maxFaultGap belong to one fault.
+	minReturnDelay, maxReturnDelay = 2 * time.Minute, 8 * time.Minute
+	relapsePeriod, maxFaultGap     = 3 * time.Minute, 2 * time.Second
 	// noLoadLevel is the Backoff.Level of a slow node.
 	noLoadLevel = 4
 )
@@ -38,7 +42,22 @@ type Backoff struct {
 type nodeHistory struct {
 	// smoothedCPUUsage and smoothedLeaderRate lag equally, so they describe the same load also just after a handover.
 	smoothedCPUUsage, smoothedLeaderRate float64
+	isMeasured                           bool
 	congestionEndTime                    statemachine.Time
+	// The node gets its load back from returnDelay after lastFaultTime, which is 0 without a fault.
+	lastFaultTime statemachine.Time
+	returnDelay   time.Duration
+}
+
+// recordFault takes each plan in which the node is slow, or has lost a leadership to an election.
+func (h *nodeHistory) recordFault(now statemachine.Time) {
+	switch age := time.Duration(now - h.lastFaultTime); {
+	case h.lastFaultTime == 0 || age > h.returnDelay+relapsePeriod:
+		h.returnDelay = 0
+	case age > maxFaultGap:
+		h.returnDelay = min(max(minReturnDelay, 4*h.returnDelay), maxReturnDelay)
+	}
+	h.lastFaultTime = now
 }
 
 // recordNodeLoads gives the current reports the weight newWeight in the averages.
@@ -50,13 +69,17 @@ func (d *draft) recordNodeLoads(newWeight float64) {
 		}
 	}
 	for _, node := range d.nodes {
-		history, isKnown := d.previous.nodes[node.Name]
+		history := d.previous.nodes[node.Name]
+		if node.IsLive && node.IsSlow || node.isDeposed {
+			history.recordFault(d.now)
+		}
 		if !node.IsLive {
+			d.next.nodes[node.Name] = nodeHistory{lastFaultTime: history.lastFaultTime, returnDelay: history.returnDelay}
 			continue
 		}
 		weight := newWeight
-		if !isKnown {
-			weight = 1
+		if !history.isMeasured {
+			weight, history.isMeasured = 1, true
 		}
 		history.smoothedCPUUsage += weight * (node.CPUUsage - history.smoothedCPUUsage)
 		history.smoothedLeaderRate += weight * (leaderRates[node.Name] - history.smoothedLeaderRate)
@@ -119,6 +142,9 @@ func (b *leaderBalancer) acceptsForBalance(shard *draftShard, leader, successor 
 	evenShardCount := float64(len(b.cell.shards)) / float64(len(b.cell.nodes))
 	isOverloaded := leader.isCongested || float64(leader.chargedShardCount) > maxInheritedShare*evenShardCount
 	if successor.IsSlow && (leader.IsSlow || !isOverloaded) {
+		return false
+	}
+	if !isOverloaded && time.Duration(b.now-successor.lastFaultTime) < successor.returnDelay {
 		return false
 	}
 	return b.canCarry(successor, shard.getWeightedRate())

@@ -77,3 +77,16 @@ func TestElectedLeaderStaysPreferred(t *testing.T) {
 		t.Errorf("target=%v after node=%s won an election in %v, expected that node and then the previous leader", target, previous[2], previous)
 	}
 }
+
+func TestNodeThatLosesElectionsRepeatedlyWaitsLongerForItsShards(t *testing.T) {
+	c := newStallingCluster(t, 3, 3, new([]int))
+	for _, expectedDelay := range []time.Duration{0, minReturnDelay, maxReturnDelay, maxReturnDelay} {
+		c.observed.Nodes[0].IsLive = false
+		c.runPlans(planInterval)
+		c.observed.Nodes[0].IsLive = true
+		c.runPlans(expectedDelay)
+		c.requireLeaderCounts(0, 15, 15)
+		c.runPlans(time.Minute)
+		c.requireLeaderCounts(10, 10, 10)
+	}
+}

@@ -48,6 +48,8 @@ type shardHistory struct {
 	warmUpStartTime statemachine.Time
 	// transferEndTime is the end of transferTimeout, or 0 once the preferred leader leads.
 	transferEndTime statemachine.Time
+	// lastLeader is the last one that was observed.
+	lastLeader string
 	// previousLeader still has most of the shard in its disk cache.
 	previousLeader string
 	// substitute holds the replica of evacuatedNode, which gets it back if it returns: its disk has most of the shard.
@@ -142,6 +144,18 @@ func (d *draft) moveLeaders() {
 			b.updateTarget(shard, b.leaders[index])
 		}
 		b.cell.spreadStandbys((*draftShard).canChangeStandby)
+	}
+}
+
+func (d *draft) markDeposedNodes() {
+	for _, shard := range d.shards {
+		if shard.Leader == "" {
+			continue
+		}
+		if preferred := shard.target[0]; preferred.Name == shard.lastLeader && preferred.Name != shard.Leader && !preferred.IsStopping {
+			preferred.isDeposed = true
+		}
+		shard.lastLeader = shard.Leader
 	}
 }
 

@@ -121,6 +121,7 @@ func (p *Planner) PlanLayout(current *Layout, observed *Observation) Layout {
 	d.previous, p.histories = p.histories, d.next
 	d.assignSuccessors()
 	d.formCells(observed.CellSize)
+	d.markDeposedNodes()
 	d.recordNodeLoads(newWeight)
 	d.assignShardsToCells()
 	d.adoptElectedLeaders()
@@ -175,6 +176,8 @@ type draftNode struct {
 	chargedShardCount int
 	leaderRate        float64
 	isCongested       bool
+	// isDeposed is set if the node has lost a leadership since the last plan, without a handover or a shutdown.
+	isDeposed bool
 	// handoverCount is the number of shards for which the node is warming up.
 	handoverCount int
 	// incomingCount is the number of replicas that are moving to the node.

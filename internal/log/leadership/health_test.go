@@ -24,6 +24,8 @@ type testNode struct {
 	stalls                 StallMeter
 	health                 Health
 	elapsed, sampleElapsed time.Duration
+	// delay is what the node reports.
+	delay time.Duration
 }
 
 func (n *testNode) runTick() {
@@ -40,7 +42,7 @@ func (n *testNode) runTick() {
 		Time: now, DiskDelay: n.diskDelay, IsStarved: n.stalls.IsStarved(), CPUUsage: n.cpuUsage,
 		WriteRate: n.writeRate, PeerDelays: []time.Duration{n.peerDelay, n.peerDelay},
 	}
-	_, sample.StallDelay = n.stalls.FinishSample()
+	n.delay, sample.StallDelay = n.stalls.FinishSample()
 	if n.keepsLoad || n.health.GetSlowCause() == "" {
 		sample.LeaderCount = 10
 	}
@@ -50,6 +52,7 @@ func (n *testNode) runTick() {
 	if n.pausesProposals && n.health.GetSlowCause() != "" {
 		sample.LeaderCount, sample.PausedLeaderCount = 10, 10
 	}
+	n.delay += sample.LinkDelay + sample.DiskDelay
 	n.health.ObserveSample(sample)
 }
 
