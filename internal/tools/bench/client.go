@@ -13,6 +13,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/nerola/logvec/internal/placement/routetable"
+	"github.com/nerola/logvec/internal/platform/stages"
 )
 
 const (
@@ -90,6 +91,9 @@ type apiRequest struct {
 	isRepeatable bool
 	// isRead lets a failed health check break the connection.
 	isRead bool
+	// isTraced asks for the request's stages, which sendRequest stores in stageDurations after a success.
+	isTraced       bool
+	stageDurations *stages.Durations
 	// endpointIndex is the endpoint to avoid, or -1. sendRequest sets it to the one that it used.
 	endpointIndex int
 }
@@ -124,6 +128,9 @@ func (c *apiClient) sendRequest(call *apiRequest, response *fasthttp.Response) (
 	request := fasthttp.AcquireRequest()
 	defer fasthttp.ReleaseRequest(request)
 	request.Header.Set("X-Chroma-Token", call.key)
+	if call.isTraced {
+		addTraceparent(request)
+	}
 	if call.body != nil {
 		request.Header.SetMethod(http.MethodPost)
 		request.Header.SetContentType("application/json")
@@ -138,6 +145,7 @@ func (c *apiClient) sendRequest(call *apiRequest, response *fasthttp.Response) (
 			if status := response.StatusCode(); status/100 != 2 {
 				return &statusError{status, string(response.Body())}
 			}
+			call.stageDurations = parseStages(response)
 			return nil
 		}
 		pool.recordFailure()

@@ -134,7 +134,7 @@ func (r *runner) loadCollection(ctx context.Context, model *collectionModel, wri
 		}
 		records := listBatchRecords(model, batchIndex)
 		if err := retrySetup(func() error {
-			_, err := r.sendWrite(model, writeInsert, records)
+			_, _, err := r.sendWrite(model, writeInsert, records)
 			return err
 		}); err != nil {
 			return fmt.Errorf("load collection %s (--resume-load continues): %w", model.formatName(), err)

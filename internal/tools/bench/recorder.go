@@ -12,6 +12,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/stages"
 )
 
 // Names of latency series. A request can belong to several.
@@ -47,10 +48,11 @@ type Series struct {
 	histogram *hdrhistogram.Histogram
 	// Failures counts the failed requests by HTTP status or transport error.
 	Failures map[string]int64
+	stages   stageProfile
 }
 
 func newSeries() *Series {
-	return &Series{histogram: hdrhistogram.New(1, maxRecordedLatency.Microseconds(), significantDigits), Failures: map[string]int64{}}
+	return &Series{histogram: hdrhistogram.New(1, maxRecordedLatency.Microseconds(), significantDigits), Failures: map[string]int64{}, stages: stageProfile{}}
 }
 
 // getPercentile returns a latency in milliseconds.
@@ -67,6 +69,9 @@ func (s *Series) addRequest(latency time.Duration, err error) {
 
 func (s *Series) mergeSeries(other *Series) {
 	s.histogram.Merge(other.histogram)
+	for index, bucket := range other.stages {
+		s.stages.addBucket(index, bucket)
+	}
 	for failure, count := range other.Failures {
 		s.Failures[failure] += count
 	}
@@ -87,6 +92,7 @@ type seriesJSON struct {
 	P999      float64          `json:"p999_ms"`
 	Max       float64          `json:"max_ms"`
 	Histogram string           `json:"hdr_histogram_microseconds"`
+	Stages    stageProfile     `json:"stages,omitempty"`
 }
 
 // MarshalJSON writes the percentiles, and the histogram so that reports can be merged.
@@ -96,15 +102,15 @@ func (s *Series) MarshalJSON() ([]byte, error) {
 		return nil, err
 	}
 	return json.Marshal(seriesJSON{
-		s.histogram.TotalCount(), s.Failures, s.getPercentile(50), s.getPercentile(99), s.getPercentile(99.9), s.getPercentile(100), string(histogram),
+		s.histogram.TotalCount(), s.Failures, s.getPercentile(50), s.getPercentile(99), s.getPercentile(99.9), s.getPercentile(100), string(histogram), s.stages,
 	})
 }
 
 // UnmarshalJSON reads what MarshalJSON wrote.
 func (s *Series) UnmarshalJSON(data []byte) (err error) {
-	var decoded seriesJSON
+	decoded := seriesJSON{Stages: stageProfile{}}
 	if err = json.Unmarshal(data, &decoded); err == nil {
-		s.Failures = decoded.Failures
+		s.Failures, s.stages = decoded.Failures, decoded.Stages
 		s.histogram, err = hdrhistogram.Decode([]byte(decoded.Histogram))
 	}
 	return err
@@ -165,6 +171,11 @@ func describeFailure(err error) string {
 }
 
 func (r *recorder) recordLatency(scheduledTime time.Time, err error, names ...string) {
+	r.recordRequest(scheduledTime, nil, err, names...)
+}
+
+// recordRequest is recordLatency with the stages that the server has reported, or nil.
+func (r *recorder) recordRequest(scheduledTime time.Time, stageDurations *stages.Durations, err error, names ...string) {
 	elapsed := min(time.Since(scheduledTime), maxRecordedLatency)
 	latency := elapsed
 	if err != nil {
@@ -176,7 +187,14 @@ func (r *recorder) recordLatency(scheduledTime time.Time, err error, names ...st
 	if scheduledTime.Before(r.startTime) {
 		sets = sets[:1]
 	} else {
-		r.getSecondLocked(int(scheduledTime.Sub(r.startTime)/time.Second)).addRequest(names[0], latency, err)
+		second := r.getSecondLocked(int(scheduledTime.Sub(r.startTime) / time.Second))
+		second.addRequest(names[0], latency, err)
+		if stageDurations != nil {
+			second.Latency.getSeries(names[0]).stages.addRequest(latency, stageDurations)
+			for _, name := range names {
+				r.total.getSeries(name).stages.addRequest(latency, stageDurations)
+			}
+		}
 		r.failureMessages.addFailure(names[0], err)
 	}
 	if r.firstFailure == nil {

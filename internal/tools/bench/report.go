@@ -134,6 +134,7 @@ func (r *Report) WriteTable(destination io.Writer) error {
 		text.WriteString("\n")
 	}
 	r.FailureMessages.writeCounts(&text)
+	r.writeStages(&text)
 	r.writeReferences(&text)
 	r.writeUsage(&text)
 	writePhases(&text, r.Phases)

@@ -12,6 +12,7 @@ import (
 	"github.com/go-faster/jx"
 	"github.com/valyala/fasthttp"
 
+	"github.com/nerola/logvec/internal/platform/stages"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -60,14 +61,14 @@ func (r *runner) appendWriteBody(body []byte, model *collectionModel, kind write
 }
 
 // sendWrite sends one write and returns the endpoint that it used. The caller records the outcome.
-func (r *runner) sendWrite(model *collectionModel, kind writeKind, records []keyVersion) (int, error) {
+func (r *runner) sendWrite(model *collectionModel, kind writeKind, records []keyVersion) (endpointIndex int, _ *stages.Durations, _ error) {
 	body, response := acquireBody(), fasthttp.AcquireResponse()
 	defer bodyPool.Put(body)
 	defer fasthttp.ReleaseResponse(response)
 	*body = r.appendWriteBody((*body)[:0], model, kind, records)
-	request := apiRequest{path: model.Path + "/" + string(kind), key: r.data.TenantKeys[model.Tenant], body: *body, endpointIndex: -1}
+	request := apiRequest{path: model.Path + "/" + string(kind), key: r.data.TenantKeys[model.Tenant], body: *body, isTraced: true, endpointIndex: -1}
 	err := r.client.sendRequest(&request, response)
-	return request.endpointIndex, err
+	return request.endpointIndex, request.stageDurations, err
 }
 
 const noUser = -1
@@ -93,9 +94,10 @@ type returnedRecord struct {
 type searchAnswer struct {
 	records []returnedRecord
 	// cacheTier is the server's x-logvec-cache header.
-	cacheTier     string
-	startSequence uint32
-	isFirstTouch  bool
+	cacheTier      string
+	stageDurations *stages.Durations
+	startSequence  uint32
+	isFirstTouch   bool
 }
 
 // sendSearch runs a query and reports an impossible answer as a violation. An error is a failed request.
@@ -113,14 +115,15 @@ func (r *runner) sendSearch(search *searchRequest) (searchAnswer, error) {
 	model := search.model
 	var answer searchAnswer
 	answer.startSequence, answer.isFirstTouch = model.startRead()
-	err := r.client.sendRequest(&apiRequest{
+	request := apiRequest{
 		path: model.Path + "/query", key: r.data.TenantKeys[model.Tenant], body: *body,
-		isRepeatable: true, isRead: true, endpointIndex: search.avoidedEndpoint,
-	}, response)
+		isRepeatable: true, isRead: true, isTraced: true, endpointIndex: search.avoidedEndpoint,
+	}
+	err := r.client.sendRequest(&request, response)
 	if err != nil {
 		return answer, err
 	}
-	answer.cacheTier = string(response.Header.Peek("X-Logvec-Cache"))
+	answer.cacheTier, answer.stageDurations = string(response.Header.Peek("X-Logvec-Cache")), request.stageDurations
 	if answer.records, err = parseRecords(response.Body(), r.options.ResultCount); err == nil {
 		err = errors.Join(r.checkRecords(model, answer.records, answer.startSequence), r.checkRanking(search, answer.records))
 	}

@@ -153,16 +153,16 @@ func (r *runner) runSearch(search *searchRequest, scheduledTime time.Time, serie
 	} else if err == nil && series[0] == seriesWakeQuery {
 		series = append(series, "wake_"+seriesTierPrefix+answer.cacheTier)
 	}
-	r.recorder.recordLatency(scheduledTime, err, series...)
+	r.recorder.recordRequest(scheduledTime, answer.stageDurations, err, series...)
 	return answer, err
 }
 
 // runWrite returns the number of records that it inserted.
 func (r *runner) runWrite(model *collectionModel, kind writeKind, recordCount int, hasFollowUp bool, scheduledTime time.Time, series string) int {
 	kind, records := model.startWrite(kind, recordCount)
-	endpointIndex, err := r.sendWrite(model, kind, records)
+	endpointIndex, stageDurations, err := r.sendWrite(model, kind, records)
 	model.finishWrite(kind, records, classifyOutcome(err))
-	r.recorder.recordLatency(scheduledTime, err, series)
+	r.recorder.recordRequest(scheduledTime, stageDurations, err, series)
 	if err != nil {
 		return 0
 	}
