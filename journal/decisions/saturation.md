@@ -24,7 +24,7 @@ The limiter of cold loads had the same fault: a poll of 3 ms cut it to a twelfth
 | Sample the run queues before the poll | Rejected on paper: the gate has just filled them itself |
 | The runtime's idle time, `/cpu/classes/idle` | It is updated only by a garbage collection |
 | The process's CPU time alone | A node that shares its cores would never count as saturated |
-| **The lesser of the process's unused time and the idle time of its cores, over 100 ms** | Chosen. It replaces the sample of the run queues, and is read only while requests wait. A queue counts as an overload only while less than a fifth is spare |
+| **The lesser of the process's unused time and the idle time of its cores, over 100 ms** | Chosen. It replaces the sample of the run queues, and is read only while requests wait. A queue counts as an overload only while less than a fifth is spare. A cgroup's quota bounds the process's time, because with 1 core Go still has 2 processors, and the first version never saw such a container saturated |
 
 Each change has a test that fails without it: `TestRequestsThatWaitForTheLogDoNotReduceTheBudget` and `TestQueueBesideSpareCPUIsNotRefused`. They were not timed separately.
 
@@ -46,4 +46,3 @@ The ranges overlap, so these runs show neither a gain nor a loss.
 
 - The limit on a dominant tenant still counts its requests that wait for the log. It applies only to an excess of arrivals, and grows while the CPU is not saturated.
 - The limit of 32,768 requests in progress counts them too, because it stands for their memory.
-- A container whose CPU quota is below 80% of `GOMAXPROCS`, such as 1 core with Go's minimum of 2 processors, never counts as saturated. Its excess waits until its deadline instead of being refused early.

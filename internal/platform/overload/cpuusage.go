@@ -38,8 +38,9 @@ type cpuTimes struct {
 // saturation: on a contended hypervisor an idle thread needs milliseconds to wake up, and each poll fills the run queues
 // with what has arrived meanwhile. It samples only while its result is asked for, and is safe for concurrent use.
 type cpuMonitor struct {
-	processorCount int
-	readTimes      func() cpuTimes
+	// coreCount is the most that the process can use: its processors, or its cgroup's quota.
+	coreCount float64
+	readTimes func() cpuTimes
 
 	mutex      sync.Mutex // guards the fields below
 	sampleTime time.Time
@@ -56,7 +57,7 @@ func (m *cpuMonitor) measureState() CPUState {
 	}
 	previous := m.sample
 	m.sampleTime, m.sample = time.Now(), m.readTimes()
-	availableTime := time.Duration(m.processorCount) * elapsed
+	availableTime := time.Duration(m.coreCount * float64(elapsed))
 	spareTime := availableTime - (m.sample.processTime - previous.processTime)
 	if m.sample.hasIdleTime && previous.hasIdleTime {
 		spareTime = min(spareTime, m.sample.idleTime-previous.idleTime)

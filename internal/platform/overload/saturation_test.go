@@ -118,7 +118,7 @@ func TestCPUIsSaturatedOnlyWithoutSpareTime(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			startTime := time.Now()
-			monitor := cpuMonitor{processorCount: 8, readTimes: func() cpuTimes {
+			monitor := cpuMonitor{coreCount: 8, readTimes: func() cpuTimes {
 				elapsed := float64(time.Since(startTime))
 				return cpuTimes{time.Duration(test.usedCores * elapsed), time.Duration(test.idleCores * elapsed), test.idleCores > 0}
 			}}
@@ -135,8 +135,8 @@ func TestCPUIsSaturatedOnlyWithoutSpareTime(t *testing.T) {
 }
 
 func TestSpinningGoroutinesSaturateTheCPU(t *testing.T) {
-	monitor := cpuMonitor{processorCount: runtime.GOMAXPROCS(0), readTimes: readCPUTimes}
-	defer runWorkers(t, monitor.processorCount, func(context.Context, int) {})()
+	monitor := cpuMonitor{coreCount: float64(runtime.GOMAXPROCS(0)), readTimes: readCPUTimes}
+	defer runWorkers(t, runtime.GOMAXPROCS(0), func(context.Context, int) {})()
 	for deadline := time.Now().Add(time.Minute); monitor.measureState() != CPUSaturated; time.Sleep(usageInterval) {
 		if time.Now().After(deadline) {
 			t.Fatalf("state=%d for a minute beside spinning goroutines, expected CPUSaturated", monitor.state)

@@ -22,6 +22,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/nerola/logvec/internal/platform/process"
 )
 
 const (
@@ -66,7 +68,7 @@ func NewScheduler(config Config, registerer prometheus.Registerer) *Scheduler {
 	case config.WaitForPoll != nil || config.MeasureRunDelay != nil:
 		config.MeasureCPU = func() CPUState { return CPUSaturated }
 	default:
-		config.MeasureCPU = (&cpuMonitor{processorCount: processorCount, readTimes: readCPUTimes}).measureState
+		config.MeasureCPU = (&cpuMonitor{coreCount: min(float64(processorCount), process.GetCPUQuota()), readTimes: readCPUTimes}).measureState
 	}
 	if config.WaitForPoll == nil {
 		config.WaitForPoll = waitForNetworkPoll

@@ -4,8 +4,6 @@ import (
 	"io/fs"
 	"math"
 	"os"
-	"path"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -21,7 +19,7 @@ func readMemoryBytes(root fs.FS) int64 {
 	if kibibytes, found := readNumber(root, "proc/meminfo", "MemTotal:"); found {
 		memoryBytes = kibibytes << 10
 	}
-	for _, limitPath := range listCgroupLimitPaths(root) {
+	for _, limitPath := range listCgroupPaths(root, "memory", "memory.limit_in_bytes", "memory.max") {
 		if limitBytes, found := readNumber(root, limitPath, ""); found {
 			memoryBytes = min(memoryBytes, limitBytes)
 		}
@@ -30,26 +28,6 @@ func readMemoryBytes(root fs.FS) int64 {
 		return fallbackMemoryBytes
 	}
 	return memoryBytes
-}
-
-// listCgroupLimitPaths returns the files that may hold a memory limit, for both versions of cgroups. A line of
-// /proc/self/cgroup is "hierarchy:controllers:path", with no controllers in version 2.
-func listCgroupLimitPaths(root fs.FS) (limitPaths []string) {
-	memberships, _ := fs.ReadFile(root, "proc/self/cgroup") // Without the file there is no limit.
-	for line := range strings.Lines(string(memberships)) {
-		fields := strings.SplitN(strings.TrimSpace(line), ":", 3)
-		mountPath, fileName := "sys/fs/cgroup", "memory.max"
-		if len(fields) == 3 && slices.Contains(strings.Split(fields[1], ","), "memory") {
-			mountPath, fileName = "sys/fs/cgroup/memory", "memory.limit_in_bytes"
-		} else if len(fields) < 3 || fields[1] != "" {
-			continue
-		}
-		for group := path.Join("/", fields[2]); group != "/"; group = path.Dir(group) {
-			limitPaths = append(limitPaths, path.Join(mountPath, group, fileName))
-		}
-		limitPaths = append(limitPaths, path.Join(mountPath, fileName))
-	}
-	return limitPaths
 }
 
 // readNumber returns the integer that follows label in a file.
