@@ -340,6 +340,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [Warm handovers](decisions/warm-handovers.md)
 - Decision: [One attempt loop for reads](decisions/read-attempts.md)
 - Decision: [Replacing a lost node in seconds](decisions/fast-replacement.md)
+- Decision: [Catching up behind requests](decisions/catch-up.md)
 - Decision: [Cluster identity](decisions/cluster-identity.md)
 - Decision: [The cluster version](decisions/cluster-version.md)
 - Decision: [Assigning large collections to a pool](decisions/large-collection-pool.md)

@@ -89,6 +89,8 @@ type LogStatus struct {
 	FirstIndex RaftIndex
 	// ReclaimIndex asks the machine to stop retaining entries below it soon, because a replica needs the disk space.
 	ReclaimIndex RaftIndex
+	// IsReclaimPaced is set while no replica that asks for that space is near its budget, so that no write will wait for it soon.
+	IsReclaimPaced bool
 	// DiskUsage is the share of the WAL budget, from 0 to 1, that cannot be deleted yet, on the fullest replica needed for a quorum.
 	DiskUsage float64
 	// BudgetBytes is the local WAL budget, which Shares divides. A host without a WAL has neither.

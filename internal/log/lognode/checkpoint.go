@@ -19,7 +19,7 @@ func (n *Node) ReadCheckpoint(
 		return errcode.Errorf(errcode.Unavailable, "node=%s has no replica of shard=%d", n.config.Name, shard)
 	}
 	// The reader retains the WAL, as a snapshot does.
-	return replica.handle.ReadCheckpoint(n.config.Controller.GetFlow(overload.ClassCatchUp).AttachTo(ctx), minIndex, read)
+	return replica.handle.ReadCheckpoint(n.config.Controller.GetFlow(overload.ClassShardCopy).AttachTo(ctx), minIndex, read)
 }
 
 // HeaderKey is the checkpoint key of the shard's time and the shard count. It sorts first. Every key of

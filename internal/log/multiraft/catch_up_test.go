@@ -144,3 +144,105 @@ func TestFollowerAtItsWALBudgetResumesWhenAnotherGroupObeysReclaimIndex(t *testi
 		})
 	})
 }
+
+// measureCatchUp lets the third node miss the writes of absence, on a leader whose link has linkBytesPerSecond. Eight groups write
+// 2 MB/s in all. It returns the time to catch up, and the longest write meanwhile.
+func measureCatchUp(t *testing.T, absence time.Duration, linkBytesPerSecond int, hasFlushes bool) (duration, longestWrite time.Duration) {
+	c := startCatchUpCluster(t, 8, 1)
+	leaderNode, leader := c.waitForLeader(0)
+	defer startReads(leader, 0)()
+	if hasFlushes {
+		defer c.startFlushes(500 * time.Millisecond)()
+	} else {
+		leaderNode.host.session.Load().runLocked(func() { leaderNode.host.config.SnapshotFlushTimeout = 0 })
+	}
+	c.network.SetBandwidth(leaderNode.Address, linkBytesPerSecond)
+	c.isolateNode(c.nodes[2])
+	for group := range c.groups {
+		defer c.startWrites(group, 100*time.Millisecond, 25_000)()
+		time.Sleep(12 * time.Millisecond)
+	}
+	time.Sleep(absence)
+	ctx, cancel := context.WithCancel(t.Context())
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for clock.SleepFor(ctx, 20*time.Millisecond) {
+			startTime := time.Now()
+			if err := c.tryWrite(0, 64); err != nil {
+				t.Errorf("a write failed during the catch-up: %v", err)
+			}
+			longestWrite = max(longestWrite, time.Since(startTime))
+		}
+	})
+	c.network.Reconnect(c.nodes[2].Address)
+	duration = c.waitUntilCaughtUp(c.nodes[2])
+	cancel()
+	writer.Wait()
+	return duration, longestWrite
+}
+
+func TestCatchUpFinishesUnderLoadWithoutDelayingWrites(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		absence, maxDuration time.Duration
+		hasFlushes           bool
+	}{
+		"entries":   {absence: 15 * time.Second, maxDuration: 12 * time.Second},
+		"snapshots": {absence: 25 * time.Second, maxDuration: 18 * time.Second, hasFlushes: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			duration, longestWrite := measureCatchUp(t, test.absence, 10_000_000, test.hasFlushes)
+			if duration > test.maxDuration || longestWrite > 50*time.Millisecond {
+				t.Errorf("%s: duration=%v longest_write=%v, expected at most %v and 50ms", name, duration, longestWrite, test.maxDuration)
+			}
+		})
+	}
+}
+
+// The quorum needs only the follower with the shorter lag, so the other one must not take half of the link.
+func TestOnlyTheFollowerThatCompletesTheQuorumSoonestIsNotPaced(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 3, 1, func(t *testing.T, c *testCluster) {
+		_, leader := c.waitForLeader(0)
+		time.Sleep(time.Second)
+		r := leader.replica
+		r.session.runLocked(func() {
+			near, far := r.remotes[3], r.remotes[2]
+			near.lag, far.lag = &laggingFollower{missedBytes: 1 << 10}, &laggingFollower{missedBytes: 1 << 30}
+			if isNearNeeded, isFarNeeded := r.areRequestsWaitingFor(near), r.areRequestsWaitingFor(far); !isNearNeeded || isFarNeeded {
+				t.Errorf("is_near_needed=%t is_far_needed=%t, expected true and false", isNearNeeded, isFarNeeded)
+			}
+			near.lag, far.lag = nil, nil
+		})
+	})
+}
+
+func TestWindowBoundsTheQueueOfAnyLinkAndFillsIt(t *testing.T) {
+	for _, bytesPerSecond := range []float64{500_000, 5_000_000, 20_000_000} {
+		for _, baseRoundTrip := range []time.Duration{time.Millisecond, 400 * time.Millisecond} {
+			synctest.Test(t, func(t *testing.T) {
+				const transferBytes, duration = 16 << 10, 40 * time.Second
+				var window catchUpWindow
+				var acknowledgmentTimes []time.Time
+				var linkIdleTime time.Time
+				var longestQueue time.Duration
+				sentBytes := 0
+				for startTime := time.Now(); time.Since(startTime) < duration; acknowledgmentTimes = acknowledgmentTimes[1:] {
+					for ; window.inflightBytes < window.getLimitBytes(); sentBytes += transferBytes {
+						window.startTransfer(&transfer{byteCount: transferBytes})
+						queue := max(0, time.Until(linkIdleTime))
+						linkIdleTime = time.Now().Add(queue + time.Duration(transferBytes/bytesPerSecond*float64(time.Second)))
+						acknowledgmentTimes, longestQueue = append(acknowledgmentTimes, linkIdleTime.Add(baseRoundTrip)), max(longestQueue, queue)
+					}
+					time.Sleep(time.Until(acknowledgmentTimes[0]))
+					window.finishTransfer(window.transfers[0], true)
+				}
+				usage := float64(sentBytes) / duration.Seconds() / bytesPerSecond
+				if maxQueue := baseRoundTrip + 3*maxWindowDelay; usage < 0.8 || longestQueue > maxQueue {
+					t.Errorf("bytes_per_second=%.0f base_round_trip=%v: usage=%.2f longest_queue=%v, expected at least 0.8 and at most %v",
+						bytesPerSecond, baseRoundTrip, usage, longestQueue, maxQueue)
+				}
+			})
+		}
+	}
+}

@@ -17,7 +17,7 @@ const (
 	unlimitedBytes     = math.MaxInt64 / 2
 )
 
-// diskSpace fits the WAL to its file system. Only runRetention calls measureSpace, and uses the fields that are not atomic.
+// diskSpace fits the WAL to its file system. After the start, only runRetention calls measureSpace, and uses the fields that are not atomic.
 type diskSpace struct {
 	// budgetBytes is Config.WALBytes, or less if the disk lacks the space.
 	budgetBytes atomic.Int64

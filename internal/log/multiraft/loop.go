@@ -190,6 +190,7 @@ func (s *session) runTick() {
 			leaderCount++
 		}
 	}
+	s.catchUp.updateFollowers()
 	s.poller.sendPolls()
 	s.poller.reportWaitingReplicas()
 	if cacheBytes > s.config.CacheBytes {

@@ -10,14 +10,14 @@ import (
 )
 
 type metrics struct {
-	syncSeconds, checkpointSeconds                          prometheus.Histogram
-	replicas, leaders, walBytes, diskUsage, delaySeconds    prometheus.Gauge
-	appliedEntries, readRounds, electionsWon, droppedFrames prometheus.Counter
-	checkpointRepairs                                       prometheus.Counter
-	elidedBytes                                             prometheus.Counter
-	unconfirmedReplicas                                     *prometheus.GaugeVec
-	sentFrames                                              prometheus.Counter
-	snapshotsSent, snapshotsInstalled, stateDiscards        prometheus.Counter
+	syncSeconds, checkpointSeconds                                      prometheus.Histogram
+	replicas, leaders, walBytes, diskUsage, delaySeconds                prometheus.Gauge
+	appliedEntries, readRounds, electionsWon, droppedFrames             prometheus.Counter
+	checkpointRepairs                                                   prometheus.Counter
+	elidedBytes                                                         prometheus.Counter
+	unconfirmedReplicas                                                 *prometheus.GaugeVec
+	sentFrames                                                          prometheus.Counter
+	skippedEntryBytes, snapshotsSent, snapshotsInstalled, stateDiscards prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -50,6 +50,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		sentFrames:          newCounter("logvec_raft_sent_frames_total", "Frames sent to peers."),
 		droppedFrames:       newCounter("logvec_raft_dropped_frames_total", "Frames dropped at a full queue or an unreachable peer."),
 		elidedBytes:         newCounter("logvec_raft_elided_bytes_total", "Bytes of large appends that came from their writer instead of the leader."),
+		skippedEntryBytes:   newCounter("logvec_raft_skipped_entry_bytes_total", "Bytes of missed entries for which a smaller snapshot was started."),
 		snapshotsSent:       newCounter("logvec_raft_snapshots_sent_total", "Snapshots sent completely."),
 		snapshotsInstalled:  newCounter("logvec_raft_snapshots_installed_total", "Snapshots received and installed."),
 		stateDiscards:       newCounter("logvec_raft_state_discards_total", "Times that local state was found corrupt or superseded by a later disk."),

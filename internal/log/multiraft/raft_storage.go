@@ -16,17 +16,21 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 	return &raftpb.HardState{Term: new(s.term), Vote: new(s.vote), Commit: new(s.commitIndex)}, s.config.GetConfState(), nil
 }
 
+// Entries withholds applied entries, which the library reads only for a lagging follower, unless the catchUpQueue requests them.
+// The library then sends at most an empty append, as it does while the follower's window is full.
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if firstIndex, _ := s.FirstIndex(); low < firstIndex {
 		return nil, raft.ErrCompacted
 	}
-	entries := make([]*raftpb.Entry, 0, min(high-low, 64))
-	for index, size := low, uint64(0); index < high; index++ {
-		// The record prefix is longer than the fields that the library counts.
-		if size += uint64(s.log.GetSlots(index)[0].Location.Length); size > maxBytes && index > low {
-			break
+	if queue := &s.session.catchUp; low <= s.appliedIndex {
+		if maxBytes = min(maxBytes, queue.readLimitBytes); maxBytes == 0 {
+			queue.markLeaderChanged(s.Replica)
+			return nil, nil
 		}
-		entries = append(entries, s.readEntry(index))
+	}
+	entries := make([]*raftpb.Entry, s.countAppendEntries(low, high, maxBytes))
+	for i := range entries {
+		entries[i] = s.readEntry(low + uint64(i))
 	}
 	return entries, nil
 }

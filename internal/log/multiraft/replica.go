@@ -40,6 +40,7 @@ type Replica struct {
 	hasJoinedRestart atomic.Bool
 	// The published LogStatus. diskUsageBits holds a float64.
 	statusFirstIndex, statusReclaimIndex, diskUsageBits atomic.Uint64
+	isReclaimPaced                                      atomic.Bool
 
 	// The fields below are guarded by the session's loopLock.
 	rawNode                      *raft.RawNode // see getRawNode
@@ -126,6 +127,7 @@ func (r *Replica) GetLogStatus() statemachine.LogStatus {
 		RestartTerm:  r.termChanges.Load().GetRestartTerm(),
 
 		HasJoinedRestart: r.hasJoinedRestart.Load(),
+		IsReclaimPaced:   r.isReclaimPaced.Load(),
 	}
 }
 

@@ -28,8 +28,6 @@ type remoteReplica struct {
 	report                        replicaReport
 	lastHeardTick, lastAppendTick int64
 	isReceivingSnapshot           bool
-	// snapshotFlushIndex, if not 0, asks the Application to release the entries below it, so that the snapshot omits them.
-	snapshotFlushIndex uint64
 	// hasChunkFailed describes the last chunk of a snapshot. Its sender sets it without the loopLock.
 	hasChunkFailed atomic.Bool
 	// isMissing is set if the node lacks the replica, and may not create it.
@@ -40,8 +38,8 @@ type remoteReplica struct {
 	repeatCount         int // of lastQueuedAppend
 	// resentAppend follows the last entry that was in flight when a rejection made the leader send them again.
 	resentAppend queuedAppend
-	// pacedAppends wait for the catchUpQueue.
-	pacedAppends []*raftpb.Message
+	// lag is its element of the catchUpQueue, or nil.
+	lag *laggingFollower
 	// answeredRound is the latest read round that it has answered.
 	answeredRound   uint64
 	learnerProgress learnerProgress
@@ -144,10 +142,10 @@ func (r *Replica) sendMessage(m *raftpb.Message) {
 	case raftpb.MsgPreVote:
 		r.election.ObserveSentPreVote(s.tickCount)
 	case raftpb.MsgSnap:
-		r.startSnapshotSend(m.GetTo(), remote)
+		s.catchUp.markLeaderChanged(r)
 		return
 	case raftpb.MsgApp:
-		if !s.catchUp.holdAppend(r, remote, m) {
+		if r.admitAppend(remote, m) {
 			r.sendAppend(remote, m)
 		}
 		return

@@ -162,6 +162,7 @@ func (r *Replica) buildProposal() (isProposed bool) {
 	}
 	r.uncommittedBytes += len(data) + uncommittedOverheadBytes
 	r.isBulkLoading = len(data) >= bulkEntryBytes
+	r.session.catchUp.addWriteCredit(r, len(data))
 	if r.isBulkLoading {
 		r.session.loopSignal.send() // for its next entry
 	}

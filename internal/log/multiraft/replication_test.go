@@ -330,10 +330,7 @@ func TestFollowerKeepsTheNewEntriesOfAnAppendThatStartsBelowItsCommitIndex(t *te
 		var expectedIndex uint64
 		sender.session.runLocked(func() {
 			expectedIndex = sender.log.GetLastIndex()
-			entries, err := raftStorage{sender}.Entries(expectedIndex-1, expectedIndex+1, maxMessageBytes)
-			if err != nil {
-				t.Error(err)
-			}
+			entries := []*raftpb.Entry{sender.readEntry(expectedIndex - 1), sender.readEntry(expectedIndex)}
 			var builder frameBuilder
 			builder.appendMessage(0, &raftpb.Message{
 				Type: raftpb.MsgApp.Enum(), From: &sender.id, To: &follower.id, Term: &sender.term,

@@ -256,6 +256,8 @@ func (w *walRetention) updatePressure(files []wal.FileInfo, neededFile wal.FileN
 func (r *Replica) publishLogStatus() {
 	s := r.session
 	reclaimIndex, diskUsage := r.reclaimIndex, s.retention.diskUsage
+	var flushIndex uint64
+	maxDiskUsage := diskUsage
 	if r.leadership.IsLeader {
 		usages := append(make([]float64, 0, 8), diskUsage)
 		voterCount := 0
@@ -267,9 +269,11 @@ func (r *Replica) publishLogStatus() {
 			if remote == nil {
 				continue
 			}
-			reclaimIndex = max(reclaimIndex, remote.snapshotFlushIndex)
+			flushIndex = max(flushIndex, remote.getSnapshotFlushIndex())
 			if s.isRecent(remote.lastHeardTick) {
-				reclaimIndex = max(reclaimIndex, remote.report.reclaimIndex)
+				if remote.report.reclaimIndex > r.checkpoint.RetainedIndex { // A lagging follower also asks for released entries.
+					reclaimIndex, maxDiskUsage = max(reclaimIndex, remote.report.reclaimIndex), max(maxDiskUsage, remote.peer.diskUsage)
+				}
 				if !m.IsLearner {
 					usages = append(usages, remote.peer.diskUsage)
 				}
@@ -280,6 +284,7 @@ func (r *Replica) publishLogStatus() {
 		diskUsage = max(diskUsage, usages[min(voterCount/2, len(usages)-1)])
 	}
 	r.statusFirstIndex.Store(r.log.GetFirstIndex())
-	r.statusReclaimIndex.Store(reclaimIndex)
+	r.statusReclaimIndex.Store(max(reclaimIndex, flushIndex))
+	r.isReclaimPaced.Store(reclaimIndex == 0 || maxDiskUsage < pressureShare)
 	r.diskUsageBits.Store(math.Float64bits(diskUsage))
 }

@@ -57,7 +57,7 @@ type session struct {
 	tasks     sync.WaitGroup
 
 	loopSignal, quarantineSignal, rejectionSignal signal
-	snapshotSendSlots                             semaphore
+	snapshotSendSlots, keyScanSlot                semaphore
 	// lostIncarnation is the highest incarnation of this node that a previous session found to be lost.
 	lostIncarnation incarnation
 	incarnation     atomic.Uint64
@@ -85,8 +85,6 @@ type session struct {
 
 	loopLock semaphore // guards the fields below, and the Raft state of every Replica
 	loopState
-	// snapshotFlushProgressTime is when a flush last released entries for which a snapshot waits.
-	snapshotFlushProgressTime time.Time
 
 	replicas          map[statemachine.ShardID]*Replica
 	destroyedReplicas map[statemachine.ShardID]uint64 // the highest replica ID that this node has destroyed
@@ -98,7 +96,7 @@ func newSession(h *Host, lostIncarnation incarnation) *session {
 	s := &session{
 		host: h, config: &h.config, logger: h.config.Logger,
 		loopSignal: make(signal, 1), quarantineSignal: make(signal, 1), rejectionSignal: make(signal, 1),
-		loopLock: make(semaphore, 1), snapshotSendSlots: make(semaphore, maxSnapshotSendCount),
+		loopLock: make(semaphore, 1), snapshotSendSlots: make(semaphore, maxSnapshotSendCount), keyScanSlot: make(semaphore, 1),
 		lostIncarnation: lostIncarnation, bootID: generateRandomID(),
 		replicas:          map[statemachine.ShardID]*Replica{},
 		destroyedReplicas: map[statemachine.ShardID]uint64{},
@@ -180,6 +178,7 @@ func (s *session) run() error {
 	if err := s.establishIdentity(); err != nil {
 		return err
 	}
+	s.measureSpace(s.wal.GetFiles()) // A snapshot that a full disk has accepted could not be installed.
 	s.runLocked(func() {
 		for _, r := range s.replicas {
 			r.start()

@@ -66,15 +66,10 @@ func (r *Replica) newSnapshotSender(remote *remoteReplica) *snapshotSender {
 }
 
 func (r *Replica) startSnapshotSend(id uint64, remote *remoteReplica) {
-	if remote.isReceivingSnapshot {
-		return
-	}
 	remote.isReceivingSnapshot = true
-	r.requestSnapshotFlush(remote)
 	s := r.session
 	sender, term := r.newSnapshotSender(remote), r.term
 	s.startTask(func() error {
-		sender.waitForFlush(term)
 		result := raft.SnapshotFinish
 		if err := sender.sendSnapshot(id, term); err == nil {
 			s.host.metrics.snapshotsSent.Inc()
@@ -83,7 +78,7 @@ func (r *Replica) startSnapshotSend(id uint64, remote *remoteReplica) {
 			s.logger.Warn("sending a snapshot failed", "group", r.group, "target", sender.target, "error", err)
 		}
 		s.runLocked(func() {
-			remote.isReceivingSnapshot, remote.snapshotFlushIndex = false, 0
+			remote.isReceivingSnapshot = false
 			r.getRawNode().ReportSnapshot(id, result)
 		})
 		return nil
@@ -165,10 +160,12 @@ func (w *snapshotSender) sendChunk() error {
 		return err
 	}
 	s := w.replica.session
-	s.catchUp.waitForBytes(w.replica, w.remote, len(w.items))
-	ctx, cancel := context.WithTimeout(s.ctx, snapshotChunkTimeout)
-	defer cancel()
-	_, err := s.host.snapshotClient.Call(ctx, w.target, methodSnapshot, wire.AppendBytes(nil, wire.Marshal(&w.header)), w.items)
+	err := s.catchUp.sendChunk(w.replica, w.remote, len(w.items), func() error {
+		ctx, cancel := context.WithTimeout(s.ctx, snapshotChunkTimeout)
+		defer cancel()
+		_, err := s.host.snapshotClient.Call(ctx, w.target, methodSnapshot, wire.AppendBytes(nil, wire.Marshal(&w.header)), w.items)
+		return err
+	})
 	w.remote.hasChunkFailed.Store(err != nil)
 	w.header.ChunkNumber++
 	w.items = w.items[:0]

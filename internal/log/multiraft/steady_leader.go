@@ -52,7 +52,7 @@ func (r *Replica) enterSteadyLeader() bool {
 // needsFlowControl reports whether an append to m may have to wait, or to use the connection for large frames.
 func (r *Replica) needsFlowControl(m steadyMember) bool {
 	return m.remote != nil && (m.matchIndex+maxSteadyLag <= r.log.GetLastIndex() ||
-		r.session.isRecent(m.remote.lastLargeAppendTick) || len(m.remote.pacedAppends) > 0 || m.remote.lacksWALSpace())
+		r.session.isRecent(m.remote.lastLargeAppendTick) || m.remote.lacksWALSpace())
 }
 
 // proposeSteadyEntry appends a copy of data and sends it to all followers. It returns false if the library must do that.

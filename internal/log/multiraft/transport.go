@@ -43,6 +43,7 @@ type peer struct {
 	latency               peerLatency
 	silence               leadership.SilenceDetector
 	diskUsage             float64
+	catchUpWindow         catchUpWindow
 	// largeFrame has its own connection, so that heartbeats and other groups do not wait behind megabytes of entries.
 	frame, largeFrame frameBuilder
 	flags             uint8

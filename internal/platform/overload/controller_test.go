@@ -77,7 +77,7 @@ func TestBurstStartsAtTheInitialRate(t *testing.T) {
 }
 
 func TestBacklogRaisesOnlyTheRateOfWorkThatRetainsTheWAL(t *testing.T) {
-	for class, isRaised := range map[Class]bool{ClassFlush: true, ClassCatchUp: true, ClassMerge: false, ClassMaintenance: false} {
+	for class, isRaised := range map[Class]bool{ClassFlush: true, ClassShardCopy: true, ClassMerge: false, ClassMaintenance: false} {
 		synctest.Test(t, func(t *testing.T) {
 			flow := startLoad(t, ResourceStore, time.Second, nil).GetFlow(class)
 			measureRate(flow, 25*time.Second)

@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
@@ -87,6 +88,13 @@ func (f *Flow) AcquireBytes(ctx context.Context, byteCount int) error {
 // TryAcquireBytes is AcquireBytes for a caller that cannot block.
 func (f *Flow) TryAcquireBytes(byteCount int) bool { return f.reserveBytes(byteCount, 0) <= 0 }
 
+// CountBytes records a transfer of f that is exempt from its rate.
+func (f *Flow) CountBytes(byteCount int) {
+	if f.hasRateLimit() {
+		f.bytes.Add(float64(byteCount))
+	}
+}
+
 // AcquireBytesWithin is AcquireBytes for a transfer with a timeout, which proceeds after maxDelay at the latest.
 func (f *Flow) AcquireBytesWithin(ctx context.Context, byteCount int, maxDelay time.Duration) error {
 	return waitForDelay(ctx, min(f.reserveBytes(byteCount, maxDelay), maxDelay))
@@ -124,5 +132,5 @@ func (f *Flow) computeRateLocked(now time.Time) float64 {
 		}
 	}
 	minRate := f.policy.minRate * c.processorCount * math.Exp2(float64(f.getBacklogLocked(now))/float64(f.policy.doublingPeriod))
-	return minRate + c.sharedRate*f.policy.weight/activeWeight
+	return minRate + min(c.sharedRate*f.policy.weight/activeWeight, cmp.Or(f.policy.maxSharedRate, math.Inf(1))*c.processorCount)
 }

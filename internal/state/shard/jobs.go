@@ -294,7 +294,7 @@ func (m *Machine) getJob(epoch collection.FencingEpoch, query *statemachine.Quer
 		)
 		if task.IsFlush() {
 			reply.LogRanges = c.AppendLogRanges(reply.LogRanges, index, task.Offsets)
-			reply.IsUrgent = query.Log.ReclaimIndex > 0
+			reply.IsUrgent = query.Log.ReclaimIndex > 0 && !query.Log.IsReclaimPaced
 		}
 	}
 	return reply, nil
