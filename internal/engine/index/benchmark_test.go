@@ -162,12 +162,46 @@ func (d *dataset) buildReflectedPart(b *testing.B, seed uint64) Part {
 		return nil
 	}
 	output := bytes.NewBuffer(mapHugePages(b, (d.rowCount*(d.dimension+64)/hugePageBytes+1)*hugePageBytes)[:0])
-	_, buildError := Build(b.Context(), BuildInput{Space: collection.SpaceCosine, Dimension: d.dimension, RowCount: d.rowCount, Fetch: fetch, RotationSeed: uint32(seed + 1)}, output)
+	_, buildError := Build(b.Context(), BuildInput{Space: collection.SpaceCosine, Dimension: d.dimension, RowCount: d.rowCount, Fetch: fetch, RotationSeed: uint32(seed + 1),
+		Trials: &TrialHistory{hopelessCount: minHopelessCount, maxRowCount: d.rowCount}}, output)
 	x, err := Open(output.Bytes())
 	if err != nil {
 		b.Error(buildError, err)
 	}
 	return Part{Index: x, Fetch: fetch}
+}
+
+// predictDistanceLimit returns the largest distance of the top 10s of queries, as a coordinator would send it.
+func predictDistanceLimit(b *testing.B, searcher *Searcher, queries [][]float32, parts []Part) MergeHints {
+	distances := make([]float32, len(queries))
+	runInParallel(len(queries), func(index int) {
+		distances[index] = searchParts(b, searcher, Query{Space: collection.SpaceCosine, Vector: queries[index], Count: 10}, parts...)[9].Distance
+	})
+	return MergeHints{DistanceLimit: math.Nextafter32(slices.Max(distances), 2), HasDistanceLimit: true}
+}
+
+// BenchmarkSharedScan reports the CPU time per row and query of top 10s that start together, over many uniform indexes.
+func BenchmarkSharedScan(b *testing.B) {
+	data, parts := newDataset("uniform", *rowCountFlag, *dimensionFlag, 100), make([]Part, *partCountFlag)
+	runInParallel(len(parts), func(index int) { parts[index] = data.buildReflectedPart(b, uint64(index)) })
+	searcher := NewSearcher(SearcherConfig{WorkerCount: 2})
+	defer searcher.Close()
+	query := Query{Space: collection.SpaceCosine, Count: 10, MergeHints: predictDistanceLimit(b, searcher, data.queries, parts)}
+	for _, queryCount := range []int{1, 5, 10} {
+		b.Run(fmt.Sprintf("queries=%d", queryCount), func(b *testing.B) {
+			startCPUTime := getProcessCPUTime(b)
+			for round := 0; b.Loop(); round++ {
+				var clients sync.WaitGroup
+				for _, values := range data.queries[round*queryCount%len(data.queries):][:queryCount] {
+					query := query
+					query.Vector = values
+					clients.Go(func() { searchParts(b, searcher, query, parts...) })
+				}
+				clients.Wait()
+			}
+			b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime)/float64(b.N*queryCount*len(parts)*data.rowCount), "cpu-ns/row")
+		})
+	}
 }
 
 // BenchmarkOpenLoop sends top-10 queries over many uniform indexes to 12 workers at a fixed rate for
@@ -179,12 +213,7 @@ func BenchmarkOpenLoop(b *testing.B) {
 	runInParallel(len(parts), func(index int) { parts[index] = data.buildReflectedPart(b, uint64(index)) })
 	searcher := NewSearcher(SearcherConfig{WorkerCount: 12})
 	defer searcher.Close()
-	// A coordinator sends the largest distance of recent results.
-	hints := MergeHints{HasDistanceLimit: true}
-	for _, values := range data.queries[:recallQueryCount] {
-		last := searchParts(b, searcher, Query{Space: collection.SpaceCosine, Vector: values, Count: 10}, parts...)[9]
-		hints.DistanceLimit = max(hints.DistanceLimit, math.Nextafter32(last.Distance, 2))
-	}
+	hints := predictDistanceLimit(b, searcher, data.queries[:recallQueryCount], parts)
 	latencies, results := make([]time.Duration, len(data.queries)), make([][]Result, len(data.queries))
 	var clients sync.WaitGroup
 	startTime, startCPUTime := time.Now(), getProcessCPUTime(b)
