@@ -152,7 +152,7 @@ func computeMargins(errorFactor, squaredDistance, queryDeviation, marginScale, n
 // computeSecondBitTerms is computeCentroidTerms for an Index without lists, whose centroid is zero.
 func (c *codeQuery) computeSecondBitTerms(x *Index) centroidTerms {
 	terms, norm, tableDeviation := c.computeCentroidTerms(x.getCentroid(0)), vector.ComputeNorm(c.transformed), c.tables.GetErrorDeviation()
-	queryDeviation := math.Hypot(vector.FirstBitLevel*tableDeviation, vector.SecondBitLevel*c.byteErrorDeviation/nibbleMagnitude)
+	queryDeviation := math.Hypot(vector.FirstBitLevel*tableDeviation, vector.SecondBitLevel*max(tableDeviation, c.byteErrorDeviation/nibbleMagnitude))
 	marginScale := math.Sqrt(vector.EstimateRedundancy(c.transformed, x.getCentroid(0)))
 	terms.twoBitMargin, terms.narrow.twoBitMargin = computeMargins(twoBitErrorFactor, norm*norm, queryDeviation, marginScale, c.narrowDeviationCounts.scan)
 	return terms

@@ -24,6 +24,9 @@ func computeByteBoundsAVX2(bounds *float32, query *int16, weights *float32, dime
 func searchPanelAVX2(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
 
 //go:noescape
+func testTransposedBitsAVX2(passed *byte, parameters *byte, tables *byte, bitBytes int, signSums *uint16, records *byte, stride int, rows *uint32, rowCount int) (passedCount int)
+
+//go:noescape
 func computeDotProductAVX512(a *float32, b *float32, count int) (product float32)
 
 //go:noescape
@@ -43,6 +46,9 @@ func computeByteBoundsAVX512(bounds *float32, query *int16, weights *float32, di
 
 //go:noescape
 func searchPanelAVX512(bestScores *float32, bestPanels *float32, rows *float32, panel *float32, dimension int, panelIndex float32)
+
+//go:noescape
+func testTransposedBitsAVX512(passed *byte, parameters *byte, tables *byte, bitBytes int, signSums *uint16, records *byte, stride int, rows *uint32, rowCount int) (passedCount int)
 
 //go:noescape
 func fillSignTablesAVX2(tables *byte, terms *float32, tableCount int, inverseStep float32)

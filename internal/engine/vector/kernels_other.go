@@ -79,6 +79,12 @@ func testSecondBitsAVX512(*byte, *byte, *int8, int, *uint16, *byte, int, *uint32
 func testSecondBitsAVX2(*byte, *byte, *int8, int, *uint16, *byte, int, *uint32, int) int {
 	panic(errNoAVX)
 }
+func testTransposedBitsAVX512(*byte, *byte, *byte, int, *uint16, *byte, int, *uint32, int) int {
+	panic(errNoAVX)
+}
+func testTransposedBitsAVX2(*byte, *byte, *byte, int, *uint16, *byte, int, *uint32, int) int {
+	panic(errNoAVX)
+}
 func markInterval16AVX2(*uint64, *uint16, int, uint64, uint64) { panic(errNoAVX) }
 func markInterval64AVX2(*uint64, *uint64, int, uint64, uint64) { panic(errNoAVX) }
 func prefetchMemory(*byte, int)                                { panic(errNoAVX) }

@@ -29,6 +29,7 @@ func main() {
 		generateRankingKernels(set)
 		generateByteBounds(set)
 		generatePanelSearch(set)
+		generateTransposedTest(set)
 	}
 	generateNarrowTables()
 	for scanCount := 1; scanCount <= maxScanCount; scanCount++ {
