@@ -141,3 +141,18 @@ func TestSelectNearestRows(t *testing.T) {
 		}
 	}
 }
+
+func TestSortByLocation(t *testing.T) {
+	var sorter locationSorter
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 500 {
+		rows, partCount, shift := make([]scoredRow, random.IntN(200)), 1+random.Int32N(40), random.IntN(33)
+		for index := range rows {
+			rows[index] = scoredRow{partIndex: random.Int32N(partCount), row: random.Uint32() >> shift}
+		}
+		expected := slices.SortedFunc(slices.Values(rows), compareLocations)
+		if sorter.sortByLocation(rows); !slices.Equal(rows, expected) {
+			t.Fatalf("rows=%v, expected %v", rows, expected)
+		}
+	}
+}
