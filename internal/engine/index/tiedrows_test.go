@@ -97,7 +97,13 @@ func TestSeededFixture(t *testing.T) {
 	if x := part.Index; x.rotationSeed == 0 || x.similarRowCount != minCopyGroupSize {
 		t.Errorf("rotation_seed=%d similar_row_count=%d, expected a seed and %d", x.rotationSeed, x.similarRowCount, minCopyGroupSize)
 	}
-	for _, values := range append(data.queries, make([]float32, data.dimension)) {
+	for _, values := range data.queries {
 		checkTiedSearch(t, data, part, Query{Vector: values, Count: 1}, minCopyGroupSize/2)
+	}
+	// The rounding of the dataset's norms depends on the instruction set, so the exact order may differ from the stored one.
+	const shortestRow = 661
+	results := searchParts(t, nil, Query{Vector: make([]float32, data.dimension), Count: 1}, part)
+	if first := part.Index.shortestRows[:2]; first[0] != shortestRow || !slices.Contains(first, results[0].Row) {
+		t.Errorf("shortest_rows=%v results=%+v, expected row=%d first, and one of them as the result", first, results, shortestRow)
 	}
 }
