@@ -98,3 +98,21 @@ Both constants come from those earlier runs. No cluster was timed with them, and
 `TestEightBillionRowsStayBalancedAfterTheLossOfAServer` plans all 300 collections. `TestFleetLoadKeepsManifestsAndTheMergeBacklogBounded` loads one of 100 equal shards.
 A first guess of 2,000 manifest entries was wrong: with limited merges the largest has 2,788, against 44 per partition with instant ones.
 With `-fleet-collections 300`, all 8 billion rows go through one shard, in 4 minutes: 3,512 entries, the same lag of 10 minutes, and the same write amplification of 2.50 and 3.51.
+
+## Overwrites are not a load
+
+The early split counted log records as rows. Six seconds of overwrites at 20,000 records/s split a collection of 1,000 rows into 8 partitions, which never join, and its queries then took 330 to 371 µs of CPU instead of 112 to 153.
+
+| Option | Result |
+|---|---|
+| Flush a few records first, and split only if they were new | Not built. It misses a load that repeats a few new IDs, and delays every real load |
+| Join partitions that have shrunk | Not built. It is a new replicated transition, with rules for forks, moves and the pool |
+| Sample the IDs of the tail | Chosen. From a tail of 4 MiB, each replica keeps the hashes of one in 16 IDs until the next flush. Of a chunked write it reads the first chunk |
+
+The split also added the stored rows to the tail's records, although the tail may overwrite them. It now uses the larger count. Overwrites of a collection that already has 62,500 rows can still split it, as a load of that size would.
+`TestFastOverwritesDoNotSplitACollection` has a case for each rule.
+
+## The end of a load
+
+A view waited 150 ms for a pushed batch whenever its buffer had an earlier one. After a load, gateways stop pushing while the buffer keeps batches for 10 s, so every write delayed the next query by 150 ms.
+The wait now ends 150 ms after the collection's last message. A gateway sends its batch before the append, so a load still has a recent message. `TestViewAwaitsAPushedBatchOnlyShortlyAfterAMessage` took 300 ms per write before, for two partitions.

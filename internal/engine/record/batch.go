@@ -154,6 +154,21 @@ func (b *Batch) IterateRecords() iter.Seq2[int, Record] {
 	}
 }
 
+// IterateIDsInPrefix yields the IDs of the complete records in the first bytes of one batch.
+func IterateIDsInPrefix(prefix []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		reader := wire.NewReader(prefix)
+		if header := reader.ReadFixed(expiryIndex); reader.Err() == nil && header[formatIndex] == expiryFormat {
+			reader.ReadUint32()
+		}
+		for reader.ReadBytes(); reader.Len() > 0 && reader.Err() == nil; {
+			if id := ReadRecord(&reader).ID; id != nil && reader.Err() == nil && !yield(id) {
+				return
+			}
+		}
+	}
+}
+
 // FilterBatches appends batches without the records outside hashes. A removed record leaves one byte,
 // so that record counts and offsets do not change.
 func FilterBatches(destination, batches []byte, hashes collection.HashRange) ([]byte, error) {

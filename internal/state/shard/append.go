@@ -52,6 +52,7 @@ func (m *Machine) applyBatch(command *statemachine.Command, condition *shardprot
 	if err != nil {
 		return nil, err
 	}
+	decoded.SampleIDs()
 	location := command.Location
 	location.Length = uint32(decoded.BatchLength)
 	if decoded.Chunk != nil {

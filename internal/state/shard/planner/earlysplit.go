@@ -25,10 +25,11 @@ const (
 	AssignmentDelay = 3 * time.Second
 )
 
-// hasFastLoad reports whether an unpartitioned collection gets a fast load, and has so far mostly grown.
+// hasFastLoad reports whether an unpartitioned collection gets a fast load, and has so far mostly grown. A split is
+// permanent, so overwrites of a few rows must not count, whether they are in its segments or in its tail.
 func (p *planBuilder) hasFastLoad(c *registry.Collection) bool {
 	tail := c.GetTailSize(c.Stored.CompactedOffset)
-	if c.Stored.PartitionBits > 0 || tail.Bytes < minFastLoadBytes || !p.canIndex(c) {
+	if c.Stored.PartitionBits > 0 || tail.Bytes < minFastLoadBytes || !p.canIndex(c) || c.HasRepeatedIDs() {
 		return false
 	}
 	batches, _ := c.FindBatches(c.Stored.CompactedOffset)
@@ -49,10 +50,11 @@ func (p *planBuilder) planEarlySplit(c *registry.Collection, flush *shardproto.T
 	entries := c.GetEntries()
 	rowCount := uint64(manifest.EstimateRowCount(entries)) + c.Derived.DeltaSize.Records
 	splitRowCount := uint64(p.queues.policy.getRowLimit(entries, c.GetBacklog()) / earlySplitDivisor)
+	// The tail may overwrite the stored rows, so only the larger of the two counts is certain.
 	switch {
-	case rowCount+2*uint64(flush.Offsets.End-flush.Offsets.Start) < splitRowCount:
+	case max(rowCount, 2*uint64(flush.Offsets.End-flush.Offsets.Start)) < splitRowCount:
 		return true // Waiting for that many records would fill the backlog.
-	case flush.Offsets.Start > c.Stored.CompactedOffset || rowCount+uint64(c.Stored.HeadOffset-c.Stored.CompactedOffset) < splitRowCount:
+	case flush.Offsets.Start > c.Stored.CompactedOffset || max(rowCount, uint64(c.Stored.HeadOffset-c.Stored.CompactedOffset)) < splitRowCount:
 		return false
 	}
 	batches, _ := c.FindBatches(c.Stored.CompactedOffset)

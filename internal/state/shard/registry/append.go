@@ -49,6 +49,8 @@ type Append struct {
 	IsChecked   bool
 	// Chunk is nil unless the command is part of an upload. batch then has no filter and no records.
 	Chunk *shardproto.ChunkHeader
+	// batchPrefix is the whole batch or its first chunk, and nil for a later chunk.
+	batchPrefix []byte
 }
 
 // decodeWholeBatch returns an Append without its target.
@@ -70,6 +72,7 @@ func decodeWholeBatch(command *statemachine.Command) (Append, shardproto.Encoded
 		Batch:       batch,
 		BatchLength: len(command.Body) - len(trailer),
 		IsChecked:   command.Kind == shardproto.CommandAppendChecked,
+		batchPrefix: command.Body[:len(command.Body)-len(trailer)],
 	}, reference, nil
 }
 
@@ -118,6 +121,9 @@ func decodeChunk(body []byte) (Append, shardproto.EncodedReference, error) {
 	}
 	decoded.Chunk.Position = int(reader.ReadUint32())
 	decoded.Chunk.Length = reader.Len()
+	if decoded.Chunk.Position == 0 {
+		decoded.batchPrefix = reader.PeekRemaining()
+	}
 	if reader.Err() != nil || reader.Len() == 0 || decoded.Chunk.Position+reader.Len() > decoded.BatchLength ||
 		decoded.Batch.GetOffsetCount() == 0 {
 		return Append{}, reference, errcode.Errorf(

@@ -32,6 +32,7 @@ type Activity struct {
 	FirstReadableOffset collection.Offset
 	tasks               []*shardproto.Task
 	FlushRetryTime      statemachine.Time
+	idSample            *idSample
 }
 
 func (c *Collection) ensureActivity() *Activity {
@@ -162,6 +163,7 @@ func (r *Registry) AdvanceCompactedOffset(c *Collection, endOffset collection.Of
 	flushed := tail[:len(tail)-len(remaining)]
 	r.countBatches(c, -1, flushed)
 	c.Activity.compactedCount += len(flushed)
+	c.Activity.idSample = nil
 	c.Stored.CompactedOffset, c.Stored.LastFlushTime = endOffset, now
 	r.history.batchCount += len(flushed)
 	r.history.entries = append(r.history.entries, historyEntry{
