@@ -56,7 +56,8 @@ type stream struct {
 	// entriesByOffset holds the entries that have offsets, by their start.
 	entriesByOffset map[collection.Offset][]*entry
 	// changed is closed by the next message.
-	changed chan struct{}
+	changed         chan struct{}
+	lastMessageTime time.Time
 }
 
 // Buffer holds the batches that a node has received. The zero value is ready, and safe for concurrent use.
@@ -105,6 +106,7 @@ func (b *Buffer) AddMessage(message Message) {
 		paired.Batch = message.Batch
 	}
 	b.sizeBytes.Add(int64(len(message.Batch)))
+	received.lastMessageTime = time.Now()
 	close(received.changed)
 	received.changed = make(chan struct{})
 }
@@ -153,6 +155,16 @@ func (b *Buffer) IsReceiving(reference collection.Reference) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.streams[reference] != nil
+}
+
+// GetLastMessageTime returns the arrival time of a collection's newest message, or the zero time if it has none.
+func (b *Buffer) GetLastMessageTime(reference collection.Reference) time.Time {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if received := b.streams[reference]; received != nil {
+		return received.lastMessageTime
+	}
+	return time.Time{}
 }
 
 // RemoveBefore frees the batches of a collection that arrived before endTime.

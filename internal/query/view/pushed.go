@@ -11,7 +11,8 @@ import (
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
-// pushTimeout is how long a partition waits for a gateway to send a logged batch, before it reads the log.
+// pushTimeout is how long a partition waits for a gateway to send a logged batch, before it reads the log. It counts from
+// the last message: after a bulk load, gateways send no more batches, while the buffer keeps the earlier ones for seconds.
 const pushTimeout = 150 * time.Millisecond
 
 // AddPushedMessage keeps a gateway's message for the partitions of its collection.
@@ -24,7 +25,7 @@ func (v *View) applyPushedBatches(ctx context.Context, rows *table.Table, headOf
 	// A log that was rolled back assigns the offsets of earlier batches again.
 	v.cache.pushed.RemoveBefore(v.key.Collection, v.getLineage().instanceTime)
 	for offset := rows.GetOffset(); offset < headOffset; offset = rows.GetOffset() {
-		timeout := pushTimeout
+		timeout := pushTimeout - time.Since(v.cache.pushed.GetLastMessageTime(v.key.Collection))
 		if headOffset-offset <= push.MaxUnawaitedOffsetCount {
 			timeout = 0
 		}

@@ -131,3 +131,23 @@ func TestPushedBatchOfALostHistoryIsNotApplied(t *testing.T) {
 		f.requireIDs(f.advanceHalves(), "a", "b")
 	})
 }
+
+func TestViewAwaitsAPushedBatchOnlyShortlyAfterAMessage(t *testing.T) {
+	runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+		f.insertIDs("first")
+		f.advanceHalves()
+		time.Sleep(time.Second)
+		pushed := record.Record{ID: []byte("pushed"), Vector: []float32{1, 2}}
+		f.appendRecords(record.OperationUpsert, pushed)
+		builder := record.StartBatch(nil, record.OperationUpsert, nil)
+		builder.AddRecord(&pushed)
+		f.cache.AddPushedMessage(push.Message{Collection: f.reference, Offsets: collection.OffsetRange{Start: 1, End: 2}, Batch: builder.FinishBatch()})
+		for index, expectedDuration := range []time.Duration{pushTimeout, 0, 0} {
+			f.insertIDs(slices.Repeat([]string{"logged"}, push.MaxUnawaitedOffsetCount+1)...)
+			startTime := time.Now()
+			if f.requireIDs(f.advanceHalves(), "first", "pushed", "logged"); time.Since(startTime) != expectedDuration {
+				t.Errorf("write_index=%d: duration=%v, expected %v", index, time.Since(startTime), expectedDuration)
+			}
+		}
+	})
+}
