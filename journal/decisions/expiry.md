@@ -131,3 +131,12 @@ Imports and copies sent `null` to omit the TTL, which would now add a key to the
 
 **Plausible times.** The bounds are constants, because a query node's clock must have no effect. Virtual clocks start in 2000, below the lower bound, so the test clusters first advance to 2002.
 An export writes a stored time from 1e11 as a literal key, so it can still be imported.
+
+## An idle collection repeated its expiry
+
+After an expiry, only a read or a merge finds the next expiry time. The leader repeats the entry after a 32nd of the purge age, 45 minutes, and each repetition postponed the merge that waits for an idle hour. That gave 24 entries and flushes until the purge.
+
+Now the flush of an expiry that no request has caused requests the merge. That flag is scheduling state, so no command changes. Keeping `LastFlushTime` over such a flush would have changed `Apply`, and would not help a small change, which waits for its purge.
+With `--purge-age=240s`, one expired record gave 8 entries in 70 s before, and 1 in each of three runs now. The test is `TestIdleCollectionLogsOneExpiryPerExpiryTime`.
+
+The price is one rewrite of a small collection per idle expiry, at most 32 per purge age. A large collection still repeats the entry until a read or its purge, because a rewrite would cost far more.

@@ -260,6 +260,7 @@ func (m *Machine) installOutput(
 	schedule := c.GetSchedule()
 	if task.IsFlush() {
 		schedule.IsPurgeRequested, schedule.IsFlushRequested = schedule.IsFlushRequested, false
+		schedule.IsIndexingRequested, schedule.HasIdleExpiry = schedule.IsIndexingRequested || schedule.HasIdleExpiry, false
 	}
 	schedule.IsIndexingRequested = schedule.IsIndexingRequested && c.Derived.DeltaSize.Records >= max(1, oldBacklog)
 	c.SetSchedule(schedule)

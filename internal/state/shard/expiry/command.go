@@ -55,6 +55,12 @@ func (t *Table) AcceptCommand(command *Command, now statemachine.Time) bool {
 	next := command.Target.Stored.NextExpiry
 	isAccepted := next != 0 && float64(next) <= command.unixSeconds && command.unixSeconds <= t.GetExpiredSeconds(now)
 	if isAccepted {
+		// Only a read or a merge finds the next expiry time. Without either, the leader would repeat this command.
+		if float64(next) <= t.getOverdueSeconds(now) {
+			schedule := command.Target.GetSchedule()
+			schedule.HasIdleExpiry = true
+			command.Target.SetSchedule(schedule)
+		}
 		t.setNextExpiry(command.Target, collection.RoundExpiryTime(command.unixSeconds+minInterval.Seconds()))
 	}
 	return isAccepted

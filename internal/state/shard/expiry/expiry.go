@@ -155,6 +155,11 @@ func (t *Table) GetExpiredSeconds(now statemachine.Time) float64 {
 	return (time.Duration(now) + t.clock.ExpiryOffset).Seconds()
 }
 
+// getOverdueSeconds returns the latest expiry time for which the leader waits no longer for a request.
+func (t *Table) getOverdueSeconds(now statemachine.Time) float64 {
+	return t.GetExpiredSeconds(now - statemachine.Time(t.config.PurgeAge/idleDivisor))
+}
+
 // GetWriteSeconds returns the Unix time at which the TTL of a write at the shard time now starts, or 0 if it is unknown.
 func (t *Table) GetWriteSeconds(now statemachine.Time) float64 {
 	if t.clock.IsUnconfirmed {
@@ -259,7 +264,7 @@ func (t *Table) readStatus(_ shardproto.Empty, query *statemachine.Query) (shard
 		ShardTime: query.Time, Leadership: t.leadership.Load(), Clock: t.clock,
 		IsEntryDue: !t.IsClockVerified() || query.UnloggedDuration >= maxUnloggedDuration,
 	}
-	overdueSeconds := t.GetExpiredSeconds(query.Time - statemachine.Time(t.config.PurgeAge/idleDivisor))
+	overdueSeconds := t.getOverdueSeconds(query.Time)
 	t.schedule.Ascend(func(due dueCollection) bool {
 		isListed := float64(due.second) <= overdueSeconds && len(status.OverdueIDs) < maxOverdueCount
 		if isListed {

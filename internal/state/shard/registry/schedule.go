@@ -13,6 +13,8 @@ type ScheduleState struct {
 	IsIndexingRequested, IsPurgeRequested bool
 	// IsFlushRequested makes the tail due at once, and becomes IsPurgeRequested with its flush.
 	IsFlushRequested bool
+	// HasIdleExpiry says that the tail has an expiry that no request has caused. It becomes IsIndexingRequested with its flush.
+	HasIdleExpiry bool
 }
 
 // queueKeyCount is the number of the planner's queues.
