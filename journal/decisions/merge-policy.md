@@ -48,6 +48,17 @@ same simulation with `-agents-duration 80m`:
 A later merge alone gains little, because pack rewrites then copy the waiting deltas. The fixed hour was chosen because it needs no formula.
 The code waits 75 minutes instead of 70, which keeps the earlier 20 flush ages for short flush ages.
 
+### Rare writes
+
+The fixed hour rewrote a whole collection after every write that came more than an hour after the last. `TestSparseWritesAmplification` overwrites 4 of 500 rows at a mean interval of 2 hours, in 300 collections and 48 hours of virtual time, with one run each:
+
+| Idle merge | Write amplification | Mean segments | GETs of compaction per write |
+|---|---|---|---|
+| After any change | 79.2 | 1.7 | 1.55 |
+| **After changes of a quarter of the bytes or rows** | 16.9 | 3.1 | 1.41 |
+
+The purge alone needs about 14. The cost is 1.4 more GETs in a cold load's one round, and dead rows that stay until the purge. A delete by filter counts as one record, so its rows stay that long too, unless the tenant's quota requests a purge.
+
 ## Large collections
 
 `TestBulkLoadKeepsSegmentsAndRewritesBounded` plans a load of 20 million rows at 30,000/s with simulated sizes and instant jobs. It ends

@@ -16,6 +16,10 @@ import (
 // a merge is due at once. A cold load is one round of about that many GETs (journal/decisions/merge-policy.md).
 const MaxSmallSegments = 8
 
+// An idle small collection whose changes are below 1/minChangeDivisor of its oldest segment waits for its purge. With 4
+// of 500 rows changed every two hours, a merge after each write rewrote every byte 79 times.
+const minChangeDivisor = 4
+
 // mergePolicy decides from one collection's state which merges it needs, and when it splits.
 type mergePolicy struct{ config *policy.Config }
 
@@ -117,7 +121,7 @@ func (q *Queues) ChargeIndexing(c *registry.Collection, recordCount uint64, now 
 	c.SetSchedule(schedule)
 }
 
-// listSmallMerges rewrites a small collection as one indexed segment when it has become idle. The
+// listSmallMerges rewrites a small collection as one indexed segment when it has become idle after enough changes. The
 // collections last flushed in one pack become due together, so their merge reads that pack sequentially.
 // While a collection stays busy it is rewritten only once its changes are half of its size.
 func (p mergePolicy) listSmallMerges(c *registry.Collection, entries []manifest.Entry) []plannedMerge {
@@ -130,7 +134,12 @@ func (p mergePolicy) listSmallMerges(c *registry.Collection, entries []manifest.
 	baseBytes := manifest.SumByteShares(indexed[:min(1, len(indexed))])
 	changedBytes := max(1, c.Derived.SegmentBytes-baseBytes)
 	dueTime := p.getPurgeTime(deadRowTime)
-	if len(entries) > 1 || !entries[0].HasFeedTombstones() {
+	schedule := c.GetSchedule()
+	// Deletes have few bytes, so the records count too.
+	hasManyChanges := changedBytes*minChangeDivisor >= baseBytes ||
+		c.Derived.DeltaSize.Records*minChangeDivisor >= uint64(entries[0].RowCount)
+	isWorthRewriting := hasManyChanges || p.config.HasPromptCompaction() || schedule.IsIndexingRequested || schedule.IsPurgeRequested
+	if isWorthRewriting && (len(entries) > 1 || !entries[0].HasFeedTombstones()) {
 		dueTime = min(dueTime, getIdleTime(c, p.config.GetSmallIdleDelay()))
 	}
 	hasManySegments := len(entries) > MaxSmallSegments

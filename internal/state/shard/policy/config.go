@@ -146,6 +146,9 @@ func (c *Config) GetSmallIdleDelay() statemachine.Time {
 	return statemachine.Time(min(max(c.FlushAge/(5*time.Second), 1), 12)) * c.GetIdleDelay()
 }
 
+// HasPromptCompaction reports whether FlushAge is so short that every idle collection is rewritten, whatever that costs.
+func (c *Config) HasPromptCompaction() bool { return c.GetSmallIdleDelay() == c.GetIdleDelay() }
+
 // GetPollDelay returns the interval at which compactors poll a shard without urgent work.
 func (c *Config) GetPollDelay() time.Duration {
 	return min(max(c.FlushAge/8, UrgentPollDelay), 250*time.Millisecond)
