@@ -78,7 +78,7 @@ func (q *queryFlags) createConfig(p *roleProcess) (config node.QueryConfig, err 
 	}
 	config.HTTPListener, config.ReleaseListener = listener, gateway.ServeStartup(listener, config.Gateway.TLS)
 	config.Query.MemoryBytes = process.SetHeapBudget(cmp.Or(config.Query.MemoryBytes, process.GetMemoryBytes()/100*defaultCachePercent))
-	config.Query.WatchHeap = process.WatchHeap
+	config.Query.WatchHeap, config.Query.GetCPUTime = process.WatchHeap, process.GetCPUTimePerProcessor
 	return config, nil
 }
 

@@ -26,7 +26,9 @@ const (
 	spreadDuration = time.Minute
 	// A collection is also hot from minSpreadRate reads per second, if it has 1 / dominantShareDivisor of a saturated owner's reads.
 	minSpreadRate, dominantShareDivisor = 64, 3
-	allReadsKey                         = 0
+	// A process is busy above busyCPUUsage of its processors, where random arrivals begin to queue, over minCPUWindow.
+	busyCPUUsage, minCPUWindow = 0.6, 250 * time.Millisecond
+	allReadsKey                = 0
 )
 
 // Config holds the dependencies of a Router.
@@ -39,6 +41,8 @@ type Config struct {
 	HotReadRate int
 	// IsSaturated reports whether this node lacks CPU. Only RouteRead needs it.
 	IsSaturated func() bool
+	// GetCPUTime, if not nil, returns the CPU time of the process per processor. It shows a saturation before requests queue.
+	GetCPUTime func() time.Duration
 }
 
 // Node is a query node and this node's record of its health.
@@ -73,6 +77,7 @@ type Router struct {
 	readRates rateSketch
 	// spreadEndTime is in Unix seconds.
 	spreadEndTime atomic.Int64
+	lastCPUSample atomic.Pointer[cpuSample]
 }
 
 // routingTable is a placement map and its query nodes. It is immutable.
@@ -208,10 +213,26 @@ func (r *Router) isSaturatedBy(localRate, sequence int, now time.Time) bool {
 
 // wasSaturated reports whether forwarding a read is useful. It saves this node's CPU, but doubles the bytes on its link.
 func (r *Router) wasSaturated(now time.Time) bool {
-	if r.config.IsSaturated() {
+	if r.isCPUBusy(now) || r.config.IsSaturated() {
 		r.spreadEndTime.Store(now.Add(spreadDuration).Unix())
 	}
 	return now.Unix() < r.spreadEndTime.Load()
+}
+
+type cpuSample struct {
+	time    time.Time
+	cpuTime time.Duration
+}
+
+// isCPUBusy reports true at most once in each minCPUWindow.
+func (r *Router) isCPUBusy(now time.Time) bool {
+	previous := r.lastCPUSample.Load()
+	if r.config.GetCPUTime == nil || previous != nil && now.Sub(previous.time) < minCPUWindow {
+		return false
+	}
+	sample := &cpuSample{now, r.config.GetCPUTime()}
+	return r.lastCPUSample.CompareAndSwap(previous, sample) && previous != nil &&
+		float64(sample.cpuTime-previous.cpuTime) > busyCPUUsage*float64(now.Sub(previous.time))
 }
 
 // selectReader returns the node for read number sequence, among up to readerCount nodes that are not slow: the first of

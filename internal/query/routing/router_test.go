@@ -147,3 +147,18 @@ func TestSlowOwnerOfASlicePrecedesTheNodesWithoutACopy(t *testing.T) {
 		t.Error("the unreachable owner is selected")
 	}
 }
+
+func TestBusyOwnerSharesAHotCollectionBeforeRequestsQueue(t *testing.T) {
+	observer, _ := createRouter(10, "unlisted")
+	for cpuUsage, expectedNodeCount := range map[float64]int{0.5: 1, 0.7: 3} {
+		router, _ := createRouter(10, observer.RouteCollection(createID(1)).Owner.Address)
+		elapsed, readers := time.Duration(0), map[*Node]bool{}
+		router.config.GetCPUTime = func() time.Duration { return time.Duration(cpuUsage * float64(elapsed)) }
+		for ; elapsed < 2*time.Second; elapsed += 5 * time.Millisecond {
+			readers[router.RouteRead(createID(1), time.Unix(1000, 0).Add(elapsed)).Owner] = true
+		}
+		if len(readers) != expectedNodeCount {
+			t.Errorf("cpu_usage=%v: %d nodes serve the collection, expected %d", cpuUsage, len(readers), expectedNodeCount)
+		}
+	}
+}
