@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/statemachine"
 )
@@ -22,9 +23,14 @@ type serverRoles struct {
 	query atomic.Pointer[Node]
 }
 
-func (r *serverRoles) isQueryReady() bool {
+func (r *serverRoles) describeQueryRole(report *membership.LogReport) {
 	query := r.query.Load()
-	return query != nil && query.IsReady()
+	if report.IsStarting = query == nil || !query.IsReady(); query != nil {
+		report.CachedCounts = map[statemachine.ShardID]int{}
+		for shard, segmentCount := range query.cache.CountSegmentsByShard() {
+			report.CachedCounts[statemachine.ShardID(shard)] = segmentCount
+		}
+	}
 }
 
 func (r *serverRoles) warmSuccessor(ctx context.Context, shard statemachine.ShardID, machine string) {

@@ -46,8 +46,8 @@ type LogConfig struct {
 	pollSchedule *rawsocket.PollSchedule
 	Clocks       wallclock.Machine
 	// The next two are those of lognode.Config, and set by a server.
-	warmSuccessor func(ctx context.Context, shard statemachine.ShardID, machine string)
-	isQueryReady  func() bool
+	warmSuccessor     func(ctx context.Context, shard statemachine.ShardID, machine string)
+	describeQueryRole func(*membership.LogReport)
 }
 
 // StartLog recovers a log node and starts serving. It does not wait for a quorum. With a directory that has no
@@ -115,7 +115,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		Directory: config.Directory, FS: config.FS, Network: config.Network, ObjectStore: config.Store,
 		WALBytes: config.WALBytes, CacheBytes: config.CacheBytes, CheckpointInterval: config.CheckpointInterval, ReplacementDelay: config.ReplacementDelay,
 		RetentionPeriod: config.RetentionPeriod, PurgeInterval: purgeInterval, BatchInterval: config.BatchInterval, PollSchedule: config.pollSchedule,
-		GetCPUTime: config.GetCPUTime, WarmSuccessor: config.warmSuccessor, IsQueryReady: config.isQueryReady,
+		GetCPUTime: config.GetCPUTime, WarmSuccessor: config.warmSuccessor, DescribeQueryRole: config.describeQueryRole,
 		Controller: config.controller, Logger: config.Logger, Registerer: config.Registerer,
 		Clocks: config.Clocks,
 		Services: []statemachine.Service{

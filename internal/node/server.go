@@ -51,7 +51,7 @@ func StartServer(ctx context.Context, config ServerConfig) (*Node, error) {
 		config.Log.pollSchedule = &rawsocket.PollSchedule{}
 		config.Query.Gateway.PollSchedule = config.Log.pollSchedule
 		server.roles = &serverRoles{}
-		config.Log.warmSuccessor, config.Log.isQueryReady = server.roles.warmSuccessor, server.roles.isQueryReady
+		config.Log.warmSuccessor, config.Log.describeQueryRole = server.roles.warmSuccessor, server.roles.describeQueryRole
 		log, err := startLog(ctx, config.Log)
 		if err != nil {
 			return server.abortStart(err)

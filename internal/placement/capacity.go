@@ -23,7 +23,7 @@ const (
 	// A node with recurring faults would lose each returned shard again. After a fault within relapsePeriod of the previous return,
 	// the next one waits for minReturnDelay, and then four times as long. Reports within maxFaultGap belong to one fault.
 	minReturnDelay, maxReturnDelay = 2 * time.Minute, 8 * time.Minute
-	relapsePeriod, maxFaultGap     = 3 * time.Minute, 2 * time.Second
+	relapsePeriod, maxFaultGap     = 3 * time.Minute, 10 * time.Second
 	// noLoadLevel is the Backoff.Level of a slow node.
 	noLoadLevel = 4
 )
@@ -74,6 +74,9 @@ func (d *draft) recordNodeLoads(newWeight float64) {
 			history.recordFault(d.now)
 		}
 		if !node.IsLive {
+			if history.lastFaultTime != 0 && d.getAge(history.lastFaultTime) <= maxFaultGap { // The outage belongs to that fault.
+				history.lastFaultTime = d.now
+			}
 			d.next.nodes[node.Name] = nodeHistory{lastFaultTime: history.lastFaultTime, returnDelay: history.returnDelay}
 			continue
 		}

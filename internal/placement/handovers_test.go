@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func (c *modelCluster) requireLeaderCounts(expectedCounts ...int) {
@@ -88,5 +90,28 @@ func TestNodeThatLosesElectionsRepeatedlyWaitsLongerForItsShards(t *testing.T) {
 		c.requireLeaderCounts(0, 15, 15)
 		c.runPlans(time.Minute)
 		c.requireLeaderCounts(10, 10, 10)
+	}
+}
+
+func TestNewPlannerReturnsTheShardsThatANodeHasCached(t *testing.T) {
+	c := newStallingCluster(t, 3, 3, new([]int))
+	initialTargets := c.layout.Targets
+	for index := range c.observed.Nodes {
+		node := &c.observed.Nodes[index]
+		node.CachedCounts = map[statemachine.ShardID]int{}
+		for id, target := range initialTargets {
+			if target[0] == node.Name {
+				node.CachedCounts[statemachine.ShardID(id)] = 1000
+			}
+		}
+	}
+	c.observed.Nodes[0].IsStopping = true
+	c.runPlans(time.Second)
+	c.planner, c.observed.Nodes[0].IsStopping = Planner{}, false
+	c.runPlans(time.Minute)
+	for id, target := range c.layout.Targets {
+		if target[0] != initialTargets[id][0] {
+			t.Errorf("shard=%d has target=%v after %v", id, target, initialTargets[id])
+		}
 	}
 }

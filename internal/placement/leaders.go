@@ -50,8 +50,6 @@ type shardHistory struct {
 	transferEndTime statemachine.Time
 	// lastLeader is the last one that was observed.
 	lastLeader string
-	// previousLeader still has most of the shard in its disk cache.
-	previousLeader string
 	// substitute holds the replica of evacuatedNode, which gets it back if it returns: its disk has most of the shard.
 	evacuatedNode, substitute string
 	// nextHandoverTime is the earliest time of a handover for balance, and nextMoveTime that of a move to another cell.
@@ -171,7 +169,7 @@ func (d *draft) adoptElectedLeaders() {
 		if index > 0 && shard.transferEndTime == 0 &&
 			(!preferred.mayBeLive() || shard.getLeaderRank(shard.target[index]) <= shard.getLeaderRank(preferred)) {
 			shard.moveToIndex(shard.target[index], 0)
-			shard.previousLeader, shard.successor = preferred.Name, ""
+			shard.successor = ""
 		}
 	}
 }
@@ -296,6 +294,14 @@ func (b *leaderBalancer) selectSuccessor(shard *draftShard) *draftNode {
 	return best
 }
 
+// isCachedOn reports whether the disk cache of node has nearly as much of the shard as that of any replica.
+func (s *draftShard) isCachedOn(node *draftNode) bool {
+	const minCachedShare = 0.75
+	return !slices.ContainsFunc(s.target, func(other *draftNode) bool {
+		return float64(node.CachedCounts[s.id]) < minCachedShare*float64(other.CachedCounts[s.id])
+	})
+}
+
 // handover is a possible change of leader.
 type handover struct {
 	shardIndex        int
@@ -320,7 +326,7 @@ func (b *leaderBalancer) listBalancingHandovers() (handovers []handover) {
 			if shard.canBeLedBy(node) && shard.getLeaderRank(node) == 0 && shard.canWarmUpOn(node) &&
 				b.acceptsForBalance(shard, shard.target[0], node) {
 				coldTierCount := min(followerIndex, 1)
-				if node.Name != shard.previousLeader {
+				if !shard.isCachedOn(node) {
 					coldTierCount++
 				}
 				handovers = append(handovers, handover{index, shard.leaderLoad, shard.target[0], node, coldTierCount})
@@ -404,7 +410,7 @@ func (b *leaderBalancer) updateTarget(shard *draftShard, leader *draftNode) {
 			shard.nextHandoverTime = b.now + statemachine.Time(minLeadershipPeriod)
 		}
 		shard.moveToIndex(leader, 0)
-		shard.previousLeader, shard.transferEndTime = previous.Name, b.now+statemachine.Time(transferTimeout)
+		shard.transferEndTime = b.now + statemachine.Time(transferTimeout)
 	}
 	shard.successor = ""
 }

@@ -80,6 +80,8 @@ type NodeObservation struct {
 	IsSlow bool
 	// IsStarting is set from a start until the node is ready, and IsStopping from SIGTERM until the next start.
 	IsStarting, IsStopping bool
+	// CachedCounts holds the number of segments of each shard in the disk cache of a server.
+	CachedCounts map[statemachine.ShardID]int
 }
 
 // ShardObservation is the report of a shard's leader. It is zero if no live node leads the shard.

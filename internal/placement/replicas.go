@@ -30,9 +30,6 @@ func (s *draftShard) replaceReplica(source, destination *draftNode) {
 	if source.Name == s.substitute || destination.Name == s.evacuatedNode {
 		s.evacuatedNode, s.substitute = "", ""
 	}
-	if source == s.target[0] {
-		s.previousLeader = source.Name
-	}
 	s.target = removeValue(s.target, source)
 	source.replicaCount -= s.getWeight()
 	s.appendReplica(destination)

@@ -103,9 +103,9 @@ type Config struct {
 	SyncsCommitRecords bool
 	// Controller, if not nil, paces catch-up, checkpoints, scrubs and the log reads of compactors.
 	Controller *overload.Controller
-	// WarmSuccessor is that of handover.Config. IsQueryReady, if not nil, reports whether the process's query role can own shards.
-	WarmSuccessor func(ctx context.Context, shard statemachine.ShardID, machine string)
-	IsQueryReady  func() bool
+	// WarmSuccessor is that of handover.Config. DescribeQueryRole, if not nil, adds the process's query role to a heartbeat.
+	WarmSuccessor     func(ctx context.Context, shard statemachine.ShardID, machine string)
+	DescribeQueryRole func(*membership.LogReport)
 	// GetStatistics returns values that the node's heartbeats add to the cluster status.
 	GetStatistics func() map[string]float64
 	Logger        *slog.Logger

@@ -46,7 +46,9 @@ func (n *Node) collectLogReport() membership.LogReport {
 	health := n.host.GetHealth()
 	logReport := membership.LogReport{Delay: health.Delay, CPUUsage: health.CPUUsage, SlowCause: string(health.SlowCause)}
 	logReport.Process = placement.Process(n.host.GetProcess())
-	logReport.IsStarting = n.config.IsQueryReady != nil && !n.config.IsQueryReady()
+	if n.config.DescribeQueryRole != nil {
+		n.config.DescribeQueryRole(&logReport)
+	}
 	logReport.AwaitsEarlierDisk = !n.host.HasReplacedEarlierDisks()
 	for shard, replica := range n.getReplicas() {
 		if int64(shard) > n.shardCount.Load() {

@@ -239,6 +239,7 @@ func (m *machine) buildObservationLocked(reports []leaderReport, now statemachin
 				Silence:        m.observations.getSilenceLocked(registered, now), Delay: m.observations.heartbeats[name].Delay,
 				CPUUsage: m.observations.heartbeats[name].CPUUsage, IsSlow: m.observations.heartbeats[name].SlowCause != "",
 				IsStarting: m.observations.heartbeats[name].IsStarting, IsStopping: m.observations.heartbeats[name].IsStopping,
+				CachedCounts: m.observations.heartbeats[name].CachedCounts,
 			})
 		}
 	}

@@ -92,6 +92,7 @@ type LogReport struct {
 	CPUUsage float64       `cbor:",omitempty"`
 	// SlowCause names the node's fault, or is empty.
 	SlowCause string `cbor:",omitempty"`
-	// IsStarting is that of placement.NodeObservation.
-	IsStarting bool `cbor:",omitempty"`
+	// IsStarting and CachedCounts are those of placement.NodeObservation.
+	IsStarting   bool                         `cbor:",omitempty"`
+	CachedCounts map[statemachine.ShardID]int `cbor:",omitempty"`
 }

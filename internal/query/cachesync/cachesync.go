@@ -108,7 +108,7 @@ func RunSynchronization(ctx context.Context, config Config) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
 	clock.RunPeriodically(ctx, pollInterval, func(context.Context) {
-		cachedShards := config.Blobs.ListShards()
+		cachedShards := config.Blobs.CountSegmentsByShard()
 		// A shard without slots may still have blobs.
 		lastShard := uint32(slices.Max(config.Shards.GetSlotTable().ListOwners()))
 		for shard := range cachedShards {
@@ -119,7 +119,7 @@ func RunSynchronization(ctx context.Context, config Config) {
 		}
 		for _, f := range followers {
 			isOwned := config.Ownership != nil && config.Ownership.GetShardOwnership(f.shardID) != 0
-			if (isOwned || cachedShards[uint32(f.shardID)]) && f.isPolling.CompareAndSwap(false, true) {
+			if (isOwned || cachedShards[uint32(f.shardID)] > 0) && f.isPolling.CompareAndSwap(false, true) {
 				polls.Go(func() {
 					defer f.isPolling.Store(false)
 					f.pollShard(ctx)

@@ -29,6 +29,8 @@ const (
 	// standbyRateDivisor leaves a standby 4 MiB/s per core by default, about twice what it needs at the full load. No query
 	// waits for its segments, so it spreads a backlog over minutes.
 	standbyRateDivisor = 8
+	// minReplacementPeriod limits the downloads of a full cache to 0.6 MB/s for each GB of its secondary copies.
+	minReplacementPeriod = 30 * time.Minute
 )
 
 // filler fetches segments within limits that all shards share.
@@ -38,6 +40,9 @@ type filler struct {
 	window                      *semaphore.Weighted
 	fetchCount, fetchedBytes    prometheus.Counter
 	standbyBytes                prometheus.Counter
+
+	mutex               sync.Mutex // guards nextReplacementTime
+	nextReplacementTime time.Time
 }
 
 func newFiller(config *Config, metrics promauto.Factory) *filler {
@@ -58,12 +63,36 @@ func (f *filler) isCached(entry collection.Segment) bool {
 	return f.blobs.ContainsRange(entry.Object, int64(entry.Position), int64(entry.Length))
 }
 
-func (f *filler) hasSpace(sizeBytes uint64, priority fillPriority) bool {
-	keptBytes, capacityBytes := f.blobs.GetUsage()
-	if priority == prioritySpeculative {
-		keptBytes = f.blobs.GetOccupancy().PrimaryBytes
+// admitRun reports whether the cache has room for sizeBytes at priority.
+func (f *filler) admitRun(sizeBytes uint64, priority fillPriority) bool {
+	usedBytes, _ := f.blobs.GetUsage()
+	occupancy := f.blobs.GetOccupancy()
+	limitBytes := int64(maxFillUsage*float64(occupancy.CapacityBytes)) - int64(sizeBytes)
+	switch {
+	case priority == priorityRecent, usedBytes < limitBytes:
+		return true
+	case priority == prioritySpeculative:
+		return occupancy.PrimaryBytes < limitBytes
 	}
-	return priority == priorityRecent || float64(keptBytes)+float64(sizeBytes) < maxFillUsage*float64(capacityBytes)
+	roomBytes := occupancy.CapacityBytes - occupancy.PrimaryBytes
+	return roomBytes > 2*int64(sizeBytes) && f.admitReplacement(float64(sizeBytes)/float64(roomBytes))
+}
+
+// admitReplacement lets a standby's segment replace roomShare of the other secondary copies, at most all of them in each
+// minReplacementPeriod. A cache that cannot hold all of them thus keeps a sample of the recently changed collections.
+func (f *filler) admitReplacement(roomShare float64) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	now := time.Now()
+	if now.Before(f.nextReplacementTime) {
+		return false
+	}
+	// Segments arrive once per poll, so the budget of that interval is available at once.
+	if startTime := now.Add(-pollInterval); f.nextReplacementTime.Before(startTime) {
+		f.nextReplacementTime = startTime
+	}
+	f.nextReplacementTime = f.nextReplacementTime.Add(time.Duration(roomShare * float64(minReplacementPeriod)))
+	return true
 }
 
 // waitForRate fails only if ctx ends.
@@ -94,7 +123,7 @@ func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segmen
 		switch {
 		case time.Now().After(deadline):
 			postponeRun(run, nil)
-		case (len(run) == 1 && f.isCached(run[0])) || !f.hasSpace(run.GetLength(), priority):
+		case (len(run) == 1 && f.isCached(run[0])) || !f.admitRun(run.GetLength(), priority):
 		case f.waitForRate(ctx, chargedBytes, priority) == nil && f.window.Acquire(ctx, windowShare) == nil:
 			fetches.Go(func() {
 				defer f.window.Release(windowShare)

@@ -19,7 +19,7 @@ const (
 	priorityRecent fillPriority = iota
 	// prioritySpeculative evicts no owned segment. Each is tried once, so eviction causes no fetch.
 	prioritySpeculative
-	// priorityStandby is for the segments of another owner. They evict nothing, and are evicted first.
+	// priorityStandby is for the segments of another owner. They evict only their like, and are evicted first.
 	priorityStandby
 	priorityCount
 )

@@ -60,16 +60,16 @@ func (c *Cache) RemoveObject(object collection.ObjectID) {
 	}
 }
 
-// ListShards returns the shards of which the cache holds a segment.
-func (c *Cache) ListShards() map[uint32]bool {
-	shards := map[uint32]bool{}
+// CountSegmentsByShard omits the shards of which the cache holds no segment.
+func (c *Cache) CountSegmentsByShard() map[uint32]int {
+	shards := map[uint32]int{}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for key := range c.files {
-		shards[key.object.Shard] = true
+		shards[key.object.Shard]++
 	}
-	for object := range c.packs {
-		shards[object.Shard] = true
+	for object, ranges := range c.packs {
+		shards[object.Shard] += len(ranges)
 	}
 	return shards
 }
