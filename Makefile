@@ -4,10 +4,11 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := $(abspath $(TOOLS))/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 SEAWEEDFS_VERSION := 4.18
 SEAWEEDFS := $(abspath $(TOOLS))/seaweedfs-$(SEAWEEDFS_VERSION)
-# Earlier releases are upgraded with the cluster stopped.
-ROLLING_RELEASES := 52382ff 7af6b8b
+# The fixtures in test/e2e/testdata cover every release. The upgrade tests also run the last one, and one below the version floor.
+PREVIOUS_RELEASE := 8c53c575
+BELOW_FLOOR_RELEASE := 7af6b8b
 # A shallow clone or an archive lacks these commits.
-RELEASES := $(foreach commit,49a45f1 e462288 $(ROLLING_RELEASES),$(shell git cat-file -e $(commit) 2>/dev/null && echo $(commit)))
+RELEASES := $(foreach commit,$(PREVIOUS_RELEASE) $(BELOW_FLOOR_RELEASE),$(shell git cat-file -e $(commit) 2>/dev/null && echo $(commit)))
 RELEASE_PREFIX := $(abspath $(TOOLS))/logvec-
 PYTHON_BIN := $(abspath $(TOOLS))/python/bin
 PYTHON_READY := $(TOOLS)/python/installed
@@ -97,14 +98,15 @@ test-clock-skew:
 	go test -count=1 ./test/chaos -run '^TestFaultScheduleOnServers$$' -chaos.clock-skew \
 		-chaos.faults clock-skew,kill-log,pause-log,kill-majority -chaos.rounds 8 -chaos.filler 2000
 
-test-upgrades: $(addprefix test-upgrade-,$(RELEASES))
-	$(if $(word 4,$(RELEASES)),,@echo "Upgrade tests are skipped: the Git history lacks a released commit.")
+test-upgrades: build-releases
+ifeq ($(words $(RELEASES)),2)
+	go test -count=1 -timeout 20m ./test/chaos -run Upgrade \
+		-chaos.previous-binary $(RELEASE_PREFIX)$(PREVIOUS_RELEASE) -chaos.below-floor-binary $(RELEASE_PREFIX)$(BELOW_FLOOR_RELEASE)
+else
+	@echo "Upgrade tests are skipped: the Git history lacks a released commit."
+endif
 
 build-releases: $(addprefix $(RELEASE_PREFIX),$(RELEASES))
-
-.PRECIOUS: $(RELEASE_PREFIX)%
-test-upgrade-%: $(RELEASE_PREFIX)%
-	go test -count=1 -timeout 20m ./test/chaos -run $(if $(filter $(ROLLING_RELEASES),$*),Upgrade,UpgradeAfterACrash) -chaos.previous-binary $<
 
 # The race detector makes a seed about eight times slower, so test-go runs only a few.
 SEED_COUNT ?= 400
@@ -120,9 +122,8 @@ test-mutations:
 test-reproductions: build $(PYTHON_READY)
 	$(PYTEST) test/reproductions -k "not test_known_issue"
 
-PREVIOUS_BINARY := $(addprefix $(RELEASE_PREFIX),$(filter 7af6b8b,$(RELEASES)))
-test-known-issues: build $(PYTHON_READY) $(PREVIOUS_BINARY)
-	LOGVEC_PREVIOUS_BINARY=$(PREVIOUS_BINARY) $(PYTEST) test/reproductions -k test_known_issue -ra
+test-known-issues: build $(PYTHON_READY)
+	$(PYTEST) test/reproductions -k test_known_issue -ra
 
 test-clients: build $(PYTHON_READY)
 	$(PYTEST) --numprocesses $(JOBS) --dist worksteal test/conformance test/backpressure

@@ -343,6 +343,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [Catching up behind requests](decisions/catch-up.md)
 - Decision: [Cluster identity](decisions/cluster-identity.md)
 - Decision: [The cluster version](decisions/cluster-version.md)
+- Decision: [Serving only at version 24 or later](decisions/version-floor.md)
 - Decision: [Assigning large collections to a pool](decisions/large-collection-pool.md)
 - Decision: [Large collections on a saturated object store](decisions/saturated-store.md)
 - Decision: [Membership: heartbeats as soft state](decisions/membership.md)

@@ -15,7 +15,6 @@ import (
 	"github.com/nerola/logvec/internal/log/lognode"
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/objectstore"
@@ -123,9 +122,7 @@ func (c *clusterImage) convertShards(
 	if err != nil {
 		return err
 	}
-	if systemShard := c.shards[statemachine.SystemShard]; systemShard.versions.GetVersion() < version.KeyRestrictions {
-		result.RevokedKeyCount += systemShard.tenants.ReplaceSuspensions()
-	}
+	result.RevokedKeyCount += c.shards[statemachine.SystemShard].replaceUnsupportedSuspensions()
 	result.TenantCount = len(c.incarnations)
 	for index, restored := range c.shards[1:] {
 		restored.collections.Detach(minEpoch)

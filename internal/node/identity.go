@@ -4,17 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nerola/logvec/internal/backup"
-	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/placement/membership"
 	"github.com/nerola/logvec/internal/platform/rpc"
-	"github.com/nerola/logvec/internal/platform/wire"
-	"github.com/nerola/logvec/internal/statemachine"
 	"github.com/nerola/logvec/internal/storage/identity"
 )
 
@@ -103,13 +99,6 @@ func (n *Node) identifyLog(
 		initialCluster.ShardCount, initialCluster.ReplicationFactor, cmp.Or(initialCluster.CellSize, initialCluster.ReplicationFactor))
 	settings.CheckRestore = func(ctx context.Context) error {
 		return (&backup.InitialLoader{Store: settings.Store, ShardCount: initialCluster.ShardCount}).CheckStore(ctx)
-	}
-	settings.IsListedBy = func(ctx context.Context, peerAddress string) bool {
-		client := rpc.NewClient(settings.Network, rpc.ClientOptions{})
-		defer client.Close()
-		var route logproto.Route
-		reply, err := client.Call(ctx, peerAddress, logproto.MethodGetRoute, logproto.AppendRequestHeader(nil, statemachine.Address{Shard: statemachine.SystemShard}))
-		return err == nil && wire.Unmarshal(reply, &route) == nil && slices.Contains(route.LogNodes, settings.Address)
 	}
 	id, err := identity.IdentifyLogNode(ctx, settings)
 	if err != nil {

@@ -1,9 +1,7 @@
 package node_test
 
 import (
-	"context"
 	"errors"
-	"log/slog"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -11,7 +9,6 @@ import (
 
 	"github.com/nerola/logvec/internal/log/logproto"
 	"github.com/nerola/logvec/internal/platform/rpc"
-	"github.com/nerola/logvec/internal/storage/identity"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -56,24 +53,5 @@ func TestNodeWithoutAClusterIDSendsNoErrorReplyToAProposal(t *testing.T) {
 		if err := <-results; !errors.Is(err, rpc.ErrNoReply) {
 			t.Fatalf("error = %v, expected rpc.ErrNoReply, after which a client tries another node", err)
 		}
-	})
-}
-
-func TestWriterAcceptsALogNodeThatReadsNoNonce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startConfigurableCluster(t, objectstore.NewMemory())
-		config := &identity.Config{Seeds: c.GetSeeds(), Network: c.Network.GetHost("client"), Store: c.store, Logger: slog.New(slog.DiscardHandler)}
-		id, err := identity.WaitForClusterID(t.Context(), config)
-		requireNoError(t, err)
-		config.Seeds = []string{"earlier:7000"}
-		listener, err := c.Network.GetHost("earlier").Listen(config.Seeds[0])
-		requireNoError(t, err)
-		server := rpc.NewServer()
-		defer server.Close()
-		server.Serve(listener)
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-		defer cancel()
-		store := identity.NewGuardedStore(config, id, identity.ReadWrite)
-		requireNoError(t, errors.Join(store.VerifyPrefix(ctx), store.AuthorizeWrites(ctx, config.Network)))
 	})
 }

@@ -224,7 +224,7 @@ type Admission struct {
 // Admitter is a Machine with admission control. The leader calls Admit, after deduplication and before
 // it proposes a command. An error rejects the command without a log entry.
 //
-// Expiry, and a delete by filter below version.ConditionalWrites, rely on the host for this: if an admitted command is
+// Expiry relies on the host for this: if an admitted command is
 // applied, then every command before it in the log was either applied when Admit ran, or admitted by the same machine and
 // not released when Admit ran.
 // Urgent commands are the exception, so their admission must neither read nor change any state.

@@ -19,7 +19,7 @@ and `TestHistoryKeepsEvidenceByNodeOnlyFromStateValidation` fail without the fie
 **Cost.** A receipt can stop an omitted shard right after the command. Its nodes exit, and after their start the operator must repeat the command.
 A history object grows by 9 bytes per omitted shard, log node and history.
 
-**What remains (K38).** Below `StateValidation` the receipts are still void (`TestKnownIssueHistoryBelowStateValidationVoidsTheReceiptsOfAnOmittedShard`).
+**K38.** Below `StateValidation` the receipts stayed void, until [no shard served below version 24](../decisions/version-floor.md).
 
 ## Shards without a readable record
 

@@ -263,9 +263,15 @@ func (c *cluster) waitUntilHealthy() time.Duration {
 		for _, member := range c.listMembers() {
 			if err := member.checkReadiness(); err != nil {
 				readyTime = time.Time{}
+				if c.isBelowFloor() {
+					return err
+				}
 				status, _ := c.membership.GetStatus(c.t.Context())
 				return fmt.Errorf("%w; status=%+v", err, status)
 			}
+		}
+		if c.isBelowFloor() { // c.membership refuses such a cluster.
+			return nil
 		}
 		if readyTime.IsZero() {
 			readyTime = time.Now()

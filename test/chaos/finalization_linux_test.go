@@ -3,8 +3,6 @@ package chaos
 import (
 	"context"
 	"errors"
-	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,8 +19,6 @@ import (
 func TestRollingUpgradeCanBeUndoneUntilItIsFinalized(t *testing.T) {
 	clients, paths := startPreviousRelease(t)
 	members := slices.Concat(clients.logNodes, clients.queryNodes, clients.compactors)
-	previousVersion, err := statemachine.ReadVersion(t.Context(), clients.log, statemachine.SystemShard)
-	requireNoError(t, err)
 	for _, target := range members {
 		clients.replaceBinary(target, logvecPath, paths)
 	}
@@ -38,15 +34,12 @@ func TestRollingUpgradeCanBeUndoneUntilItIsFinalized(t *testing.T) {
 		}
 		clients.replaceBinary(target, logvecPath, paths)
 	}
-	clients.requireShardVersions(previousVersion)
-	clients.recorder.EnableExpiry()
+	clients.requireShardVersions(version.Floor)
 	clients.requireNoFailedRequest("finalization", nil, paths, clients.finalizeUpgrade)
 
-	clients.requirePreviousNodeExits(clients.logNodes[1])
-	if previousVersion >= version.JoinCheck {
-		clients.requirePreviousNodeExits(clients.queryNodes[1])
-	} else {
-		clients.requirePreviousQueryNodeReadsNothing(clients.queryNodes[1], paths[1])
+	for _, target := range []*node{clients.logNodes[1], clients.queryNodes[1]} {
+		clients.requireExit(target, *previousFlag, "cluster_version")
+		clients.restartWithBinary(target, logvecPath)
 	}
 	for _, member := range clients.logNodes {
 		if _, err := os.Stat(filepath.Join(member.getDataPath(), "quarantine")); !errors.Is(err, os.ErrNotExist) {
@@ -70,34 +63,14 @@ func (c *cluster) requireShardVersions(expected version.Version) {
 	}
 }
 
-func (c *cluster) requirePreviousNodeExits(target *node) {
+// requireExit stops target, and requires that binaryPath fails on its directory with expectedText.
+func (c *cluster) requireExit(target *node, binaryPath, expectedText string) {
 	target.stopProcess(syscall.SIGTERM)
 	ctx, cancel := context.WithTimeout(c.t.Context(), hangTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, *previousFlag, target.arguments[1:]...)
+	command := exec.CommandContext(ctx, binaryPath, target.arguments[1:]...)
 	output, err := command.CombinedOutput()
-	// Release 52382ff prints the key of the version in hexadecimal.
-	namesVersion := strings.Contains(string(output), fmt.Sprintf("%x", statemachine.VersionKey)) ||
-		strings.Contains(string(output), "cluster_version")
-	if command.ProcessState.ExitCode() <= 0 || !namesVersion {
-		c.t.Fatalf("the previous release ended with error=%v, expected an exit at the version:\n%s", err, output)
+	if command.ProcessState.ExitCode() <= 0 || !strings.Contains(string(output), expectedText) {
+		c.t.Fatalf("binary=%s ended with error=%v, expected an exit with text=%q:\n%s", binaryPath, err, expectedText, output)
 	}
-	c.restartWithBinary(target, logvecPath)
-}
-
-func (c *cluster) requirePreviousQueryNodeReadsNothing(target *node, collectionPath string) {
-	target.stopProcess(syscall.SIGTERM)
-	target.arguments[0] = *previousFlag
-	target.startProcess()
-	c.waitUntil(target.name+" logs its refusal", func() error {
-		if !strings.Contains(target.readOutput(), "is finalized") {
-			return errors.New(target.readOutputTail())
-		}
-		return nil
-	})
-	status, err := c.getAPI(target).SendRequest(c.t.Context(), http.MethodGet, collectionPath+"/count", nil, nil)
-	if status != http.StatusServiceUnavailable || target.checkReadiness() == nil {
-		c.t.Fatalf("status=%d error=%v, expected 503 from a node that is not ready", status, err)
-	}
-	c.restartWithBinary(target, logvecPath)
 }

@@ -42,7 +42,7 @@ func (c *cluster) startLoadWithTenants(tenantCount int) *load {
 // startRecorder sets the endpoints, the key and the dimension of config.
 func (c *cluster) startRecorder(config history.Config) *load {
 	config.Endpoints, config.Key, config.Dimension = c.listEndpoints(), c.adminKey, *dimensionFlag
-	config.HasExactClocks, config.HasEarlierRelease = !*clockSkewFlag, c.binaryPath == *previousFlag
+	config.HasExactClocks, config.HasEarlierRelease = !*clockSkewFlag, c.isBelowFloor()
 	recorder := history.NewRecorder(config)
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var clients sync.WaitGroup

@@ -1,15 +1,16 @@
 package chaos
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/nerola/logvec/internal/platform/version"
-	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func startPreviousCluster(t *testing.T, compactorCount int, logFlags ...string) *cluster {
@@ -33,22 +34,21 @@ func startPreviousRelease(t *testing.T) (clients *load, probePaths []string) {
 	probePaths = c.createProbeCollections()[:8]
 	c.splitCollection(probePaths[0])
 	clients = c.startLoad()
-	previousVersion, err := statemachine.ReadVersion(t.Context(), c.log, statemachine.SystemShard)
-	requireNoError(t, err)
-	if previousVersion < version.Expiry {
-		clients.recorder.EnableExpiry()
-	}
 	clients.waitForSuccesses(5000)
-	// An attempt that overlaps a fork consumes an ID, so the first backup need not have the ID 1.
-	output := c.runCommand("backup", "create", c.formatSeedsFlag(), "--s3-endpoints="+c.getStoreEndpoint())
-	match := regexp.MustCompile(`WRITTEN BYTES\n(\d+) `).FindStringSubmatch(output)
-	if match == nil {
-		t.Fatalf("output=%q of backup create has no ID", output)
-	}
-	clients.backupID = match[1]
-	c.logEvent("backup_id=%s", clients.backupID)
+	clients.createBackup()
 	c.binaryPath = logvecPath
 	return clients, probePaths
+}
+
+func (l *load) createBackup() {
+	// An attempt that overlaps a fork consumes an ID, so the first backup need not have the ID 1.
+	output := l.runCommand("backup", "create", l.formatSeedsFlag(), "--s3-endpoints="+l.getStoreEndpoint())
+	match := regexp.MustCompile(`WRITTEN BYTES\n(\d+) `).FindStringSubmatch(output)
+	if match == nil {
+		l.t.Fatalf("output=%q of backup create has no ID", output)
+	}
+	l.backupID = match[1]
+	l.logEvent("backup_id=%s", l.backupID)
 }
 
 // finishUpgrade finalizes, rebuilds a replica from the upgraded state, and then checks the backup and the history.
@@ -100,10 +100,53 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 
 func TestUpgradeAfterACrashLosesNoWrite(t *testing.T) {
 	clients, _ := startPreviousRelease(t)
-	restart := killNodes(clients.listMembers()...)
-	for _, member := range clients.listMembers() {
+	clients.upgradeAfterCrash()
+	clients.finishUpgrade()
+}
+
+func (c *cluster) upgradeAfterCrash() {
+	restart := killNodes(c.listMembers()...)
+	c.binaryPath = logvecPath
+	for _, member := range c.listMembers() {
 		member.arguments[0] = logvecPath
 	}
 	restart()
+}
+
+func (c *cluster) isBelowFloor() bool { return c.binaryPath == *belowFloorFlag }
+
+func TestUpgradeFromBelowTheFloorNeedsAStopAndLosesNoWrite(t *testing.T) {
+	if *belowFloorFlag == "" {
+		t.Skip("set -chaos.below-floor-binary")
+	}
+	t.Parallel()
+	c := startCluster(t, clusterOptions{logNodeCount: 3, compactorCount: 2, logFlags: churnFlags, binaryPath: *belowFloorFlag, needsSeparateRoles: true})
+	clients := c.startLoad()
+	clients.waitForSuccesses(5000)
+	clients.createBackup()
+
+	// The attempt of a rolling upgrade changes nothing that the release cannot read.
+	const upgradeStep = "stop all nodes and then start them with this release"
+	c.requireExit(c.logNodes[0], logvecPath, upgradeStep)
+	c.restartWithBinary(c.logNodes[0], *belowFloorFlag)
+	queryNode := c.queryNodes[0]
+	queryNode.stopProcess(syscall.SIGTERM)
+	queryNode.arguments[0] = logvecPath
+	queryNode.startProcess()
+	c.waitUntil(queryNode.name+" logs the upgrade step", func() error {
+		if !strings.Contains(queryNode.readOutput(), upgradeStep) || queryNode.checkReadiness() == nil {
+			return errors.New(queryNode.readOutputTail())
+		}
+		return nil
+	})
+	clients.waitForSuccesses(2000)
+
+	c.upgradeAfterCrash()
+	c.waitUntilHealthy()
+	c.requireShardVersions(version.Floor)
+	for _, target := range []*node{c.logNodes[1], c.queryNodes[1]} {
+		c.requireExit(target, *belowFloorFlag, "a newer release")
+		c.restartWithBinary(target, logvecPath)
+	}
 	clients.finishUpgrade()
 }

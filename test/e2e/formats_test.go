@@ -8,7 +8,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -24,6 +23,7 @@ import (
 
 	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/placement/membership"
+	"github.com/nerola/logvec/internal/platform/fixturetest"
 	"github.com/nerola/logvec/internal/platform/version"
 )
 
@@ -56,11 +56,14 @@ type expectation struct {
 	Live, Backup map[string]*columns
 	// Lifecycle is empty before v4.
 	Lifecycle lifecycleExpectation
+	// Validation is empty before v5.
+	Validation validationExpectation
 }
 
 func TestFixturesOfEarlierReleasesOpen(t *testing.T) {
 	if *fixtureName != "" {
 		writeFixture(t, filepath.Join("testdata", *fixtureName+fixtureSuffix))
+		time.Sleep(pendingExpiryDelay)
 	}
 	paths, _ := filepath.Glob(filepath.Join("testdata", "*"+fixtureSuffix))
 	if len(paths) == 0 {
@@ -68,12 +71,9 @@ func TestFixturesOfEarlierReleasesOpen(t *testing.T) {
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			directory, restoredDirectory := t.TempDir(), t.TempDir()
-			extractArchive(t, path, directory)
-			removeClockSettings(t, directory)
-			var expected expectation
-			data, err := os.ReadFile(filepath.Join(directory, expectationFile))
-			requireNoError(t, errors.Join(err, json.Unmarshal(data, &expected)))
+			t.Parallel()
+			directory, expected := extractFixture(t, path)
+			restoredDirectory := t.TempDir()
 			requireCommand(t, "restore", "--from-data-dir", directory, "--backup", "1", "--data-dir", restoredDirectory)
 			for dataDirectory, collections := range map[string]map[string]*columns{directory: expected.Live, restoredDirectory: expected.Backup} {
 				c := &cluster{t: t, dataDirectory: dataDirectory, port: findFreePorts(t)}
@@ -82,6 +82,7 @@ func TestFixturesOfEarlierReleasesOpen(t *testing.T) {
 				requireCommand(t, "verify", "--data-dir", dataDirectory)
 				requireCollections(t, newAPI(c.Endpoints[0], expected.TenantKey), collections)
 				expected.Lifecycle.requireStages(t, c.getAPI(0), dataDirectory == restoredDirectory)
+				expected.Validation.requireState(t, c.getAPI(0), dataDirectory == restoredDirectory)
 				// The current compactor reads the old segments too.
 				c.supervisor.stopProcess(syscall.SIGTERM)
 				c.startSupervisor("--flush-age=100ms", "--wal-bytes=32MiB")
@@ -103,6 +104,49 @@ func TestFixturesOfEarlierReleasesOpen(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The backup of v3 has cluster version 0, which knows no suspension, and the disks of both precede the list of revocations.
+func TestSuspensionOutlastsARestoreAndARollbackToAnEarlierRelease(t *testing.T) {
+	for _, name := range []string{"v3", "v4"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			path := filepath.Join("testdata", name+fixtureSuffix)
+			directory, expected := extractFixture(t, path)
+			c := &cluster{t: t, dataDirectory: directory, port: findFreePorts(t)}
+			c.startSupervisor("--compactors=0", "--wal-bytes=32MiB")
+			c.getAPI(0).RequireSuccess(t, http.MethodPost, fixtureTenant+"/suspend", nodetest.Object{}, nil)
+			c.supervisor.stopProcess(syscall.SIGTERM)
+
+			restored := &cluster{t: t, dataDirectory: t.TempDir(), port: findFreePorts(t)}
+			requireCommand(t, "restore", "--from-data-dir", directory, "--backup", "1", "--data-dir", restored.dataDirectory)
+			restored.startSupervisor("--compactors=0", "--wal-bytes=32MiB")
+			expectedStatus := map[string]int{"v3": http.StatusUnauthorized, "v4": http.StatusForbidden}[name]
+			requireKeyStatus(t, restored.Endpoints[0], expected.TenantKey, expectedStatus)
+			restored.supervisor.stopProcess(syscall.SIGTERM)
+
+			earlierDirectory, _ := extractFixture(t, path)
+			for _, logName := range []string{"log-0", "log-1", "log-2"} {
+				disk := filepath.Join(directory, logName)
+				requireNoError(t, errors.Join(os.RemoveAll(disk), os.Rename(filepath.Join(earlierDirectory, logName), disk)))
+			}
+			requireCommand(t, "cluster", "accept-loss", "--offline", "--data-dir", directory)
+			c.startSupervisor("--compactors=0", "--wal-bytes=32MiB")
+			requireKeyStatus(t, c.Endpoints[0], expected.TenantKey, http.StatusForbidden)
+			requireFinalizedVersion(t, directory)
+			c.getAPI(0).RequireSuccess(t, http.MethodPost, fixtureTenant+"/resume", nodetest.Object{}, nil)
+			requireCollections(t, newAPI(c.Endpoints[0], expected.TenantKey), expected.Live)
+		})
+	}
+}
+
+func extractFixture(t *testing.T, path string) (directory string, expected expectation) {
+	directory = t.TempDir()
+	fixturetest.ExtractArchive(t, path, directory)
+	removeClockSettings(t, directory)
+	data, err := os.ReadFile(filepath.Join(directory, expectationFile))
+	requireNoError(t, errors.Join(err, json.Unmarshal(data, &expected)))
+	return directory, expected
 }
 
 // removeClockSettings makes the test independent of the machine. The settings name the boot that wrote the fixture,
@@ -248,6 +292,8 @@ func writeFixture(t *testing.T, path string) {
 	}
 	var lifecycle lifecycleExpectation
 	lifecycle.writeStage(t, c.getAPI(0), "flushed")
+	var validation validationExpectation
+	validation.writeTextIndex(t, c.getAPI(0))
 	time.Sleep(2 * flushAge)
 	c.supervisor.stopProcess(syscall.SIGTERM)
 	c.startSupervisor(append(flags, "--compactors=0", "--no-restart")...)
@@ -267,7 +313,8 @@ func writeFixture(t *testing.T, path string) {
 		w.deleteRecords(name, "record-106", 4)
 	}
 	lifecycle.writeStage(t, c.getAPI(0), "replayed")
-	expected.Lifecycle = lifecycle
+	validation.writeLogEntries(t, c.getAPI(0))
+	expected.Lifecycle, expected.Validation = lifecycle, validation
 	for _, node := range slices.Backward(c.Nodes) {
 		c.killNode(node.Name)
 	}
@@ -294,25 +341,4 @@ func writeFixture(t *testing.T, path string) {
 		t.Fatalf("the fixture has %d bytes, expected at most %d", archive.Len(), maxFixtureBytes)
 	}
 	requireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, archive.Bytes(), 0o644)))
-}
-
-func extractArchive(t *testing.T, path, directory string) {
-	data, err := os.ReadFile(path)
-	requireNoError(t, err)
-	decompressor, err := zstd.NewReader(bytes.NewReader(data))
-	requireNoError(t, err)
-	defer decompressor.Close()
-	for files := tar.NewReader(decompressor); ; {
-		header, err := files.Next()
-		if errors.Is(err, io.EOF) {
-			return
-		}
-		requireNoError(t, err)
-		if target := filepath.Join(directory, header.Name); strings.HasSuffix(header.Name, "/") {
-			requireNoError(t, os.MkdirAll(target, 0o700))
-		} else {
-			content, err := io.ReadAll(files)
-			requireNoError(t, errors.Join(err, os.WriteFile(target, content, 0o600)))
-		}
-	}
 }

@@ -23,7 +23,6 @@ KNOWN_ISSUES = {
     "R10": "search/many_query_vectors_always_get_429.py",
     "Q17": "writes/grown_record_exceeds_memory_budget.py",
     "E22": "search/large_scans_exceed_half_of_processors.py",
-    "J10": "operations/unfinalized_fork_key_reads_deleted_records.py",
     "M20": "clients/python_modify_of_spann_collection_raises.py --created-as-hnsw",
     "F47": "clients/javascript_large_floats_are_refused.py",
     "M8": "operations/truncated_export_imports_part.py",

@@ -12,7 +12,7 @@ const (
 	// ExpiresAtKey is the metadata key by which a client sets the Unix time at which a record expires.
 	ExpiresAtKey = "logvec:expires_at"
 	// HiddenExpiryKey holds a copy of that value, and alone has an effect. No release has let a client write such a key,
-	// so an ExpiresAtKey that an earlier release stored expires nothing. It needs version.Expiry.
+	// so an ExpiresAtKey that an earlier release stored expires nothing.
 	HiddenExpiryKey = "#expires_at"
 )
 

@@ -15,7 +15,7 @@ const (
 	// OperationDeleteWhere takes one offset. Without a filter it removes the listed records. With one it removes the
 	// records that match at the batch's offset, and if the batch lists records, only those IDs are candidates.
 	OperationDeleteWhere
-	// OperationTransaction applies each record with its own Record.Operation. It needs version.ConditionalWrites.
+	// OperationTransaction applies each record with its own Record.Operation.
 	OperationTransaction
 )
 

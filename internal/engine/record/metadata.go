@@ -29,7 +29,7 @@ const (
 	TypeFloat
 	TypeString
 	TypeArray
-	// TypeSparseVector needs version.Search. sparse.go has its payload.
+	// sparse.go has the payload of TypeSparseVector.
 	TypeSparseVector
 )
 

@@ -11,7 +11,7 @@ import (
 )
 
 // sectionCoveringIndex has an entry for each posting of one field, in the order of the postings, so a search among the
-// rows of one value reads one range. Its parameter is the name of that field. It needs version.CoveringIndexes.
+// rows of one value reads one range. Its parameter is the name of that field.
 // See journal/decisions/covering-index.md.
 //
 //	entries      the flat record of the row (see index.FlatCodes)

@@ -10,7 +10,6 @@ import (
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/engine/vector"
 	"github.com/nerola/logvec/internal/platform/overload"
-	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 )
 
@@ -65,7 +64,7 @@ type coveringBuilder struct {
 
 // newCoveringBuilder returns nil if the segment cannot have a covering index.
 func newCoveringBuilder(contents *Contents) *coveringBuilder {
-	if contents.ClusterVersion < version.CoveringIndexes || contents.Rows.GetRowCount() < index.MinIndexedRowCount {
+	if !contents.allowsCoveringIndex() || contents.Rows.GetRowCount() < index.MinIndexedRowCount {
 		return nil
 	}
 	return new(coveringBuilder)

@@ -45,7 +45,7 @@ type Contents struct {
 	GetWriteOffset func(row uint32) collection.Offset
 	// IsPartition is set for the rows of a partitioned collection.
 	IsPartition bool
-	// IndexesText adds the text index: the inverted index and the signatures of the documents. It needs version.TextSections.
+	// IndexesText adds the text index: the inverted index and the signatures of the documents.
 	IndexesText bool
 	// Trials may be nil.
 	Trials *index.TrialHistory
@@ -77,7 +77,7 @@ func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (co
 	}}
 	defer w.output.releaseWriter()
 	d := &w.directory
-	if contents.ClusterVersion >= version.SegmentSections {
+	if contents.allowsSections() {
 		// Without a vector index, a search uses the vector column as one array.
 		d.hasValueChecksums, d.checksumSalt = d.rowCount >= index.MinIndexedRowCount, contents.ChecksumSalt
 		w.output.format = sectionFormat
@@ -117,7 +117,7 @@ func WriteIndexed(ctx context.Context, output io.Writer, contents *Contents) (co
 	return w.output.finishSegment(collection.Segment{
 		Kind: collection.SegmentIndexed, Offsets: d.offsets, RowCount: uint32(d.rowCount), TombstoneCount: uint32(d.tombstoneCount),
 		HasOversizedMetadata: w.maxMetadataBytes > record.MaxMetadataBytes, FirstExpiry: w.firstExpiry, IsTextIndexed: contents.IndexesText,
-		IsTextCaseFolded:   contents.IndexesText && text.SelectAnalyzer(contents.ClusterVersion) == text.AnalyzerCaseFold,
+		IsTextCaseFolded:   contents.IndexesText && contents.selectAnalyzer() == text.AnalyzerCaseFold,
 		FeedTombstoneBytes: w.measureFeedTombstones(),
 		OverwriteCount:     uint32(sort.Search(d.rowCount, func(row int) bool { return contents.Rows.GetInsertionOffset(uint32(row)) >= d.offsets.Start })),
 	})
@@ -244,7 +244,7 @@ func (w *indexedWriter) writeVectorIndex(ctx context.Context) error {
 	_, err := index.Build(ctx, index.BuildInput{
 		FlatCodes: flatCodes,
 		Space:     w.directory.space, Dimension: w.directory.dimension, RowCount: w.directory.rowCount, Trials: w.contents.Trials,
-		UsesFirstFormat: w.contents.ClusterVersion < version.PagedIndexes,
+		UsesFirstFormat: !w.contents.allowsPagedIndex(),
 		UsesThirdFormat: !w.hasSeededCodes(), RotationSeed: w.contents.ChecksumSalt,
 		ChecksumSeed: getInitialChecksum(w.directory.checksumSalt, position),
 		Fetch: func(_ context.Context, rows []uint32, destination []float32) error {

@@ -8,10 +8,9 @@ import (
 
 	"github.com/nerola/logvec/internal/engine/index"
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/platform/version"
 )
 
-// These sections only save scans. They need version.TextSections.
+// These sections only save scans.
 const (
 	sectionTextPostings       sectionType = 10
 	sectionSparsePostings     sectionType = 12
@@ -61,7 +60,7 @@ func (s *Indexed) MayStoreTextIndex() bool { return s.directory.needsStoredIndex
 
 // writeTextSections follows writePostings.
 func (w *indexedWriter) writeTextSections(ctx context.Context) error {
-	if w.contents.ClusterVersion < version.TextSections {
+	if !w.contents.allowsTextSections() {
 		return nil
 	}
 	if w.contents.IndexesText && w.directory.needsStoredIndex(ColumnDocument) {

@@ -11,7 +11,6 @@ import (
 	"github.com/nerola/logvec/internal/engine/filter"
 	"github.com/nerola/logvec/internal/engine/record"
 	"github.com/nerola/logvec/internal/platform/overload"
-	"github.com/nerola/logvec/internal/platform/version"
 )
 
 // maxPassPostingCount bounds the postings that one pass over the metadata holds to 128 MiB, unless a
@@ -68,7 +67,7 @@ func (w *indexedWriter) planFields() map[string]*fieldBuilder {
 		}
 	}
 	w.directory.hasAllFields = overflow.postingCount == 0
-	if !w.directory.hasAllFields && overflow.postingCount <= maxPostingCount && w.contents.ClusterVersion >= version.TextSections {
+	if !w.directory.hasAllFields && overflow.postingCount <= maxPostingCount && w.contents.allowsTextSections() {
 		builders[overflowFieldName] = overflow
 	}
 	return builders

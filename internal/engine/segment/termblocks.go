@@ -23,7 +23,7 @@ func nameTermSection(key text.IndexKey) (sectionType, string) {
 
 // writeTermBlocks indexes the sparse vectors of sparseKey, or the documents if that is empty.
 func (w *indexedWriter) writeTermBlocks(ctx context.Context, sparseKey string) (parameters []byte) {
-	builder := text.Builder{Analyzer: text.SelectAnalyzer(w.contents.ClusterVersion)}
+	builder := text.Builder{Analyzer: w.contents.selectAnalyzer()}
 	_, name := nameTermSection(text.IndexKey{SparseKey: sparseKey, Analyzer: builder.Analyzer})
 	parameters = wire.AppendString(nil, name)
 	key, rowCount := []byte(sparseKey), w.directory.rowCount

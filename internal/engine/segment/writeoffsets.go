@@ -5,11 +5,10 @@ import (
 	"math/bits"
 
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/platform/version"
 )
 
 // sectionWriteOffsets has, per row and then per tombstone, the offset of its last write less the segment's start
-// offset. Its parameter is the uint8 size of one element, from 1 to 8. It needs version.ConditionalWrites.
+// offset. Its parameter is the uint8 size of one element, from 1 to 8.
 const sectionWriteOffsets sectionType = 2
 
 // writeOffsetSection has a zero elementSize in a segment without sectionWriteOffsets.
@@ -23,7 +22,7 @@ func (s *writeOffsetSection) isValid(elementCount int) bool {
 }
 
 func (w *indexedWriter) writeWriteOffsets() {
-	if w.contents.ClusterVersion < version.ConditionalWrites || w.contents.GetWriteOffset == nil {
+	if !w.contents.allowsWriteOffsets() || w.contents.GetWriteOffset == nil {
 		return
 	}
 	d := &w.directory

@@ -24,7 +24,7 @@ const (
 	IncludeDocument Include = 1 << segment.ColumnDocument
 	IncludeURI      Include = 1 << segment.ColumnURI
 	IncludeMetadata Include = 1 << segment.ColumnMetadata
-	// IncludeVersion is no segment.Column. It needs version.ConditionalWrites.
+	// IncludeVersion is no segment.Column.
 	IncludeVersion Include = 1 << 7
 )
 

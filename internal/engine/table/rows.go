@@ -18,7 +18,7 @@ import (
 //	uint64  insertion offset
 //	float32 distance; 0 for Get
 //	        the record, as record.AppendRecord writes it
-//	float64 ranking distance; absent for Get, and from release 52382ff, which ignores it
+//	float64 ranking distance; absent for Get
 //	uint8   index.Mark; absent if it is 0
 //	7 bytes version, only with IncludeVersion
 type Rows []byte

@@ -15,8 +15,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/clipperhouse/uax29/v2/words"
-
-	"github.com/nerola/logvec/internal/platform/version"
 )
 
 // Term is an index of a sparse vector, or the XXH64 of a token. Tokens with equal hashes count as one.
@@ -28,17 +26,9 @@ type Analyzer uint8
 const (
 	// AnalyzerLowerCase lowers each code point of a word.
 	AnalyzerLowerCase Analyzer = iota
-	// AnalyzerCaseFold applies yieldNormalizedWords and appendCaseFolded. It needs version.StateValidation.
+	// AnalyzerCaseFold applies yieldNormalizedWords and appendCaseFolded.
 	AnalyzerCaseFold
 )
-
-// SelectAnalyzer returns the Analyzer of the stored indexes and the queries of a cluster version.
-func SelectAnalyzer(active version.Version) Analyzer {
-	if active >= version.StateValidation {
-		return AnalyzerCaseFold
-	}
-	return AnalyzerLowerCase
-}
 
 // GetName identifies the result of IterateTerms. A stored index with another name is disregarded, and is rewritten only for
 // a new Analyzer. So add one with new rules, and with another Unicode version of Go or of uax29, which has 17.

@@ -38,13 +38,3 @@ func (n *Node) restoreLostVersions() {
 		}
 	}
 }
-
-// hasVersion reports whether any local replica has minVersion, which shows that all binaries support it.
-func (n *Node) hasVersion(minVersion version.Version) bool {
-	for _, replica := range n.getReplicas() {
-		if replica.versions.GetVersion() >= minVersion {
-			return true
-		}
-	}
-	return false
-}

@@ -93,11 +93,10 @@ func (c *checkpointer) writeCheckpoint() (err error) {
 			}
 		})
 	}
-	mayRecordSyncedEntry := s.mayRecordSyncedEntry()
 	var capturedRestarts uncheckedRestarts
 	s.runLocked(func() {
 		var hasNewRestarts bool
-		capturedRestarts, hasNewRestarts = c.captureUncheckedRestarts(mayRecordSyncedEntry)
+		capturedRestarts, hasNewRestarts = c.captureUncheckedRestarts()
 		peers := map[string]peerRecord{}
 		for name, p := range s.transport.peers {
 			peers[name] = p.peerRecord

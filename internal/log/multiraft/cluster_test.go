@@ -155,7 +155,6 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 			Node: n.Node, Directory: "/data", FS: vfs.FS(n.disk), Network: c.network.GetHost(n.Address), Server: n.server,
 			Store: nodeStore{c.store, c, n}, InitialGroups: maps.Clone(c.groups), WALBytes: 2 << 20, CacheBytes: 64 << 10, BatchInterval: testBatchInterval,
 			Registerer: n.registry, OnFatal: func(err error) { n.fatalErrors <- err },
-			MayRaiseIncarnation: func() bool { return true }, MayRecordSyncedEntry: func() bool { return true },
 			NewApplication: func(r *Replica) Application {
 				return &testApplication{replica: r, onStart: func(a *testApplication) { n.applications.Store(r.GetGroup(), a) }}
 			},

@@ -78,12 +78,6 @@ type Config struct {
 	PollSchedule *rawsocket.PollSchedule
 	// SyncsCommitRecords says that the Applications call Replica.WaitUntilRecorded before they acknowledge a command.
 	SyncsCommitRecords bool
-	// MayStoreNotice reports whether the cluster version allows rollback.StoreNotice. Nil means never. It must not block.
-	MayStoreNotice func() bool
-	// MayRaiseIncarnation reports whether the cluster version lets a disk keep its replicas under a later incarnation. Nil means never.
-	MayRaiseIncarnation func() bool
-	// MayRecordSyncedEntry reports whether the cluster version allows rollback.Point.SyncedEntry. Nil means never.
-	MayRecordSyncedEntry func() bool
 	// SnapshotFlushTimeout is how long a snapshot waits for a flush that makes no progress. With 0 it requests none.
 	SnapshotFlushTimeout time.Duration
 	// OnHealthChange, if not nil, is called after each change of Health.SlowCause. It must not block.

@@ -24,18 +24,18 @@ const (
 	flagRefusesLeadership = 1 << 1
 	// flagCannotStoreVote marks a node whose disk is full or stalled.
 	flagCannotStoreVote = 1 << 3
-	// flagIsSlow is leadership.Faults.IsSlow. Release 52382ff ignores it.
+	// flagIsSlow is leadership.Faults.IsSlow.
 	flagIsSlow = 1 << 4
-	// flagIsNotRecording marks a node that has uploaded no commit record since its start. Releases up to 7af6b8b ignore it.
+	// flagIsNotRecording marks a node that has uploaded no commit record since its start.
 	flagIsNotRecording = 1 << 5
-	// flagIsResponsive is set unless the node is severely slow. Releases up to 7af6b8b neither set nor read it.
+	// flagIsResponsive is set unless the node is severely slow.
 	flagIsResponsive = 1 << 6
 
 	diskUsageScale = 255
 
 	// messageProbe belongs to no group. term is the sender's boot ID, index its clock, and commitIndex its
 	// median round trip to the receiver, or zero. logTerm is its Health.Delay plus 1, and from its onlyLinkDelay.
-	// Release 52382ff neither sets nor reads those two. Times are in nanoseconds.
+	// Times are in nanoseconds.
 	messageProbe raftpb.MessageType = 102
 	// messageProbeReply returns the term and index of a probe.
 	messageProbeReply raftpb.MessageType = 103

@@ -36,7 +36,7 @@ type nodeState struct {
 	IsRejoining bool `cbor:",omitempty"`
 	// SkipRecords is poller.skipRecords. Earlier releases omit it.
 	SkipRecords map[statemachine.ShardID]rollback.SkipRecords `cbor:",omitempty"`
-	// UncheckedRestarts is poller.uncheckedRestarts. It needs Config.MayRecordSyncedEntry.
+	// UncheckedRestarts is poller.uncheckedRestarts. Earlier releases omit it.
 	UncheckedRestarts uncheckedRestarts `cbor:",omitempty"`
 }
 

@@ -41,7 +41,7 @@ type pollReply struct {
 	// SilentNodes names the peers that the node has not heard within the election timeout, or only beyond maxElectionRoundTrip.
 	SilentNodes []string                   `cbor:",omitempty"`
 	History     statemachine.HistoryNumber `cbor:",omitempty"`
-	// IsDiscarding is set while methodRepairIntent fails. Releases up to 7af6b8b omit it.
+	// IsDiscarding is set while methodRepairIntent fails.
 	IsDiscarding bool `cbor:",omitempty"`
 	// UncheckedRestarts holds those of the groups in pollRequest.LastEntries, whose disks may have lost them.
 	UncheckedRestarts uncheckedRestarts `cbor:",omitempty"`

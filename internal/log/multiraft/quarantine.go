@@ -117,7 +117,7 @@ func (s *session) resolveSupersededDisk() error {
 		if last.Seen.Incarnation <= s.getIncarnation() {
 			continue
 		}
-		if s.config.MayRaiseIncarnation != nil && s.config.MayRaiseIncarnation() && s.hasVoter(result.servingConfigs) {
+		if s.hasVoter(result.servingConfigs) {
 			if err := s.raiseIncarnation(last.Seen.Incarnation); err != nil {
 				s.logger.Warn("raising the incarnation in the node marker failed; retrying", "error", err)
 			}

@@ -89,17 +89,13 @@ func (g *rollbackGuard) runLocked(function func()) {
 	})
 }
 
-func (s *session) mayRecordSyncedEntry() bool {
-	return s.config.MayRecordSyncedEntry != nil && s.config.MayRecordSyncedEntry()
-}
-
 func (g *rollbackGuard) CapturePoints() rollback.Points {
-	points, hasSyncedEntry := rollback.Points{}, g.session.mayRecordSyncedEntry()
+	points := rollback.Points{}
 	g.runLocked(func() {
 		for group, r := range g.session.replicas {
 			if entry := r.captureSyncedEntry(); entry.Term != 0 {
 				point := rollback.Point{Entry: entry, Config: r.config}
-				if hasSyncedEntry && !g.isOwnRecordEvidence(group) {
+				if !g.isOwnRecordEvidence(group) {
 					point.SyncedEntry = entry
 				}
 				points[group] = point
@@ -142,22 +138,15 @@ func (g *rollbackGuard) observeCommittedEntry(group statemachine.ShardID, entry 
 func (g *rollbackGuard) ObserveRecordID() { g.session.checkpointer.wakeSignal.send() }
 
 func (g *rollbackGuard) NeedsStoredNotice() (isNeeded bool) {
-	if s := g.session; s.host.isRollbackReported() && s.mayStoreNotice() {
+	if s := g.session; s.host.isRollbackReported() {
 		// The published list may precede the current history.
 		g.runLocked(func() { isNeeded = containsRollback(s.poller.listWaitingReplicas()) })
 	}
 	return isNeeded
 }
 
-func (s *session) mayStoreNotice() bool {
-	return s.config.MayStoreNotice != nil && s.config.MayStoreNotice()
-}
-
 // storeFinalNotice is for a session that a rollback has ended.
 func (s *session) storeFinalNotice() {
-	if !s.mayStoreNotice() {
-		return
-	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), finalUploadTimeout)
 	defer cancel()
 	if err := rollback.StoreNotice(ctx, s.config.Store, s.guard.Load().history); err != nil {

@@ -109,31 +109,28 @@ func TestNodeThatExitsOnALateCommitRecordSendsARollbackNotice(t *testing.T) {
 	})
 }
 
-func TestReportingNodeStoresANoticeFromTheClusterVersion(t *testing.T) {
-	for isVersionActive, expected := range map[bool]error{false: nil, true: rollback.ErrRollbackReported} {
-		for _, isRecordLate := range []bool{false, true} {
-			synctest.Test(t, func(t *testing.T) {
-				c := rollBackFirstGroup(t, 3)
-				c.adjustConfig = func(config *Config) { config.MayStoreNotice = func() bool { return isVersionActive } }
-				if isRecordLate {
-					c.isStoreDown.Store(true)
-					c.startNodesWithoutRecords(c.nodes...)
-					time.Sleep(3 * time.Second)
-					c.isStoreDown.Store(false)
-					for _, n := range c.nodes[:3] {
-						if err := <-n.fatalErrors; !strings.Contains(err.Error(), rollbackRemedy) {
-							t.Errorf("node=%s has fatal error=%v, expected a rollback", n.Name, err)
-						}
-						c.stopNode(n)
-					}
-				} else {
-					c.startNodes(c.nodes...)
-				}
+func TestReportingNodeStoresANotice(t *testing.T) {
+	for _, isRecordLate := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := rollBackFirstGroup(t, 3)
+			if isRecordLate {
+				c.isStoreDown.Store(true)
+				c.startNodesWithoutRecords(c.nodes...)
 				time.Sleep(3 * time.Second)
-				if err := rollback.CheckStoredNotice(t.Context(), c.store); !errors.Is(err, expected) {
-					t.Errorf("is_record_late=%t: error=%v, expected %v", isRecordLate, err, expected)
+				c.isStoreDown.Store(false)
+				for _, n := range c.nodes[:3] {
+					if err := <-n.fatalErrors; !strings.Contains(err.Error(), rollbackRemedy) {
+						t.Errorf("node=%s has fatal error=%v, expected a rollback", n.Name, err)
+					}
+					c.stopNode(n)
 				}
-			})
-		}
+			} else {
+				c.startNodes(c.nodes...)
+			}
+			time.Sleep(3 * time.Second)
+			if err := rollback.CheckStoredNotice(t.Context(), c.store); !errors.Is(err, rollback.ErrRollbackReported) {
+				t.Errorf("is_record_late=%t: error=%v, expected ErrRollbackReported", isRecordLate, err)
+			}
+		})
 	}
 }

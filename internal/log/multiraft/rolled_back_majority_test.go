@@ -91,42 +91,32 @@ func TestUnsyncedEntriesAreNoEvidenceOfARollback(t *testing.T) {
 }
 
 // One disk is rolled back, and the record of another node has the entry of a receipt that its log never had.
-func TestRecordedReceiptIsNoEvidenceOfARollbackAtAnyVersion(t *testing.T) {
-	for _, test := range []struct{ isActiveAtReceipt, isActiveAtRestart bool }{{false, false}, {false, true}, {true, true}} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				c, isActive := newCluster(t, 3, 3, 1), test.isActiveAtReceipt
-				c.adjustConfig = func(config *Config) {
-					if !isActive {
-						config.MayRecordSyncedEntry = nil
-					}
-				}
-				c.startNodes(c.nodes...)
-				c.writeToAllGroups(1, 64)
-				c.checkConvergence()
-				restoreEarlierDisk := copyDisks(c.nodes[1])
-				c.stopNode(c.nodes[0])
-				c.writeToAllGroups(1, 64)
-				time.Sleep(3 * rollback.UploadInterval)
-				var receipt rollback.Receipt
-				_, leader := c.waitForLeader(0)
-				leader.replica.session.runLocked(func() { receipt = leader.replica.captureReceipt() })
-				c.cutPowerOfNodes(c.nodes[1:]...)
+func TestRecordedReceiptIsNoEvidenceOfARollback(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 3, 1)
+		c.startNodes(c.nodes...)
+		c.writeToAllGroups(1, 64)
+		c.checkConvergence()
+		restoreEarlierDisk := copyDisks(c.nodes[1])
+		c.stopNode(c.nodes[0])
+		c.writeToAllGroups(1, 64)
+		time.Sleep(3 * rollback.UploadInterval)
+		var receipt rollback.Receipt
+		_, leader := c.waitForLeader(0)
+		leader.replica.session.runLocked(func() { receipt = leader.replica.captureReceipt() })
+		c.cutPowerOfNodes(c.nodes[1:]...)
 
-				c.startNodes(c.nodes[0])
-				recorder := c.nodes[0].host.session.Load().guard.Load().recorder
-				recorder.ReportRefusedReceipt(0, receipt, func(logPosition) bool { return false })
-				c.waitUntil("the receipt is recorded", time.Minute, recorder.IsRecording)
-				c.cutPowerOfNodes(c.nodes[0])
+		c.startNodes(c.nodes[0])
+		recorder := c.nodes[0].host.session.Load().guard.Load().recorder
+		recorder.ReportRefusedReceipt(0, receipt, func(logPosition) bool { return false })
+		c.waitUntil("the receipt is recorded", time.Minute, recorder.IsRecording)
+		c.cutPowerOfNodes(c.nodes[0])
 
-				restoreEarlierDisk()
-				isActive = test.isActiveAtRestart
-				c.startNodes(c.nodes...)
-				c.writeToAllGroups(1, 64)
-				c.checkConvergence()
-			})
-		})
-	}
+		restoreEarlierDisk()
+		c.startNodes(c.nodes...)
+		c.writeToAllGroups(1, 64)
+		c.checkConvergence()
+	})
 }
 
 // The third node is down while the losses of other groups are accepted.

@@ -209,12 +209,12 @@ func (g *rollbackGuard) isOwnRecordEvidence(group statemachine.ShardID) bool {
 
 // captureUncheckedRestarts reports whether it has changed c.state. captured is an immutable copy of the current restarts,
 // also without mayAdd. The caller holds the loopLock.
-func (c *checkpointer) captureUncheckedRestarts(mayAdd bool) (captured uncheckedRestarts, isChanged bool) {
+func (c *checkpointer) captureUncheckedRestarts() (captured uncheckedRestarts, isChanged bool) {
 	captured = maps.Clone(c.session.poller.uncheckedRestarts)
 	isSame := func(a, b []rollback.UncheckedRestart) bool {
 		return slices.EqualFunc(a, b, rollback.UncheckedRestart.IsEqual)
 	}
-	if !mayAdd && len(c.state.UncheckedRestarts) == 0 || maps.EqualFunc(captured, c.state.UncheckedRestarts, isSame) {
+	if maps.EqualFunc(captured, c.state.UncheckedRestarts, isSame) {
 		return captured, false
 	}
 	c.state.UncheckedRestarts = captured

@@ -182,29 +182,25 @@ func (n *testNode) listStoredUncheckedRestarts() []rollback.UncheckedRestart {
 	return c.state.UncheckedRestarts[0]
 }
 
-func TestNodeStoresAnUncheckedRestartOnlyFromStateValidation(t *testing.T) {
-	for isActive, maxCount := range map[bool]int{false: 0, true: 3} { // Each member may describe the restart differently.
-		synctest.Test(t, func(t *testing.T) {
-			c := newCluster(t, 3, 3, 1)
-			c.adjustConfig = func(config *Config) { config.MayRecordSyncedEntry = func() bool { return isActive } }
-			c.startNodes(c.nodes...)
-			c.writeToAllGroups(1, 64)
-			c.rollBackDuringOutage(0)
-			c.startNodesWithoutRecords(c.nodes...)
-			for _, n := range c.nodes {
-				stored := n.listStoredUncheckedRestarts()
-				for index, unchecked := range stored {
-					if slices.ContainsFunc(stored[:index], unchecked.IsEqual) {
-						t.Errorf("node=%s stores a duplicate at index=%d of %+v", n.Name, index, stored)
-					}
-				}
-				storedCount := len(stored)
-				if minCount := min(1, maxCount); storedCount < minCount || storedCount > maxCount {
-					t.Errorf("is_active=%t: node=%s stores %d unchecked restarts, expected %d to %d", isActive, n.Name, storedCount, minCount, maxCount)
+func TestNodeStoresAnUncheckedRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 3, 1)
+		c.startNodes(c.nodes...)
+		c.writeToAllGroups(1, 64)
+		c.rollBackDuringOutage(0)
+		c.startNodesWithoutRecords(c.nodes...)
+		for _, n := range c.nodes {
+			stored := n.listStoredUncheckedRestarts()
+			for index, unchecked := range stored {
+				if slices.ContainsFunc(stored[:index], unchecked.IsEqual) {
+					t.Errorf("node=%s stores a duplicate at index=%d of %+v", n.Name, index, stored)
 				}
 			}
-		})
-	}
+			if len(stored) < 1 || len(stored) > 3 { // Each member may describe the restart differently.
+				t.Errorf("node=%s stores %d unchecked restarts, expected 1 to 3", n.Name, len(stored))
+			}
+		}
+	})
 }
 
 func TestLateRecordsShowARollbackAfterManyResumptions(t *testing.T) {

@@ -57,7 +57,7 @@ type WaitingReplica struct {
 	Shard        statemachine.ShardID
 	Reason       WaitReason
 	AwaitedNodes []Node
-	// Loss is set if a new history would accept a loss in this shard. Releases up to 52382ff omit it.
+	// Loss is set if a new history would accept a loss in this shard.
 	Loss *Loss `cbor:",omitempty"`
 }
 

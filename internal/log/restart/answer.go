@@ -16,11 +16,10 @@ type Answer struct {
 	NewestConfig        raftgroup.Config `cbor:",omitzero"`
 	StoredConfigVersion raftgroup.ConfigVersion
 	// Release is that of the stored checkpoint.
-	Release       raftgroup.ReleasePoint `cbor:",omitzero"`
-	Receipt       rollback.Receipt       `cbor:",omitzero"`
-	IsUnconfirmed bool                   `cbor:",omitempty"`
-	// IsBelowVoteFloor is omitted by releases up to 52382ff.
-	IsBelowVoteFloor bool `cbor:",omitempty"`
+	Release          raftgroup.ReleasePoint `cbor:",omitzero"`
+	Receipt          rollback.Receipt       `cbor:",omitzero"`
+	IsUnconfirmed    bool                   `cbor:",omitempty"`
+	IsBelowVoteFloor bool                   `cbor:",omitempty"`
 	// LacksLeader is set if the replica neither leads nor hears a leader.
 	LacksLeader bool `cbor:",omitempty"`
 	// Gap is where the log has skipped the entry in pollRequest.LastEntries.

@@ -36,22 +36,15 @@ func StartHistory(
 		return 0, err
 	}
 	points, history := listing.mergeRecords(), listing.History+1
-	// The system shard may have no leader, but only a node at version.StateValidation records a SyncedEntry.
-	hasStateValidation := false
-	for _, point := range points {
-		hasStateValidation = hasStateValidation || point.SyncedEntry != raftgroup.Position{}
-	}
-	if hasStateValidation {
-		for _, shard := range usedShards {
-			if _, exists := points[shard]; !exists {
-				points[shard] = Point{}
-			}
+	for _, shard := range usedShards {
+		if _, exists := points[shard]; !exists {
+			points[shard] = Point{}
 		}
 	}
 	for shard, point := range points {
 		if isLossAccepted(shard) {
 			points[shard] = Point{VoidConfig: point.GetLastConfig()}
-		} else if hasStateValidation {
+		} else {
 			point.SyncedEntries, point.RecordIDs = listing.collectSyncedEntries(shard), listing.collectRecordIDs(shard)
 			points[shard] = point
 		}

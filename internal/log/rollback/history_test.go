@@ -46,10 +46,10 @@ func startHistoryForShard1(t *testing.T, point Point) objectstore.Store {
 	return store
 }
 
-func TestHistoryKeepsEvidenceByNodeOnlyFromStateValidation(t *testing.T) {
+func TestHistoryKeepsEvidenceByNode(t *testing.T) {
 	entry := makePosition(2, 9)
 	for syncedEntry, expected := range map[raftgroup.Position]Point{
-		{}: {Entry: entry},
+		{}: {Entry: entry, RecordIDs: []uint64{7, getFallbackRecordID(0)}},
 		entry: {
 			Entry: entry, SyncedEntry: entry, SyncedEntries: map[string]raftgroup.Position{"log": entry},
 			RecordIDs: []uint64{7, getFallbackRecordID(0)},
@@ -60,10 +60,7 @@ func TestHistoryKeepsEvidenceByNodeOnlyFromStateValidation(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		expectedPoints := Points{1: {}, 2: expected}
-		if expected.RecordIDs != nil {
-			expectedPoints[3] = Point{RecordIDs: expected.RecordIDs}
-		}
+		expectedPoints := Points{1: {}, 2: expected, 3: {RecordIDs: expected.RecordIDs}}
 		if points := listing.getHistoryPoints(); !reflect.DeepEqual(points, expectedPoints) {
 			t.Errorf("points=%+v, expected %+v", points, expectedPoints)
 		}
@@ -178,15 +175,9 @@ func TestAcceptanceOfAllLossesIgnoresAnUnreadableRecord(t *testing.T) {
 	}
 }
 
-func TestKnownIssueHistoryBelowStateValidationVoidsTheReceiptsOfAnOmittedShard(t *testing.T) {
+func TestHistoryKeepsTheReceiptsOfAnOmittedShardWithRecordsOfAnEarlierRelease(t *testing.T) {
 	store := startHistoryForShard1(t, Point{Entry: makePosition(2, 9)})
-	recorder := NewRecorder(RecorderConfig{NodeName: "log", History: 1, Store: store, Logger: slog.New(slog.DiscardHandler)})
-	receipt, hasSkippedEntry := Receipt{Term: 2, Index: 10, RecordID: 7}, func(raftgroup.Position) bool { return true }
-	recorder.ReportRefusedReceipt(2, receipt, hasSkippedEntry)
-	if err := recorder.verifyReceipts(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	if !recorder.ReportRefusedReceipt(2, receipt, hasSkippedEntry) {
-		t.Error("the receipt of shard 2 is valid; remove the known issue K38 from docs/known-issues.md")
+	if shards, expected := listShardsWithValidReceipts(t, store, 1, 7), []statemachine.ShardID{2, 3}; !slices.Equal(shards, expected) {
+		t.Errorf("shards=%v have valid receipts, expected %v", shards, expected)
 	}
 }

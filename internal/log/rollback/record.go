@@ -50,7 +50,7 @@ type Point struct {
 	// LostEntry is the entry of a Receipt that the shard has skipped, or a result of Detector.FindLostEntry.
 	// Entry may belong to the log without it.
 	LostEntry raftgroup.Position `cbor:",omitzero"`
-	// SyncedEntry is the latest committed entry that the node's own log had synced. It needs version.StateValidation.
+	// SyncedEntry is the latest committed entry that the node's own log had synced. Releases up to 7af6b8b omit it.
 	// Entry proves nothing about that log, because it may come from a Receipt, or be unsynced.
 	SyncedEntry raftgroup.Position `cbor:",omitzero"`
 	// PreviousSyncedEntry is the last SyncedEntry from before the restart of a majority that precedes SyncedEntry.
@@ -59,7 +59,7 @@ type Point struct {
 	// VoidConfig is the last one of an earlier history. It is no evidence, and only names the disks that had replicas.
 	VoidConfig raftgroup.Config `cbor:",omitzero"`
 
-	// Only a history object has the fields below, from version.StateValidation, and mergePoints omits them.
+	// Only a history object has the fields below, and mergePoints omits them.
 	// They cover all histories since the last accepted loss of the shard.
 
 	// SyncedEntries has the SyncedEntry of each node, by name.

@@ -21,7 +21,6 @@ const (
 
 // UncheckedRestart is the poll that confirmed a replica after the restart of a majority, while commit records were
 // unread. The logs then catch up, so only these answers can show a rolled-back majority when the records arrive.
-// A node stores it from version.StateValidation.
 type UncheckedRestart struct {
 	Config raftgroup.Config
 	// Logs is keyed by node name, and includes the polling replica.

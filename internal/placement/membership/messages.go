@@ -67,7 +67,7 @@ type heartbeat struct {
 	Node Node
 	// Sequence starts at a random value in each process, because a direct heartbeat can overtake a batched one.
 	Sequence uint64 `cbor:",omitempty"`
-	// MapVersion is that of the sender's map. A leader of release 52382ff needs it even if it is 0.
+	// MapVersion is that of the sender's map.
 	MapVersion uint64
 	Build      version.Build
 	Statistics map[string]float64 `cbor:",omitempty"`

@@ -80,7 +80,7 @@ func (i *Image) SuspendTenants(isSelected func(*Tenant) bool) {
 }
 
 // ReplaceSuspensions removes the keys of suspended tenants instead, and counts them. It is for a checkpoint below
-// version.KeyRestrictions, whose binaries ignore a suspension and whose cluster cannot end one.
+// version.KeyRestrictions, which stores no suspension.
 func (i *Image) ReplaceSuspensions() (keyCount int) {
 	createKeyless := func(suspended Tenant) *Tenant {
 		suspended.Keys, suspended.IsSuspended = nil, false

@@ -59,8 +59,6 @@ type Config struct {
 	IsFounder       bool
 	// FoundingConfiguration describes all that determines a founder's initial Raft groups.
 	FoundingConfiguration string
-	// IsListedBy reports whether peerAddress is a log node that has Address among its cluster's log nodes.
-	IsListedBy func(ctx context.Context, peerAddress string) bool
 	// CheckRestore returns errcode.InvalidArgument if a founder's flags contradict a restore in the prefix.
 	CheckRestore func(context.Context) error
 	FS           vfs.FS

@@ -126,7 +126,7 @@ func (a *acquisition) resolveClusterID(ctx context.Context) (ClusterID, error) {
 	}
 	id := replies.selectClusterID(records[0].ClusterID)
 	if id == "" {
-		if id, err = a.adoptUpgradedID(ctx, replies, records); err != nil {
+		if id, err = a.adoptUpgradedID(ctx, records); err != nil {
 			return "", err
 		}
 	}
@@ -149,24 +149,16 @@ func (a *acquisition) resolveClusterID(ctx context.Context) (ClusterID, error) {
 
 // adoptUpgradedID returns the ID that another node has given the prefix in this upgrade, or an empty one. That node
 // may be in no list of peers, or may have lost its disk. The evidence is that of checkClaim, and that no upgraded
-// node with this name has run at another address, as it would have in another cluster. A directory without a log
-// needs more: its node has registered at this address, and a running log node of a release without IDs lists that address.
-func (a *acquisition) adoptUpgradedID(ctx context.Context, replies peerReplies, records []prefixRecord) (ClusterID, error) {
-	if isComplete := compareRecords(records, records[0].ClusterID) == nil; !isComplete || !records[0].IsUpgraded {
+// node with this name has run at another address, as it would have in another cluster. Only a directory with a log adopts it.
+func (a *acquisition) adoptUpgradedID(ctx context.Context, records []prefixRecord) (ClusterID, error) {
+	if isComplete := compareRecords(records, records[0].ClusterID) == nil; !isComplete || !records[0].IsUpgraded || !a.isUpgrade {
 		return "", nil
 	}
 	registered, _, err := readProcessRecord(ctx, a.Store, a.NodeName)
 	if err != nil || registered.ProcessID != "" && registered.getAddress() != a.Address {
 		return "", err
 	}
-	if a.isUpgrade {
-		return records[0].ClusterID, a.checkClaim(ctx, nil)
-	}
-	confirmsMembership := func(reply peerReply) bool { return reply.lacksMethod() && a.IsListedBy(ctx, reply.address) }
-	if registered.ProcessID == "" || !slices.ContainsFunc(replies, confirmsMembership) {
-		return "", nil
-	}
-	return records[0].ClusterID, nil
+	return records[0].ClusterID, a.checkClaim(ctx, nil)
 }
 
 // createRecords gives the prefix this node's candidate, and updates records. No reply has a cluster ID.

@@ -34,8 +34,7 @@ type nonceReply struct {
 	err     error
 }
 
-// RegisterNonceHandler makes the node read the nonces of others. A query node needs it too, or it would pass for a
-// log node of an earlier release.
+// RegisterNonceHandler makes the node read the nonces of others.
 func (g *GuardedStore) RegisterNonceHandler(server *rpc.Server) {
 	server.HandleBlocking(methodFindNonce, g.handleFindNonce)
 }
@@ -132,15 +131,12 @@ func (g *GuardedStore) requestNonce(ctx context.Context, network rpc.Network, no
 	delete(remainingReplicas, g.config.NodeName)
 	hasMajority := func() bool { return 2*len(remainingReplicas) < len(systemReplicas) }
 	var refusal error
-	hasEarlierRelease, reasons := false, []error{errors.New("no log node that may write has read this node's nonce")}
+	reasons := []error{errors.New("no log node that may write has read this node's nonce")}
 	for range addresses {
-		if hasMajority() || hasEarlierRelease || refusal != nil {
+		if hasMajority() || refusal != nil {
 			defer time.AfterFunc(peerTimeout, cancel).Stop() // Bounds the wait for a silent node.
 		}
 		switch reply := <-replies; {
-		case errors.Is(reply.err, rpc.ErrNoHandler), peerReply{err: reply.err}.lacksMethod():
-			// An earlier release cannot compare buckets, and compaction must continue during an upgrade.
-			hasEarlierRelease = true
 		case reply.err != nil:
 			reasons = append(reasons, reply.err)
 		case reply.IsWritable && reply.IsFound:
@@ -153,7 +149,7 @@ func (g *GuardedStore) requestNonce(ctx context.Context, network rpc.Network, no
 			reasons = append(reasons, fmt.Errorf("node=%s uses another copy of the bucket", reply.NodeName))
 		}
 	}
-	if refusal != nil || hasMajority() || hasEarlierRelease {
+	if refusal != nil || hasMajority() {
 		return refusal
 	}
 	return errors.Join(reasons...)

@@ -115,7 +115,7 @@ func DescribePeers(ctx context.Context, network rpc.Network, addresses []string)
 
 func requestClusterID(ctx context.Context, network rpc.Network, seeds []string) (ClusterID, error) {
 	replies := requestRecords(ctx, network, seeds, func(record directoryRecord) bool { return record.ClusterID != "" })
-	if id := replies.selectClusterID(""); id != "" || slices.ContainsFunc(replies, peerReply.lacksMethod) {
+	if id := replies.selectClusterID(""); id != "" {
 		return id, nil
 	}
 	return "", fmt.Errorf("no seed has reported the cluster ID: %s", replies)

@@ -258,15 +258,6 @@ func checkAccess(ctx context.Context, store objectstore.Store, records []prefixR
 	return checks.Wait()
 }
 
-// ReadClusterID returns the ID of the cluster that owns the prefix of store. It is empty for a cluster of release 52382ff.
-func ReadClusterID(ctx context.Context, store objectstore.Store) (ClusterID, error) {
-	records, err := readPrefixRecords(ctx, store)
-	if err != nil {
-		return "", err
-	}
-	return records[0].ClusterID, nil
-}
-
 // checkPrefix returns the records of a prefix that belongs to id, which is empty for a cluster that is not upgraded yet.
 func checkPrefix(ctx context.Context, store objectstore.Store, id ClusterID) ([]prefixRecord, error) {
 	records, err := readPrefixRecords(ctx, store)

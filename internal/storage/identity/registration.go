@@ -48,7 +48,6 @@ const (
 type processRecord struct {
 	ProcessID         string `json:"process_id"`
 	Location          string `json:"location"`
-	CommandVersion    int    `json:"command_version,omitempty"` // release 52382ff resets usage beside a stopped node only if it is 1
 	RejectedProcessID string `json:"rejected_process_id,omitempty"`
 	// Generation counts the confirmed processes. Release e462288 writes none.
 	Generation uint64 `json:"generation,omitempty"`
@@ -98,7 +97,7 @@ func NewRegistration(store *GuardedStore, network rpc.Network) (*Registration, e
 		return nil, err
 	}
 	r := &Registration{
-		store: store, network: network, own: processRecord{ProcessID: rand.Text(), Location: location, CommandVersion: 1}, directory: directory,
+		store: store, network: network, own: processRecord{ProcessID: rand.Text(), Location: location}, directory: directory,
 		accepted: make(chan struct{}), confirmed: make(chan struct{}),
 	}
 	r.mayStartUnconfirmed.Store(directory.Location == location)

@@ -54,7 +54,7 @@ type Client struct {
 	// hasResponse is set once an endpoint has answered, which shows that the address is right. A request that exhausts
 	// RetryTimeout clears it, so that a copy does not wait that long for each further collection.
 	hasResponse atomic.Bool
-	// issueTime is nil if the server has no idempotency keys.
+	// issueTime is nil until the collection is open.
 	issueTime  atomic.Pointer[issueTime]
 	collection collectionDescription
 }

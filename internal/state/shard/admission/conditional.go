@@ -13,9 +13,6 @@ import (
 // Apply validates a conditional append, so this file only ensures its progress. A sender that has had conflicts
 // reserves the collection: the leader then delays other appends until the conditional one is applied. Losing a
 // reservation costs only a retry. See journal/decisions/conditional-writes.md.
-//
-// Below version.ConditionalWrites, replicas know no condition. The leader then checks it while the collection has no
-// append in flight but paced ones, logs an ordinary append, and lets no other proceed until that is released.
 const (
 	// MaxReservation leaves a delayed write half of statemachine.RequestTimeout.
 	MaxReservation = statemachine.RequestTimeout / 2
