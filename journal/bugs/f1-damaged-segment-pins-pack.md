@@ -87,3 +87,12 @@ The revert includes the stand-in's checksum, the `KEY.source` objects and the fi
 - **Delete the pack's objects that hold no live segment.** That is safe, but a pack of up to 8 MiB is one object, and a larger one keeps the object with the damage.
 - **Correct one byte from the segment's CRC-32C.** That covers only damage of one byte. In a segment of 1 MB, about 6% of all larger damage has the checksum of
   such an error, so a failed read could become a wrong answer.
+- **Parity in each pack.** A reconstruction that matches the segment's checksum is safe to move. It costs space in every pack, and does not cover a truncated pack or a large damaged range.
+
+## The remaining design: keys beside the pack
+
+Each segment of a pack is encrypted with its own key, and one small, checksummed object beside the pack holds those keys. A purge that cannot move a damaged segment writes a copy of that object without the dead segments' keys,
+deletes the old one, and leaves the pack untouched. No unverified byte is ever rewritten, so every repair of the pack remains possible.
+Unlike [keys in the manifest](../decisions/segment-format-2.md#one-encryption-key-per-segment-no), the bucket stays readable by itself, and no key enters the log.
+
+It is not built. It needs a new pack format, one more PUT per pack and one more parallel GET per cold pack, and backups that refer to the key objects. Existing packs would keep F1 until they are rewritten.

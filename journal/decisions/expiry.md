@@ -140,3 +140,4 @@ Now the flush of an expiry that no request has caused requests the merge. That f
 With `--purge-age=240s`, one expired record gave 8 entries in 70 s before, and 1 in each of three runs now. The test is `TestIdleCollectionLogsOneExpiryPerExpiryTime`.
 
 The price is one rewrite of a small collection per idle expiry, at most 32 per purge age. A large collection still repeats the entry until a read or its purge, because a rewrite would cost far more.
+The compactor could end that too: after a flush of only expiries, it could load the collection and postpone the next one, as a query node does. That is not built, because its loads of large partitions would need a memory budget.
