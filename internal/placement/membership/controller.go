@@ -169,7 +169,6 @@ func (m *machine) encodePlanLocked(now statemachine.Time) []byte {
 	for _, report := range reports {
 		if report.Term > m.state.Leaders[report.Shard].Term {
 			plan.Leaders[report.Shard] = leaderRecord{Name: report.leader, Term: report.Term}
-			m.observations.nextLayoutTime = now
 		}
 	}
 	if now >= m.observations.nextLayoutTime {
