@@ -120,6 +120,7 @@ func newImportCommand() *cobra.Command {
 			return err
 		}
 		defer func() { _ = file.Close() }() // It was only read.
+		source.ReportEnclosingPartitions(path, &options)
 		settings, err := source.GetSettings(space)
 		if err == nil {
 			err = settings.Validate(cmp.Or(target.collection, "dry-run"))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -42,5 +43,19 @@ func TestImportRefusesOrCountsRepeatedIDs(t *testing.T) {
 	output, err := executeCommand(t, "import", "--dry-run", "--merge", path)
 	if err != nil || !strings.Contains(output, "Validated 1 records") || !strings.Contains(output, "2 further rows repeat the ID") {
 		t.Errorf("output=%q error=%v", output, err)
+	}
+}
+
+func TestImportNamesThePartitionAboveItsFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "user=ann", "records.jsonl")
+	if err := errors.Join(os.Mkdir(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(`{"id":"a","embedding":[1]}`), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	var output strings.Builder
+	root := newRootCommand()
+	root.SetArgs([]string{"import", "--dry-run", path})
+	root.SetErr(&output)
+	if err := root.ExecuteContext(t.Context()); err != nil || !strings.Contains(output.String(), `"user=ann", which is not imported`) {
+		t.Errorf("output=%q error=%v", output.String(), err)
 	}
 }

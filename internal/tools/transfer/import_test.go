@@ -258,9 +258,10 @@ func FuzzJSONLines(f *testing.F) {
 	f.Add(readSample(f, "pandas-columns.jsonl"))
 	f.Add([]byte(` [{"id":"a","embedding":"[0.5,1]","metadata":"{\"b\":1}"},{"id":2,"embedding":[1,2],"c":NaN}]`))
 	f.Add([]byte(`{"id":-1,"embedding":"AACAPw==","a":[1,2.5],"metadata":{"b":null,"c":1e300}}`))
+	f.Add([]byte(`{"id":1,"embedding":"array([np.float32(1), 2.])","a":{"b":[{}]}}` + "\n" + `{"id":2,"embedding":{"0":1,"1":2}}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second lineRecorder
-		_ = importBytes(t.Context(), FormatJSONLines, data, &first, ImportOptions{OtherFields: StoreOtherFields})
+		_ = importBytes(t.Context(), FormatJSONLines, data, &first, ImportOptions{OtherFields: StoreOtherFields, NestedMetadata: FlattenNested})
 		if err := importBytes(t.Context(), FormatJSONLines, first.lines, &second, ImportOptions{}); err != nil || !bytes.Equal(first.lines, second.lines) {
 			t.Fatalf("error = %v, first:\n%ssecond:\n%s", err, first.lines, second.lines)
 		}
@@ -273,6 +274,6 @@ func FuzzParquet(f *testing.F) {
 		f.Add(readSample(f, name+".parquet"))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_ = importBytes(t.Context(), FormatParquet, data, &lineRecorder{}, ImportOptions{OtherFields: StoreOtherFields})
+		_ = importBytes(t.Context(), FormatParquet, data, &lineRecorder{}, ImportOptions{OtherFields: StoreOtherFields, NestedMetadata: SerializeNested})
 	})
 }

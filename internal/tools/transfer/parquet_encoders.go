@@ -29,22 +29,73 @@ func isEmpty(repeated *parquet.Column, values []parquet.Value) bool {
 
 // createEncoder writes null for an empty list or map, as pandas and Spark cannot always tell the two apart.
 func (s parquetSchema) createEncoder(column *parquet.Column) valueEncoder {
-	err := errors.New("only lists of scalars and maps from strings to scalars are supported")
+	outer, element := s.findElement(column)
 	switch repeated, leaves := s.listContainerLeaves(column); {
 	case len(leaves) == 1:
 		return s.createContainerEncoder(repeated, leaves, '[', ']')
 	case len(leaves) == 2:
 		return s.createContainerEncoder(repeated, leaves, '{', '}')
+	case outer != nil:
+		return s.createNestedListEncoder(outer, element, s.getType(column) == typeMap)
 	case s.formatType(column) == jsonTypeName:
 		return createJSONEncoder(column)
 	case column.Leaf():
 		return s.createLeafEncoder(column)
-	case s.getType(column) == typeStruct && !column.Repeated():
+	case s.getType(column) == typeStruct:
 		return s.createStructEncoder(column)
-	case s.getType(column) == typeUnsupported:
-		err = s.newTypeError(column)
 	}
-	return func(destination []byte, _ [][]parquet.Value) ([]byte, error) { return destination, err }
+	return func(destination []byte, _ [][]parquet.Value) ([]byte, error) {
+		return destination, s.newTypeError(column)
+	}
+}
+
+// createNestedListEncoder writes a list of any elements. A map becomes an object if its keys are strings, and else a list of its pairs.
+func (s parquetSchema) createNestedListEncoder(repeated, element *parquet.Column, isMap bool) valueEncoder {
+	var encodeElement valueEncoder
+	opening, closing := byte('['), byte(']')
+	switch pair := element.Columns(); {
+	case isMap && len(pair) == 2 && s.getType(pair[0]) == typeText && !pair[0].Repeated():
+		encodeKey, encodeValue := s.createLeafEncoder(pair[0]), s.createEncoder(pair[1])
+		opening, closing, encodeElement = '{', '}', func(destination []byte, columns [][]parquet.Value) ([]byte, error) {
+			destination, err := encodeKey(destination, columns)
+			if err != nil {
+				return destination, err
+			}
+			return encodeValue(append(destination, ':'), columns)
+		}
+	case element != repeated:
+		encodeElement = s.createEncoder(element)
+	case element.Leaf():
+		encodeElement = s.createLeafEncoder(element)
+	default:
+		encodeElement = s.createStructEncoder(element)
+	}
+	leaves := listLeaves(repeated)
+	return func(destination []byte, columns [][]parquet.Value) (_ []byte, err error) {
+		if len(leaves) == 0 || columns[leaves[0].Index()][0].DefinitionLevel() < repeated.MaxDefinitionLevel()-1 {
+			return append(destination, "null"...), nil
+		} else if isEmpty(repeated, columns[leaves[0].Index()]) {
+			return append(destination, opening, closing), nil
+		}
+		remaining, current := slices.Clone(columns), make([][]parquet.Value, len(columns))
+		for separator := opening; len(remaining[leaves[0].Index()]) > 0; separator = ',' {
+			for _, leaf := range leaves {
+				// An element ends before the next value that repeats this list.
+				values, length := remaining[leaf.Index()], 1
+				for length < len(values) && values[length].RepetitionLevel() > repeated.MaxRepetitionLevel() {
+					length++
+				}
+				if len(values) == 0 {
+					return destination, errors.New("the file is damaged: the fields of a list have different lengths")
+				}
+				current[leaf.Index()], remaining[leaf.Index()] = values[:length], values[length:]
+			}
+			if destination, err = encodeElement(append(destination, separator), current); err != nil {
+				return destination, err
+			}
+		}
+		return append(destination, closing), nil
+	}
 }
 
 func (s parquetSchema) createLeafEncoder(column *parquet.Column) valueEncoder {

@@ -98,27 +98,36 @@ func (s parquetSchema) getType(column *parquet.Column) valueType {
 	return acceptedTypes[s.formatType(column)]
 }
 
-// listContainerLeaves returns the element of a list of scalars, the key and value of a map of scalars, or nil for
-// any other column. Polars writes a map as a list of structs with the fields key and value.
-func (s parquetSchema) listContainerLeaves(column *parquet.Column) (repeated *parquet.Column, leaves []*parquet.Column) {
+// findElement returns the repeated column and the element of a list or a map, or nil for any other column.
+func (s parquetSchema) findElement(column *parquet.Column) (repeated, element *parquet.Column) {
 	columnType, children := s.getType(column), column.Columns()
-	if column.Leaf() && column.Repeated() {
-		return column, []*parquet.Column{column}
-	} else if (columnType != typeList && columnType != typeMap) || len(children) != 1 || !children[0].Repeated() {
+	if (columnType != typeList && columnType != typeMap) || len(children) != 1 || !children[0].Repeated() {
+		if column.Repeated() {
+			return column, column
+		}
 		return nil, nil
 	}
 	repeated = children[0]
 	// By the format's compatibility rules, a repeated group with one of these names is itself the element.
-	element, name := repeated, repeated.Name()
-	if columnType == typeList && len(repeated.Columns()) == 1 && name != "array" && name != column.Name()+"_tuple" {
-		element = repeated.Columns()[0]
+	if name := repeated.Name(); columnType == typeList && len(repeated.Columns()) == 1 && name != "array" && name != column.Name()+"_tuple" {
+		return repeated, repeated.Columns()[0]
+	}
+	return repeated, repeated
+}
+
+// listContainerLeaves returns the element of a list of scalars, the key and value of a map of scalars, or nil for
+// any other column. Polars writes a map as a list of structs with the fields key and value.
+func (s parquetSchema) listContainerLeaves(column *parquet.Column) (_ *parquet.Column, leaves []*parquet.Column) {
+	repeated, element := s.findElement(column)
+	if repeated == nil {
+		return nil, nil
 	}
 	isScalar := func(leaf *parquet.Column) bool { return leaf.Leaf() && leaf.MaxRepetitionLevel() == 1 }
 	switch fields := element.Columns(); {
 	case isScalar(element):
 		return repeated, []*parquet.Column{element}
 	case len(fields) == 2 && isScalar(fields[0]) && isScalar(fields[1]) && s.getType(fields[0]) == typeText &&
-		(columnType == typeMap || (fields[0].Name() == "key" && fields[1].Name() == "value")):
+		(s.getType(column) == typeMap || (fields[0].Name() == "key" && fields[1].Name() == "value")):
 		return repeated, fields
 	}
 	return nil, nil

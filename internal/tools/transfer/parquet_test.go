@@ -16,14 +16,13 @@ import (
 )
 
 func TestParquetValuesAreConvertedExactlyOrRefused(t *testing.T) {
-	const nestingError = "only lists of scalars and maps from strings to scalars"
 	for _, test := range []struct{ file, column, expectedValue, expectedError string }{
 		{"pyarrow", "decimal", "19.99", ""},
 		{"pyarrow", "binary2", "", "the Parquet type FIXED_LEN_BYTE_ARRAY(2)"},
-		{"pyarrow", "structs", "", nestingError},
-		{"pyarrow", "null_struct", "", nestingError},
-		{"pyarrow", "keyed_structs", "", nestingError},
-		{"pyarrow", "struct_map", "", nestingError},
+		{"pyarrow", "structs", `"[{\"name\":\"ann\"}]"`, ""},
+		{"pyarrow", "null_struct", `"[null,{\"name\":\"bob\"}]"`, ""},
+		{"pyarrow", "keyed_structs", `"[{\"key\":\"a\",\"count\":1}]"`, ""},
+		{"pyarrow", "struct_map", `"{\"name\":\"ann\"}"`, ""},
 		{"pyarrow", "pairs", "1", ""},
 		{"pyarrow", "float32", "25000000000.0", ""},
 		{"pyarrow", "float16", "50000.0", ""},
@@ -37,7 +36,7 @@ func TestParquetValuesAreConvertedExactlyOrRefused(t *testing.T) {
 		{"duckdb-v2", "narrow", "5", ""},
 	} {
 		var recorder lineRecorder
-		options := ImportOptions{Fields: payload.DefaultLineFields, OtherFields: IgnoreOtherFields}
+		options := ImportOptions{Fields: payload.DefaultLineFields, OtherFields: IgnoreOtherFields, NestedMetadata: SerializeNested}
 		options.Fields[4] = test.column
 		err := importBytes(t.Context(), FormatParquet, readSample(t, "types-"+test.file+".parquet"), &recorder, options)
 		firstLine, _, _ := strings.Cut(string(recorder.lines), "\n")

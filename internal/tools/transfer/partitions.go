@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net/url"
 	"path"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -126,6 +127,15 @@ func addDirectoryFields(files []datasetFile, options *ImportOptions) error {
 		}
 	}
 	return nil
+}
+
+// ReportEnclosingPartitions names each KEY=VALUE in the path of a source whose key is not one of its fields.
+func (s *Source) ReportEnclosingPartitions(sourcePath string, options *ImportOptions) {
+	for component := range strings.SplitSeq(filepath.ToSlash(sourcePath), "/") {
+		if name, _, isPartition := strings.Cut(component, "="); isPartition && !slices.Contains(s.fieldNames, name) && !options.ignoresField(name) {
+			options.reportNotice("The path has %q, which is not imported. If it is a partition, import the directory above it.", component)
+		}
+	}
 }
 
 // selectPartitionFields removes the fields that the import ignores, and sets isLiteral of the others.

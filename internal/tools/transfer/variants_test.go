@@ -151,6 +151,25 @@ func TestNestedMetadataIsKept(t *testing.T) {
 		importCase{files: createFile(`{"k":{"indices":[1],"values":[]}}`), options: serialize, err: "the sparse vector has 1 indices"})
 }
 
+func TestNestedListsOfParquetBecomeJSON(t *testing.T) {
+	type span struct {
+		Label string  `parquet:"label"`
+		Pages []int64 `parquet:"pages,list"`
+	}
+	type nestedRow struct {
+		ID        string    `parquet:"id"`
+		Embedding string    `parquet:"embedding"`
+		Spans     []span    `parquet:"spans,list"`
+		Matrix    [][]int64 `parquet:"matrix,list"`
+	}
+	data := encodeParquet(t, nestedRow{"a", "[1]", []span{{"x", []int64{1, 2}}, {"y", nil}}, [][]int64{{1, 2}, {}, {3}}}, nestedRow{ID: "b", Embedding: "[1]"})
+	runImportCases(t, importCase{
+		files: map[string]string{"f.parquet": string(data)}, options: ImportOptions{NestedMetadata: SerializeNested}, notice: `"spans"`,
+		lines: `{"id":"a","embedding":[1.0],"metadata":{"matrix":"[[1,2],[],[3]]","spans":"[{\"label\":\"x\",\"pages\":[1,2]},{\"label\":\"y\",\"pages\":[]}]"}}` +
+			"\n" + `{"id":"b","embedding":[1.0]}`,
+	})
+}
+
 func TestVariantsOfCSVGiveTheSameRecord(t *testing.T) {
 	const expected = `{"id":"a","embedding":[1.0,2.0],"document":"x, y","metadata":{"year":7}}`
 	for name, text := range map[string]string{
