@@ -8,6 +8,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [Backups: what is kept, and how a restore starts](decisions/backup.md)
 - Decision: [The restore of one tenant](decisions/tenant-restore.md)
 - Decision: [The store's start check, and restores that resume](decisions/store-contract-and-resumed-restores.md)
+- Decision: [An import keeps or names everything in a file](decisions/import-completeness.md)
 - Decision: [Import and export](decisions/import-export.md)
 - Bug: [A9: a Parquet import stored other values than the file has](bugs/a9-import-changes-values.md)
 - Bug: [A10: a wall-clock step deleted backups and stopped the schedule](bugs/a10-wall-clock-deletes-backups.md)

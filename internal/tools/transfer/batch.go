@@ -29,6 +29,8 @@ type chunk struct {
 	lineEnds    []int
 	firstNumber int64
 	position    int64
+	// tracked is closed once the idTracker has the chunk's IDs. previousTracked is that of the previous chunk, or nil.
+	tracked, previousTracked chan struct{}
 
 	parser, otherParser payload.Parser
 	vectors             vectorDecoder
@@ -42,12 +44,9 @@ var chunkPool = sync.Pool{New: func() any { return &chunk{text: make([]byte, 0, 
 
 // batch is the valid records at the start of a chunk.
 type batch struct {
-	body []byte
-	rows []batchRow
-	// skippedCount rows have no embedding.
-	skippedCount int64
-	// chunk has the lines of the batch. The receiver returns it to chunkPool.
-	chunk *chunk
+	body    []byte
+	rows    []batchRow
+	summary ImportSummary
 	// firstNumber and lastNumber are lines or rows, counted from 1.
 	firstNumber, lastNumber int64
 	position                int64
@@ -91,7 +90,7 @@ func removeBytePosition(err error) error {
 var dataFrameLayout = regexp.MustCompile(`^\{("[^"]*":\{"0":|"columns":\[|"schema":\{"fields":)`)
 
 func (c *chunk) encodeBatch(source *Source, options *ImportOptions) *batch {
-	encoded, lineStart := &batch{position: c.position, chunk: c, rows: make([]batchRow, 0, len(c.lineEnds))}, 0
+	encoded, lineStart := &batch{position: c.position, rows: make([]batchRow, 0, len(c.lineEnds))}, 0
 	c.vectors.options, c.vectors.checksElementType = options, c.firstNumber == 1 && options.ElementType == ""
 	hooks, unixSeconds := c.createHooks(source, options), float64(time.Now().UnixMicro())/1e6
 	// An export has the expiry time of each record that has one.
@@ -104,7 +103,7 @@ func (c *chunk) encodeBatch(source *Source, options *ImportOptions) *batch {
 		}
 		parsed, err := c.parseRecord(line, hooks, options)
 		if err == nil && parsed.Vector == nil {
-			encoded.skippedCount++
+			encoded.summary.SkippedCount++
 			continue
 		}
 		if encoded.dimension == 0 {

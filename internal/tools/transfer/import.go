@@ -49,26 +49,38 @@ func Import(ctx context.Context, source *Source, destination Destination, option
 	i := &importer{source: source, destination: destination, options: options, dimension: destination.GetDimension(), requests: requests, earlierIDs: idTracker{}}
 	err := convertInOrder(ctx,
 		func(ctx context.Context, emit func(*chunk) error) error {
-			return source.readChunks(ctx, min(cmp.Or(options.BatchSize, DefaultBatchSize), payload.MaxLineCount), emit)
+			var previous chan struct{}
+			return source.readChunks(ctx, min(cmp.Or(options.BatchSize, DefaultBatchSize), payload.MaxLineCount), func(c *chunk) error {
+				c.previousTracked, c.tracked = previous, make(chan struct{})
+				previous = c.tracked
+				return emit(c)
+			})
 		},
-		func(c *chunk) *batch { return c.encodeBatch(source, options) },
-		func(encoded *batch) error {
-			summary, rejected := i.earlierIDs.addRows(encoded.rows, options)
-			lines := encoded.chunk
-			if rejected != nil {
-				encoded = lines.encodeBeforeRepetition(rejected.lineIndex, source, options)
-			}
-			chunkPool.Put(lines)
-			summary.SkippedCount = encoded.skippedCount
-			return cmp.Or(i.sendBatch(ctx, encoded, summary), encoded.err)
-		})
+		i.convertChunk,
+		func(encoded *batch) error { return cmp.Or(i.sendBatch(ctx, encoded), encoded.err) })
 	err = cmp.Or(requests.Wait(), err)
 	return i.summary, err
 }
 
-func (i *importer) sendBatch(ctx context.Context, encoded *batch, summary ImportSummary) error {
+// convertChunk runs on several cores, and adds the IDs to earlierIDs in the order of the file. The consumer of the batches
+// could do that only if every waiting batch kept its chunk.
+func (i *importer) convertChunk(c *chunk) *batch {
+	defer chunkPool.Put(c)
+	encoded := c.encodeBatch(i.source, i.options)
+	if c.previousTracked != nil {
+		<-c.previousTracked
+	}
+	summary, rejected := i.earlierIDs.addRows(encoded.rows, i.options)
+	if close(c.tracked); rejected != nil {
+		encoded = c.encodeBeforeRepetition(rejected.lineIndex, i.source, i.options)
+	}
+	encoded.summary.addSummary(summary)
+	return encoded
+}
+
+func (i *importer) sendBatch(ctx context.Context, encoded *batch) error {
 	if len(encoded.rows) == 0 {
-		i.recordProgress(summary, encoded)
+		i.recordProgress(encoded)
 		return nil
 	}
 	if i.dimension = cmp.Or(i.dimension, encoded.dimension); encoded.dimension != i.dimension {
@@ -88,16 +100,16 @@ func (i *importer) sendBatch(ctx context.Context, encoded *batch, summary Import
 			return fmt.Errorf("%ss %d to %d: %w", i.source.unit, encoded.firstNumber, encoded.lastNumber, err)
 		}
 		close(applied)
-		i.recordProgress(summary, encoded)
+		i.recordProgress(encoded)
 		return nil
 	})
 	return nil
 }
 
-func (i *importer) recordProgress(summary ImportSummary, encoded *batch) {
+func (i *importer) recordProgress(encoded *batch) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.summary.addSummary(summary)
+	i.summary.addSummary(encoded.summary)
 	if i.rowCount, i.position = i.rowCount+int64(len(encoded.rows)), max(i.position, encoded.position); i.options.Progress != nil {
 		i.options.Progress(i.rowCount, i.position, i.source.total)
 	}
