@@ -46,7 +46,7 @@ const (
 	ServiceBackups
 	// ServiceUplink forwards periodic reads to the system shard. It runs on every shard, and has no state.
 	ServiceUplink
-	// ServiceVersion holds the shard's version, on every shard. Release 52382ff stops at its first command.
+	// ServiceVersion holds the shard's version, on every shard.
 	ServiceVersion
 	// ServiceUsage holds the tenants' usage per day, on data shards.
 	ServiceUsage

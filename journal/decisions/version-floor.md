@@ -26,12 +26,13 @@ The raise cannot be undone, and it stops older replicas. So one new node that an
 election and raise a shard. Three rules prevent that:
 
 - A data shard waits for the system shard, and takes its version.
-- The system shard's leader first asks the other replicas for a route. An answer without `FloorVersion` makes it exit.
+- The system shard's leader first asks the other replicas for a route. An answer without `BinaryVersion` makes it exit.
 - A log node exits when its client finds an older leader of the system shard below the floor.
 
 The last rule needs no new message. From version 24 a stamp's term contains the shard's version, so a term without one is from a
 leader below the floor. Clients refuse such a route, which is why no sender needs a version check any more. A data shard with such a
-leader is not fatal, because `8c53c575` leads each new shard at version 0 for about a second.
+leader is not fatal, because `8c53c575` leads each new shard at version 0 for about a second. A new leader of the system shard
+cannot raise such a shard, so it gets no slots until its own leader is upgraded.
 
 ## What the finalization used to trigger
 

@@ -86,7 +86,7 @@ func (r *replica) checkPeerReleases(ctx context.Context) error {
 		probes.Go(func() error {
 			var route logproto.Route
 			reply, err := r.node.relayTransport.Call(ctx, rpc.FormatTarget(member.Name, member.Address), logproto.MethodGetRoute, request)
-			if err == nil && wire.Unmarshal(reply, &route) == nil && route.FloorVersion < version.Floor {
+			if err == nil && wire.Unmarshal(reply, &route) == nil && route.BinaryVersion < version.Floor {
 				return version.ErrBelowFloor
 			}
 			return nil

@@ -61,6 +61,29 @@ func TestShardOfAnEarlierReleaseIsRaisedBeforeItsFirstRead(t *testing.T) {
 	})
 }
 
+func TestSystemShardIsNotRaisedBesideAnEarlierRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Each possible leader has an older peer.
+		c := lognodetest.Start(t, lognodetest.Options{SkipsWait: true, Configure: func(config *lognode.Config) {
+			if config.Name != "log-0" {
+				config.Build = version.Build{Release: "released", BinaryVersion: version.CreationFences}
+			}
+		}})
+		time.Sleep(10 * time.Second)
+		refusalCount := 0
+		for index := range 3 {
+			if err := c.GetNode(index).Err(); errors.Is(err, version.ErrBelowFloor) {
+				refusalCount++
+			} else if err != nil {
+				t.Errorf("node index=%d has stopped with error=%v, expected no raise", index, err)
+			}
+		}
+		if refusalCount == 0 {
+			t.Error("no node has failed with ErrBelowFloor")
+		}
+	})
+}
+
 func TestClientRefusesALeaderBelowTheFloor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := lognodetest.Start(t, lognodetest.Options{})

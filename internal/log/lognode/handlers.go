@@ -62,7 +62,7 @@ func (n *Node) handleGetRoute(call *rpc.ServerCall) {
 	if reader.Len() > 0 && !n.checkKnownVersion(shard, version.Version(reader.ReadUvarint())) {
 		route.Stamp = logproto.Stamp{}
 	}
-	route.FloorVersion = version.Floor
+	route.BinaryVersion = n.config.Build.BinaryVersion
 	call.Reply(reader.Err(), wire.Marshal(route))
 }
 

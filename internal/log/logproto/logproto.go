@@ -298,8 +298,8 @@ type Route struct {
 	RelayedBytes int64 `cbor:"7,keyasint,omitempty"`
 	// Receipt accompanies Stamp. A leader omits both if it lacks the entry of the request's Receipt.
 	Receipt Receipt `cbor:"8,keyasint,omitzero"`
-	// FloorVersion is the answering binary's version.Floor. Releases up to 8c53c575 omit it.
-	FloorVersion version.Version `cbor:"20,keyasint,omitempty"`
+	// BinaryVersion is that of the answering node. Releases up to 8c53c575 omit it.
+	BinaryVersion version.Version `cbor:"20,keyasint,omitempty"`
 }
 
 // LocalCaller is implemented by the context of a request whose client is in the leader's process.

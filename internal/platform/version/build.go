@@ -5,7 +5,7 @@ import (
 	"runtime/debug"
 )
 
-// Build describes the binary of a node. It is zero for release 52382ff, which reports none.
+// Build describes the binary of a node.
 type Build struct {
 	// Release is the abbreviated result of GetCommit.
 	Release string `json:"release"`

@@ -7,7 +7,7 @@ import "github.com/nerola/logvec/internal/platform/errcode"
 // Version is a set of commands, key types and formats. It includes those of every lower Version. The values are stored.
 type Version uint16
 
-// Add a constant above endOfList for each change. Never reorder them, and never extend one that has been released.
+// Add one constant above endOfList for each release. Never reorder them, and never extend one that has been released.
 const (
 	// Base is everything up to release 52382ff, which stores and reports no version.
 	Base Version = iota

@@ -84,7 +84,7 @@ type request struct {
 	RestoresKeys       bool          `cbor:"14,keyasint,omitempty"`
 	Seed               [16]byte      `cbor:"15,keyasint,omitzero"`
 	RecycleAge         time.Duration `cbor:"16,keyasint,omitempty"`
-	// Checksum is that of the changeSet with Version. Release 52382ff neither sends nor compares it.
+	// Checksum is that of the changeSet with Version.
 	Checksum *uint64 `cbor:"17,keyasint,omitempty"`
 	// EarlierDebts has, for each of Charges, the debt that the node knows without that charge.
 	EarlierDebts []time.Duration `cbor:"18,keyasint,omitempty"`

@@ -35,6 +35,8 @@ type Options struct {
 	Services                                 []statemachine.Service
 	// Configure, if not nil, edits the configuration of a node before each start.
 	Configure func(*lognode.Config)
+	// SkipsWait makes Start return before the nodes are ready, and without a Client.
+	SkipsWait bool
 }
 
 // Cluster is a set of log nodes. Node index has the name log-INDEX and is in zone-(INDEX modulo 3). Its
@@ -73,8 +75,10 @@ func Start(t testing.TB, options Options) *Cluster {
 	for range options.NodeCount {
 		cluster.AddNode()
 	}
-	cluster.WaitUntilReady()
-	cluster.Client = cluster.NewClient("client")
+	if !options.SkipsWait {
+		cluster.WaitUntilReady()
+		cluster.Client = cluster.NewClient("client")
+	}
 	return cluster
 }
 

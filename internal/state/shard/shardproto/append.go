@@ -19,7 +19,7 @@ type PrepareRequest struct {
 // MaxChunkBytes keeps an entry from delaying the heartbeats and commands behind it.
 const MaxChunkBytes = 4 << 20
 
-// The flags of a chunk. ChunkHasExpiry needs version.Expiry.
+// The flags of a chunk.
 const ChunkIsChecked, ChunkHasExpiry = 1, 2
 
 // ChunkHeader describes one chunk and its whole batch. A command is a reference, uint64 UploadID, uint8 flags and

@@ -33,14 +33,12 @@ type Description struct {
 	StoredBytes uint64
 	// LastDimension is set only without Exists, for a hidden or recently deleted collection of any tenant with that ID.
 	LastDimension int `cbor:",omitempty"`
-	// IsUnknown says that the shard has no such collection either. A leader of 7af6b8b remembers no deletion and never
-	// sets it: otherwise each deletion would make a listing repeat its page.
+	// IsUnknown says that the shard has no such collection either.
 	IsUnknown bool `cbor:",omitempty"`
 	// CanRequestIndexing is true if RequestIndexing would have an effect.
-	CanRequestIndexing bool `cbor:",omitempty"`
-	// HistoryKey is zero below version.StateValidation.
-	HistoryKey HistoryKey `cbor:",omitzero"`
-	// HistoryID differs between clusters and between history numbers, at every cluster version. Releases up to 7af6b8b omit it.
+	CanRequestIndexing bool       `cbor:",omitempty"`
+	HistoryKey         HistoryKey `cbor:",omitzero"`
+	// HistoryID differs between clusters and between history numbers.
 	HistoryID uint64 `cbor:",omitempty"`
 	// ExpiryCount counts the offsets below HeadOffset that expiries have taken, from version.StateValidation.
 	ExpiryCount uint32 `cbor:",omitempty"`

@@ -2,7 +2,7 @@ package shardproto
 
 import "github.com/nerola/logvec/internal/statemachine"
 
-// CommitRecordBody is the body of a CommandNoOperation that waits for a commit record. Leaders up to 7af6b8b ignore it.
+// CommitRecordBody is the body of a CommandNoOperation that waits for a commit record.
 const CommitRecordBody = "record"
 
 // NeedsCommitRecord is statemachine.Service.NeedsCommitRecord.

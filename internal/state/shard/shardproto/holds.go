@@ -12,7 +12,7 @@ type HoldID uint64
 // Holds describes the holds of one shard.
 type Holds struct {
 	IDs []HoldID
-	// Ages is the shard time since each hold was opened. A leader of an earlier release omits it.
+	// Ages is the shard time since each hold was opened.
 	Ages map[HoldID]time.Duration
 	// HeldBytes is the size of the blobs that only holds refer to.
 	HeldBytes uint64

@@ -26,7 +26,7 @@ type JobScope struct {
 	LargeCollections []collection.ID `cbor:",omitempty"`
 	// Held is the log that the compactor's running flushes have in memory.
 	Held []HeldLog `cbor:",omitempty"`
-	// SlowJobs are the compactor's own. A leader of an earlier release ignores them.
+	// SlowJobs are the compactor's own.
 	SlowJobs []SlowJob `cbor:",omitempty"`
 }
 
