@@ -19,7 +19,7 @@ const (
 	// similar to another of its rows. Two misses in one result are then as rare as one miss with the wide margin. It needs
 	// minNarrowRowCount allowed rows in the search, below which it saves little, and minNarrowDimension components, below which
 	// similar rows are not found reliably. See journal/decisions/narrow-margins.md.
-	minNarrowRowCount, minNarrowDimension = 1 << 18, 128
+	minNarrowRowCount, minNarrowDimension = 1 << 14, 128
 	// If more than one row in maxRetestedRowRatio is similar, a wide 1-bit test of all rows is cheaper than a second test of those.
 	maxRetestedRowRatio = 4
 )
