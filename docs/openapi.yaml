@@ -1027,7 +1027,8 @@ components:
       oneOf:
         - {$ref: "#/components/schemas/Vector"}
         - {type: string, contentEncoding: base64, description: Little-endian float32 values}
-    Vectors: {type: [array, "null"], items: {$ref: "#/components/schemas/Vector"}}
+    Vectors: {type: [array, "null"], items: {$ref: "#/components/schemas/Embedding"}}
+    EmbeddingEncoding: {enum: [float, base64], default: float, description: The form of the response's embeddings}
     Texts: {type: [array, "null"], items: {type: [string, "null"]}}
     Metadatas:
       type: [array, "null"]
@@ -1124,6 +1125,7 @@ components:
               direction: {enum: [asc, desc], default: asc}
         cursor: {type: string, description: "Empty for the first page, or a next_cursor. Requires limit"}
         include: {$ref: "#/components/schemas/Include"}
+        embedding_encoding: {$ref: "#/components/schemas/EmbeddingEncoding"}
     Query:
       allOf: [{$ref: "#/components/schemas/Selector"}]
       required: [query_embeddings]
@@ -1131,6 +1133,7 @@ components:
         query_embeddings: {type: array, items: {$ref: "#/components/schemas/Embedding"}}
         n_results: {type: integer, minimum: 0, default: 10}
         include: {$ref: "#/components/schemas/Include"}
+        embedding_encoding: {$ref: "#/components/schemas/EmbeddingEncoding"}
     GetResult:
       type: object
       description: A column that is not included is null

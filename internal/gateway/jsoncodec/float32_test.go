@@ -5,6 +5,7 @@ import (
 	"flag"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -28,6 +29,38 @@ func TestAppendFloat32MatchesStrconv(t *testing.T) {
 	}
 	checkValue(math.MaxFloat32)
 	checkValue(math.SmallestNonzeroFloat32)
+}
+
+func TestAppendVectorMatchesAppendFloat32(t *testing.T) {
+	var values []float32
+	var actual, expected []byte
+	checkValues := func() {
+		expected = append(expected[:0], '[')
+		for _, value := range values {
+			expected = append(AppendFloat32(expected, value), ',')
+		}
+		expected = append(bytes.TrimSuffix(expected, []byte(",")), ']')
+		if actual = AppendVector(slices.Clip(actual[:0]), values); !bytes.Equal(actual, expected) {
+			t.Fatalf("got %s, expected %s", actual, expected)
+		}
+		values = values[:0]
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	addValue := func(value float32) {
+		if values = append(values, value); random.IntN(100) == 0 {
+			checkValues()
+		}
+	}
+	checkValues()
+	for valueBits := math.Float32bits(0x1p-21); valueBits < math.Float32bits(32); valueBits += uint32(*floatStride) {
+		addValue(math.Float32frombits(valueBits | random.Uint32()<<31))
+	}
+	for numerator := range 10_000 {
+		addValue(float32(numerator) / 1000)
+		addValue(-float32(numerator) / 4096)
+		addValue(math.Float32frombits(random.Uint32N(math.Float32bits(math.MaxFloat32)) | random.Uint32()<<31))
+	}
+	checkValues()
 }
 
 func BenchmarkAppendVector(b *testing.B) {

@@ -7,3 +7,7 @@ func appendDecimals(destination []float32, data []byte, position, maxLength int)
 }
 
 func skipPlainBlocks([]byte) int { return 0 }
+
+func appendFloatQuads(destination []byte, values []float32) ([]byte, []float32) {
+	return destination, values
+}

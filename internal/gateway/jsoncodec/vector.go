@@ -155,12 +155,21 @@ func FindNonFinite(vector []float32) int {
 
 // AppendVector appends an array of finite float32 values.
 func AppendVector(destination []byte, vector []float32) []byte {
-	destination = append(destination, '[')
-	for index, value := range vector {
-		if index > 0 {
-			destination = append(destination, ',')
-		}
-		destination = AppendFloat32(destination, value)
+	if len(vector) == 0 {
+		return append(destination, "[]"...)
 	}
-	return append(destination, ']')
+	destination, vector = appendFloatQuads(append(destination, '['), vector)
+	for _, value := range vector {
+		destination = append(AppendFloat32(destination, value), ',')
+	}
+	destination[len(destination)-1] = ']'
+	return destination
+}
+
+// AppendBase64Vector appends the string that ReadBase64Vector reads.
+func AppendBase64Vector(destination []byte, vector []float32) []byte {
+	start, length := len(destination)+1, base64.StdEncoding.EncodedLen(4*len(vector))
+	destination = slices.Grow(append(destination, '"'), length+1)[:start+length]
+	base64.StdEncoding.Encode(destination[start:], wire.CastToBytes(vector))
+	return append(destination, '"')
 }

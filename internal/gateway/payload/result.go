@@ -57,9 +57,12 @@ func appendResult(destination []byte, lists [][]query.Row, include Include, isQu
 		destination = append(append(append(destination, `,"`...), name...), `":`...)
 		if include&column == 0 {
 			destination = append(destination, "null"...)
-		} else {
-			destination = appendColumn(destination, lists, column, isQuery, options)
+			continue
 		}
+		if column == includeEmbeddings && include&base64Embeddings != 0 {
+			column = base64Embeddings
+		}
+		destination = appendColumn(destination, lists, column, isQuery, options)
 	}
 	destination = append(destination, `,"include":[`...)
 	for bit, name := range includeNames {
@@ -106,6 +109,8 @@ func appendCell(destination []byte, row *query.Row, column Include) []byte {
 	switch column {
 	case includeEmbeddings:
 		return jsoncodec.AppendVector(destination, row.Vector)
+	case base64Embeddings:
+		return jsoncodec.AppendBase64Vector(destination, row.Vector)
 	case includeDocuments:
 		return appendNullableString(destination, row.Document)
 	case includeURIs:

@@ -22,6 +22,8 @@ const (
 	includeMetadatas
 	includeDistances
 	includeVersions
+	// base64Embeddings is no column. It selects the encoding of includeEmbeddings.
+	base64Embeddings
 )
 
 var includeNames = [...]string{"embeddings", "documents", "uris", "metadatas", "distances", "versions"}
@@ -66,9 +68,11 @@ type Selection struct {
 // defaultResultCount is the n_results of a query that has none.
 const defaultResultCount = 10
 
+const encodingName = "embedding_encoding"
+
 var (
-	getFieldNames    = []string{"ids", "where", "where_document", "include", "limit", "offset", "order_by", "cursor"}
-	queryFieldNames  = []string{"query_embeddings", "n_results", "ids", "where", "where_document", "include"}
+	getFieldNames    = []string{"ids", "where", "where_document", "include", "limit", "offset", "order_by", "cursor", encodingName}
+	queryFieldNames  = []string{"query_embeddings", "n_results", "ids", "where", "where_document", "include", encodingName}
 	deleteFieldNames = []string{"ids", "where", "where_document", "limit", ifVersionsName}
 )
 
@@ -81,7 +85,9 @@ func (p *Parser) parseGet(body []byte, validNames []string) (Selection, error) {
 	err := p.parseSelection(body, &selection, validNames, func(name []byte) bool {
 		switch string(name) {
 		case "include":
-			selection.Include = p.readInclude()
+			selection.Include = selection.Include&base64Embeddings | p.readInclude()
+		case encodingName:
+			selection.Include = selection.Include&^base64Embeddings | p.readEmbeddingEncoding()
 		case "limit":
 			selection.Limit = p.readRowCount()
 		case "offset":
@@ -117,7 +123,9 @@ func (p *Parser) parseQuery(body []byte, validNames []string) (Selection, error)
 	err := p.parseSelection(body, &selection, validNames, func(name []byte) bool {
 		switch string(name) {
 		case "include":
-			selection.Include = p.readInclude()
+			selection.Include = selection.Include&base64Embeddings | p.readInclude()
+		case encodingName:
+			selection.Include = selection.Include&^base64Embeddings | p.readEmbeddingEncoding()
 		case "n_results":
 			selection.Limit = p.decoder.ReadCount(maxResultCount)
 		case "query_embeddings":
@@ -240,4 +248,15 @@ func (p *Parser) readInclude() Include {
 		}
 	}
 	return include
+}
+
+func (p *Parser) readEmbeddingEncoding() Include {
+	name := p.decoder.ReadString()
+	if string(name) == "base64" {
+		return base64Embeddings
+	}
+	if string(name) != "float" {
+		p.decoder.Failf("expected float or base64, got %.40q", name)
+	}
+	return 0
 }
