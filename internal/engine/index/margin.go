@@ -21,6 +21,7 @@ const (
 	// similar rows are not found reliably. See journal/decisions/narrow-margins.md.
 	minNarrowRowCount, minNarrowDimension = 1 << 14, 128
 	// If more than one row in maxRetestedRowRatio is similar, a wide 1-bit test of all rows is cheaper than a second test of those.
+	// Grouped copies do not count, because omitLaterTies removes most of them.
 	maxRetestedRowRatio = 4
 )
 
@@ -94,7 +95,7 @@ func (c *codeScan) getRowMargins(terms *centroidTerms, position uint32, hasRareP
 // selectSignMargin returns the margin of the 1-bit kernel at the score limit. If it is below the wide one, the similar rows
 // need a second test.
 func (c *codeScan) selectSignMargin(terms *centroidTerms, limit float32) float64 {
-	if x := c.index; x != nil && x.similarRowCount <= x.rowCount/maxRetestedRowRatio {
+	if x := c.index; x != nil && x.similarRowCount-len(x.copies) <= x.rowCount/maxRetestedRowRatio {
 		return widenMargin(terms.narrow.signMargin, terms.signMargin, (x.typicalBias-float64(limit))/x.typicalSignScale-c.rareSignProduct)
 	}
 	return terms.signMargin
