@@ -212,10 +212,16 @@ func (m *machine) planNodesLocked(plan *plan, now statemachine.Time) {
 }
 
 // mayBeSuccessorLocked reports whether a log node that still counts as live may have failed before node joined its zone.
-// A heartbeat that arrives within HeartbeatInterval after the join may have been sent before it.
+// A heartbeat that arrives within HeartbeatInterval after the join may have been sent before it. It is also true until
+// no new log node has joined for that long, so that nodes that start together form one cell.
 func (m *machine) mayBeSuccessorLocked(node registeredNode, now statemachine.Time) bool {
 	if node.State != StateActive || m.state.NodeCells[node.Node.Name] != placement.NoCell {
 		return false
+	}
+	for name, other := range m.state.Nodes {
+		if other.Node.Role == RoleLog && m.state.NodeCells[name] == placement.NoCell && time.Duration(now-other.JoinTime) < HeartbeatInterval {
+			return true
+		}
 	}
 	for name := range m.state.NodeCells {
 		if other := m.state.Nodes[name]; other.Node.Zone == node.Node.Zone && !m.observations.isDownLocked(other, now) &&

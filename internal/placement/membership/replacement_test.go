@@ -282,3 +282,16 @@ func TestWidespreadOutagePostponesAllReplacements(t *testing.T) {
 		c.checkDeadNodes(80*time.Second, zoneIndexes...)
 	})
 }
+
+func TestNodesThatJoinInQuickSuccessionFormOneCell(t *testing.T) {
+	runModelCluster(t, 3, 12, func(c *modelCluster) {
+		for index := 3; index < 6; index++ {
+			c.startNode(index)
+			time.Sleep(HeartbeatInterval * 9 / 10)
+		}
+		time.Sleep(5 * time.Second)
+		if cells, expected := c.listCells(), []placement.CellID{1, 1, 1, 2, 2, 2}; !slices.Equal(cells, expected) {
+			c.t.Errorf("cells=%v, expected %v", cells, expected)
+		}
+	})
+}
