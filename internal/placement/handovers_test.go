@@ -115,3 +115,20 @@ func TestNewPlannerReturnsTheShardsThatANodeHasCached(t *testing.T) {
 		}
 	}
 }
+
+func TestBriefFaultOfASecondNodeMovesNoShardToTheSlowOne(t *testing.T) {
+	stalledIndexes := []int{0}
+	c := newStallingCluster(t, 3, 3, &stalledIndexes)
+	for id, target := range c.layout.Targets { // The elections of an earlier fault have left the last node with 20 shards.
+		if name := c.observed.Nodes[2].Name; target[0] == c.observed.Nodes[0].Name {
+			c.layout.Targets[id] = append([]string{name}, removeValue(target, name)...)
+		}
+	}
+	stalledIndexes = []int{0, 1}
+	c.runPlans(2 * time.Second)
+	c.requireLeaderCounts(0, 10, 20)
+	c.runPlans(time.Minute)
+	if count := c.countLeaders(2); count > 15 {
+		t.Errorf("the healthy node has leader_count=%d beside two lasting faults, expected at most 15", count)
+	}
+}

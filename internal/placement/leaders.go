@@ -213,15 +213,15 @@ func (s *draftShard) canBeLedBy(node *draftNode) bool {
 	return node.isAvailable() && s.hasVoter(node) && (isCaughtUp || node.Name == s.Leader)
 }
 
-// isHandoverUrgent reports whether a warm-up would cost more than it saves: the preferred leader is slow, or so
-// overloaded that a slow successor is better, or it carries the load of a replica that is down, or it stops.
-func (s *draftShard) isHandoverUrgent(successor *draftNode) bool {
+// isHandoverUrgent reports whether a warm-up would cost more than it saves: the preferred leader is slow, or it
+// carries the load of a replica that is down, or it stops.
+func (s *draftShard) isHandoverUrgent() bool {
 	hasInheritedLoad := s.getLeaderRank(s.target[0]) == 0 && countMatches(s.target, (*draftNode).mayBeLive) < len(s.target)
-	return s.target[0].IsSlow && s.hasHealthyMajority() || successor.IsSlow || hasInheritedLoad || s.target[0].IsStopping
+	return s.target[0].IsSlow && s.hasHealthyMajority() || hasInheritedLoad || s.target[0].IsStopping
 }
 
 func (s *draftShard) canWarmUpOn(node *draftNode) bool {
-	return node.handoverCount < maxHandoverCount || s.isHandoverUrgent(node)
+	return node.handoverCount < maxHandoverCount || s.isHandoverUrgent()
 }
 
 func (b *leaderBalancer) chargeSuccessor(index int, successor *draftNode) {
@@ -402,7 +402,7 @@ func (b *leaderBalancer) updateTarget(shard *draftShard, leader *draftNode) {
 		if shard.successor != leader.Name {
 			shard.successor, shard.warmUpStartTime = leader.Name, b.now
 		}
-		if time.Duration(b.now-shard.warmUpStartTime) < warmUpPeriod && !shard.isHandoverUrgent(leader) {
+		if time.Duration(b.now-shard.warmUpStartTime) < warmUpPeriod && !shard.isHandoverUrgent() {
 			shard.moveToIndex(leader, 1)
 			return
 		}

@@ -125,7 +125,7 @@ func NewService(config Config) *Service {
 		}),
 		searcher:  index.NewSearcher(index.SearcherConfig{}),
 		scheduler: scheduler,
-		metrics:   newMetrics(config.Registerer), warmUpRate: newWarmUpRateLimit(),
+		metrics:   newMetrics(config.Registerer), warmUpRate: &overload.RateLimit{BytesPerSecond: warmUpBytesPerSecond},
 	}
 	s.views = view.NewCache(view.Config{
 		Shards: config.Shards, Blobs: config.Blobs, Searcher: s.searcher, IsOwner: s.router.IsOwner, IsLeaving: s.router.IsLeaving,

@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/placement"
-	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/platform/panics"
 	"github.com/nerola/logvec/internal/platform/rpc"
 	"github.com/nerola/logvec/internal/platform/wire"
@@ -25,19 +23,14 @@ import (
 const methodWarmUp rpc.Method = 0x0410
 
 const (
-	// A view is recent for maxWarmUpAge after its last use. The loads of maxWarmUpCount small views take 2 s.
-	maxWarmUpAge   = time.Minute
-	maxWarmUpCount = 1024
-	// A load is charged its memory, and at least minWarmUpBytes. A node loads warmUpRatePerCore on each of at most
-	// maxWarmUpCoreCount cores, because the link limits a larger one. That is a fifth of the CPU, or less.
-	minWarmUpBytes, warmUpRatePerCore, maxWarmUpCoreCount = 128 << 10, 32 << 20, 2
+	// A view is recent for maxWarmUpAge after its last use. Most older ones have ended their burst of requests.
+	maxWarmUpAge = 15 * time.Second
+	// A load is charged its memory, and at least minWarmUpBytes, so maxWarmUpCount small views take 3 s. From the object
+	// store, warmUpBytesPerSecond is a quarter of a link of 1 Gbit/s.
+	maxWarmUpCount, minWarmUpBytes, warmUpBytesPerSecond = 768, 128 << 10, 32 << 20
 	// warmUpConcurrency sustains that rate at the latency of S3.
-	warmUpConcurrency = 24
+	warmUpConcurrency = 16
 )
-
-func newWarmUpRateLimit() *overload.RateLimit {
-	return &overload.RateLimit{BytesPerSecond: warmUpRatePerCore * int64(min(runtime.GOMAXPROCS(0), maxWarmUpCoreCount))}
-}
 
 // listRecentKeys omits large collections, whose copies do not follow the leader of their shard.
 func (s *Service) listRecentKeys(isIncluded func(collection.ID) bool) []view.Key {

@@ -141,6 +141,8 @@ type follower struct {
 	position   shardproto.FeedPosition
 	pending    pendingSegments
 	mergeDelay time.Duration
+	// isStandby is set once the node has been the standby of a collection since the last scan, and wasStandby is its value before that.
+	isStandby, wasStandby bool
 	// owned is a buffer.
 	owned []collection.Segment
 	// scannedVersion is the ownership of the last scan, and seenVersion the one since seenTime.
@@ -178,7 +180,9 @@ func (f *follower) fetchPendingSegments(ctx context.Context) (err error) {
 	pending.resumeDeferred(f.config.Views.GetResidentOffset, now)
 	for priority := range priorityCount {
 		queue := &pending.queues[priority]
-		if *queue, err = f.filler.fetchSegments(ctx, *queue, priority, now.Add(fetchDuration)); len(*queue) > 0 {
+		// A standby that has taken over has more load than usual, and often returns the shard soon.
+		isThrottled := priority == priorityStandby || priority == prioritySpeculative && f.wasStandby
+		if *queue, err = f.filler.fetchSegments(ctx, *queue, priority, isThrottled, now.Add(fetchDuration)); len(*queue) > 0 {
 			break
 		}
 	}
@@ -228,7 +232,7 @@ func (f *follower) queueOwnedSegments(change *shardclient.SegmentChange) {
 	f.owned = f.config.Ownership.AppendOwnedSegments(f.owned[:0], change.ID, change.PartitionBits, change.Added)
 	segments, priority := f.owned, prioritySpeculative
 	if len(segments) == 0 && change.PartitionBits == 0 && f.config.Ownership.IsStandby(change.ID) {
-		segments, priority = change.Added, priorityStandby
+		segments, priority, f.isStandby = change.Added, priorityStandby, true
 	} else if wasDeferred || f.replacesCachedSegments(change) {
 		priority = priorityRecent
 	}
@@ -276,7 +280,7 @@ func (f *follower) scanShard(ctx context.Context) error {
 	}
 	f.scanCount.Inc()
 	f.updateSeenVersion()
-	f.pending = pendingSegments{}
+	f.pending, f.wasStandby, f.isStandby = pendingSegments{}, f.isStandby, false
 	lentBlobs, err := f.config.Shards.ScanSegments(ctx, f.shardID, f.pageRate.Wait, func(change *shardclient.SegmentChange) {
 		f.queueOwnedSegments(change)
 		for index := range change.Added {

@@ -96,8 +96,8 @@ func (f *filler) admitReplacement(roomShare float64) bool {
 }
 
 // waitForRate fails only if ctx ends.
-func (f *filler) waitForRate(ctx context.Context, sizeBytes uint64, priority fillPriority) error {
-	if priority == priorityStandby {
+func (f *filler) waitForRate(ctx context.Context, sizeBytes uint64, isThrottled bool) error {
+	if isThrottled {
 		if err := f.standbyRateLimit.WaitForBytes(ctx, int(sizeBytes)); err != nil {
 			return err
 		}
@@ -106,8 +106,10 @@ func (f *filler) waitForRate(ctx context.Context, sizeBytes uint64, priority fil
 }
 
 // fetchSegments starts fetches until deadline, and returns the segments to try again. It skips those that a merge has
-// deleted, and those that do not fit at priority.
-func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segment, priority fillPriority, deadline time.Time) (remaining []collection.Segment, lastErr error) {
+// deleted, and those that do not fit at priority. isThrottled applies standbyRateDivisor.
+func (f *filler) fetchSegments(
+	ctx context.Context, segments []collection.Segment, priority fillPriority, isThrottled bool, deadline time.Time,
+) (remaining []collection.Segment, lastErr error) {
 	var mutex sync.Mutex // guards remaining and lastErr
 	postponeRun := func(run collection.SegmentRun, err error) {
 		mutex.Lock()
@@ -124,7 +126,7 @@ func (f *filler) fetchSegments(ctx context.Context, segments []collection.Segmen
 		case time.Now().After(deadline):
 			postponeRun(run, nil)
 		case (len(run) == 1 && f.isCached(run[0])) || !f.admitRun(run.GetLength(), priority):
-		case f.waitForRate(ctx, chargedBytes, priority) == nil && f.window.Acquire(ctx, windowShare) == nil:
+		case f.waitForRate(ctx, chargedBytes, isThrottled) == nil && f.window.Acquire(ctx, windowShare) == nil:
 			fetches.Go(func() {
 				defer f.window.Release(windowShare)
 				err := f.fetchRun(ctx, run)
