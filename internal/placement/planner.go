@@ -68,7 +68,7 @@ type NodeObservation struct {
 	IsDead bool
 	// MayReturn keeps a dead node in its cell, so that only its own replicas move, and move back after a reboot.
 	MayReturn bool
-	// MayBeSuccessor is set for a new node until every other node of its zone is known to be running or down.
+	// MayBeSuccessor is set for all new nodes until every other node of their zones is known to be running or down.
 	MayBeSuccessor bool
 	// Silence is the time since the last heartbeat.
 	Silence time.Duration

@@ -211,22 +211,27 @@ func (m *machine) planNodesLocked(plan *plan, now statemachine.Time) {
 	}
 }
 
-// mayBeSuccessorLocked reports whether a log node that still counts as live may have failed before node joined its zone.
-// A heartbeat that arrives within HeartbeatInterval after the join may have been sent before it. It is also true until
-// no new log node has joined for that long, so that nodes that start together form one cell.
-func (m *machine) mayBeSuccessorLocked(node registeredNode, now statemachine.Time) bool {
-	if node.State != StateActive || m.state.NodeCells[node.Node.Name] != placement.NoCell {
-		return false
-	}
-	for name, other := range m.state.Nodes {
-		if other.Node.Role == RoleLog && m.state.NodeCells[name] == placement.NoCell && time.Duration(now-other.JoinTime) < HeartbeatInterval {
+// isNewLogNodeLocked reports whether node awaits its first cell.
+func (m *machine) isNewLogNodeLocked(node registeredNode) bool {
+	return node.Node.Role == RoleLog && node.State == StateActive && m.state.NodeCells[node.Node.Name] == placement.NoCell
+}
+
+// hasUnsettledJoinLocked reports whether a new log node has joined within HeartbeatInterval, or may be the successor of one that still
+// counts as live. All new nodes then wait, so that those that start together form one cell. A heartbeat that arrives within
+// HeartbeatInterval after the join may have been sent before it.
+func (m *machine) hasUnsettledJoinLocked(now statemachine.Time) bool {
+	for _, node := range m.state.Nodes {
+		if !m.isNewLogNodeLocked(node) {
+			continue
+		}
+		if time.Duration(now-node.JoinTime) < HeartbeatInterval {
 			return true
 		}
-	}
-	for name := range m.state.NodeCells {
-		if other := m.state.Nodes[name]; other.Node.Zone == node.Node.Zone && !m.observations.isDownLocked(other, now) &&
-			time.Duration(m.observations.heartbeats[name].receiveTime-node.JoinTime) < HeartbeatInterval {
-			return true
+		for name := range m.state.NodeCells {
+			if other := m.state.Nodes[name]; other.Node.Zone == node.Node.Zone && !m.observations.isDownLocked(other, now) &&
+				time.Duration(m.observations.heartbeats[name].receiveTime-node.JoinTime) < HeartbeatInterval {
+				return true
+			}
 		}
 	}
 	return false
@@ -234,13 +239,13 @@ func (m *machine) mayBeSuccessorLocked(node registeredNode, now statemachine.Tim
 
 func (m *machine) buildObservationLocked(reports []leaderReport, now statemachine.Time) *placement.Observation {
 	observed := &placement.Observation{Time: now, CellSize: m.state.CellSize}
-	isDead := m.collectDeadNamesLocked(now)
+	isDead, hasUnsettledJoin := m.collectDeadNamesLocked(now), m.hasUnsettledJoinLocked(now)
 	for name, registered := range m.state.Nodes {
 		if registered.Node.Role == RoleLog {
 			observed.Nodes = append(observed.Nodes, placement.NodeObservation{
 				Node: registered.Node, IsActive: registered.State == StateActive, IsLive: m.observations.isLiveLocked(name, now),
 				IsDead: isDead[name], MayReturn: m.mayReturnLocked(registered, now),
-				MayBeSuccessor: m.mayBeSuccessorLocked(registered, now),
+				MayBeSuccessor: hasUnsettledJoin && m.isNewLogNodeLocked(registered),
 				Silence:        m.observations.getSilenceLocked(registered, now), Delay: m.observations.heartbeats[name].Delay,
 				CPUUsage: m.observations.heartbeats[name].CPUUsage, IsSlow: m.observations.heartbeats[name].SlowCause != "",
 				IsStarting: m.observations.heartbeats[name].IsStarting, IsStopping: m.observations.heartbeats[name].IsStopping,
