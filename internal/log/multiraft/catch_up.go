@@ -185,19 +185,9 @@ func (q *catchUpQueue) updateFollowers() {
 		f.updateMissedBytes(f.leader.getProgress(f.id))
 	}
 	q.sortFollowers()
-	// A node takes over the leadership that it prefers once it has caught up, which reduces the load of this one.
-	for _, isPreferred := range []bool{true, false} {
-		for _, f := range q.followers {
-			if f.isPreferredLeader() == isPreferred {
-				q.advanceSnapshot(f, f.leader.getProgress(f.id))
-			}
-		}
+	for _, f := range q.followers {
+		q.advanceSnapshot(f, f.leader.getProgress(f.id))
 	}
-}
-
-func (f *laggingFollower) isPreferredLeader() bool {
-	desired := f.leader.session.host.getDesiredNodes(f.leader.group)
-	return len(desired) > 0 && desired[0].Name == f.remote.peer.name
 }
 
 func (q *catchUpQueue) sortFollowers() {

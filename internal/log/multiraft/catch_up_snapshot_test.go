@@ -28,7 +28,7 @@ func startCatchUpCluster(t *testing.T, groupCount, processorCount int) *testClus
 		c.groups[group] = c.groups[0]
 	}
 	c.adjustConfig = func(config *Config) {
-		config.WALBytes, config.SnapshotFlushTimeout = 256<<20, testFlushTimeout
+		config.WALBytes, config.walFileBytes, config.SnapshotFlushTimeout = 256<<20, 128<<10, testFlushTimeout
 		if processorCount > 0 {
 			config.Controller = overload.NewController(overload.Config{ProcessorCount: processorCount, WaitForPoll: func() {}}, nil)
 		}

@@ -51,6 +51,8 @@ type Config struct {
 	LoadInitialKeys func(ctx context.Context, group statemachine.ShardID, writer statemachine.ChangeWriter) error
 	// relocationChunkBytes, if not 0, replaces maxRelocatedBytes in a test.
 	relocationChunkBytes int64
+	// walFileBytes, if not 0, replaces the share of WALBytes in a test, whose file system copies a whole file at each sync.
+	walFileBytes int64
 	// ClaimFounding, if not nil, is called before the replicas of InitialGroups are stored. If it returns false, the
 	// groups may exist with other members, and the node starts without replicas. An error is fatal.
 	ClaimFounding func(ctx context.Context) (bool, error)
@@ -118,4 +120,6 @@ func (c *Config) applyDefaults() error {
 const minWALFileBytes = 16 << 10
 
 // getWALFileBytes makes a file a small share of the budget, because space is reclaimed by whole files.
-func (c *Config) getWALFileBytes() int64 { return min(max(c.WALBytes/32, minWALFileBytes), 64<<20) }
+func (c *Config) getWALFileBytes() int64 {
+	return cmp.Or(c.walFileBytes, min(max(c.WALBytes/32, minWALFileBytes), 64<<20))
+}
