@@ -1,50 +1,19 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 
 	"github.com/google/uuid"
 
 	"github.com/nerola/logvec/internal/model/collection"
-	"github.com/nerola/logvec/internal/node/nodetest"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
 )
 
-const ttlKey = "logvec:ttl_seconds"
-
 var spaceNames = [...]string{collection.SpaceL2: "l2", collection.SpaceCosine: "cosine", collection.SpaceInnerProduct: "ip"}
-
-// attributeClient creates collections, and gives them a TTL and a dimension later. It has no model: compareAttributes
-// accepts any outcome on which the shards agree.
-type attributeClient struct {
-	cluster       *cluster
-	random        *rand.Rand
-	creationCount int
-	// path is that of the latest collection, which a recovery may have lost.
-	path string
-}
-
-func (a *attributeClient) runRandomStep() {
-	api, ctx := a.cluster.getAPI(a.random), context.Background()
-	switch draw := a.random.IntN(3); {
-	case draw == 0 || a.path == "":
-		a.creationCount++
-		var created struct{ ID string }
-		body := jsonObject{"name": fmt.Sprint("attributes-", a.creationCount), "metadata": jsonObject{"hnsw:space": pickValue(a.random, spaceNames[:]...)}}
-		if _, err := api.SendRequest(ctx, http.MethodPost, nodetest.DefaultCollectionsPath, body, &created); err == nil {
-			a.path = nodetest.DefaultCollectionsPath + "/" + created.ID
-		}
-	case draw == 1:
-		_, _ = api.SendRequest(ctx, http.MethodPut, a.path, jsonObject{"new_metadata": jsonObject{ttlKey: 3600}}, nil)
-	default:
-		body := jsonObject{"ids": []string{"a"}, "embeddings": [][]int{[]int{1, 2, 3}[:1+a.random.IntN(3)]}}
-		_, _ = api.SendRequest(ctx, http.MethodPost, a.path+"/upsert", body, nil)
-	}
-}
 
 // compareAttributes requires that the catalog and the data shards have the same collections, and agree on the tenant, the
 // database's name and ID, the space and the TTL of each. A shard may have the flag of a TTL that the catalog never stored.
@@ -79,8 +48,10 @@ func (c *cluster) compareCatalogEntry(info *shardproto.CollectionInfo) error {
 		return err
 	}
 	for _, entry := range entries {
+		// The temporary collections of a tenant's restore have no configuration, and so the default space.
+		space := cmp.Or(entry.Configuration.HNSW.Space, spaceNames[collection.SpaceL2])
 		if entry.ID == info.Reference.ID.String() && database.ID == uuid.UUID(info.DatabaseID).String() &&
-			entry.Configuration.HNSW.Space == spaceNames[info.Space] && (entry.Metadata[ttlKey] == nil || info.HasTTL) {
+			space == spaceNames[info.Space] && (entry.Metadata[ttlKey] == nil || info.HasTTL) {
 			c.counters.addCount("compared attributes", 1)
 			return nil
 		}

@@ -53,7 +53,7 @@ type cluster struct {
 	cacheDirectory string
 
 	transport *http.Transport
-	// deletionSignal, if not nil, is closed when the history clients send their next deletion.
+	// deletionSignal, if not nil, is closed when a client sends the next deletion.
 	deletionSignal atomic.Pointer[chan struct{}]
 	log            *logclient.Client
 	shards         *shardclient.Client
@@ -73,6 +73,9 @@ type cluster struct {
 	moveCrash atomic.Pointer[moveCrash]
 	// A slot move that receives a context from movePauses after a step waits until it ends.
 	movePauses [policy.MoveStepCount]chan context.Context
+	// periodIndex is that of the current period of TestSimulation.
+	periodIndex int
+	models      []*modelClient
 	// faultPeriodStart is closed when the drawn faults may follow the AssignedFault.
 	faultPeriodStart chan struct{}
 	// backgroundCount counts delayed requests and paused jobs.
@@ -229,6 +232,8 @@ func (c *cluster) restartHosts(hosts []*host) {
 	c.transport.CloseIdleConnections()
 }
 
+func (c *cluster) isLastPeriod() bool { return c.periodIndex == len(c.Recoveries) }
+
 func (c *cluster) listEndpoints() (endpoints []string) {
 	for _, h := range c.listHosts(membership.RoleQuery) {
 		endpoints = append(endpoints, "http://"+h.name)
@@ -237,7 +242,7 @@ func (c *cluster) listEndpoints() (endpoints []string) {
 }
 
 func (c *cluster) getAPI(random *rand.Rand) nodetest.API {
-	return nodetest.API{HTTPClient: &http.Client{Transport: c.transport}, Endpoint: pickValue(random, c.listEndpoints()...), Key: nodetest.AdminKey}
+	return nodetest.API{HTTPClient: &http.Client{Transport: deletionTransport{c}}, Endpoint: pickValue(random, c.listEndpoints()...), Key: nodetest.AdminKey}
 }
 
 // recordEvent counts an event, and logs it among the nodes' messages.

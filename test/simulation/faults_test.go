@@ -86,11 +86,7 @@ type injector struct {
 
 // injectFaults starts overlapping faults until ctx ends, and returns when all have ended. A seed uses only a
 // few kinds, so that each is frequent and is not masked by the others.
-func (c *cluster) injectFaults(ctx context.Context, random *rand.Rand) {
-	c.injectFaultKinds(ctx, random, faultKinds)
-}
-
-func (c *cluster) injectFaultKinds(ctx context.Context, random *rand.Rand, allowedKinds []faultKind) {
+func (c *cluster) injectFaults(ctx context.Context, random *rand.Rand, allowedKinds []faultKind) {
 	var kinds []faultKind
 	for range pickValue(random, 2, 4, 8, 16) {
 		kinds = append(kinds, pickValue(random, allowedKinds...))
@@ -101,7 +97,7 @@ func (c *cluster) injectFaultKinds(ctx context.Context, random *rand.Rand, allow
 	for _, h := range c.listHosts(membership.RoleLog) {
 		h.saveImage()
 	}
-	if c.AssignedFault != nil {
+	if c.AssignedFault != nil && c.isLastPeriod() {
 		assigned := fault{injector: shared, ctx: ctx, random: deriveRandom(c.noise), name: c.AssignedFault.name}
 		if c.AssignedFault.isExclusive {
 			assigned.injectDuringMove(*c.AssignedFault)

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -26,8 +27,9 @@ const (
 	countersPrefix = "counters: "
 	// seedTimeout is real time. It ends a seed whose virtual time has stopped.
 	seedTimeout = 10 * time.Minute
-	// Of coverageSeedCount seeds or more, minCoveringSeedCount must reach each counter in requiredCounters.
-	coverageSeedCount, minCoveringSeedCount = 400, 3
+	// Of coverageSeedCount seeds or more, minCoveringSeedCount must reach each required counter. That fails by chance
+	// with a probability below 1e-5 if 5% of the seeds reach a counter, or 0.5% a rare one.
+	coverageSeedCount, rareCoverageSeedCount, minCoveringSeedCount = 400, 4000, 3
 	// coveringPrefix marks the counter of the runs that reached another counter.
 	coveringPrefix = "runs with "
 )
@@ -42,11 +44,17 @@ var (
 
 // counters records how often runs reached a fault or a code path.
 type counters struct {
+	// observer, if not nil, receives the name of each counter that increases.
+	observer atomic.Pointer[func(name string)]
+
 	mutex  sync.Mutex // guards values
 	values map[string]int
 }
 
 func (c *counters) addCount(name string, count int) {
+	if observe := c.observer.Load(); observe != nil && count > 0 {
+		(*observe)(name)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.values == nil {
@@ -79,14 +87,14 @@ func getSeedCount(seedsPerCore int) int {
 }
 
 // runSeeds runs each seed in its own process, so that a panic or a deadlock is attributed to its seed too.
-// With at least coverageSeedCount seeds, every counter in requiredCounters must be reached.
-func runSeeds(t *testing.T, seedsPerCore int, requiredCounters []string, runSeed func(*testing.T, uint64, *counters)) {
-	var totals counters
+// With at least coverageSeedCount seeds, every counter in requiredCounters must be reached. In the process of a seed it returns nil.
+func runSeeds(t *testing.T, seedsPerCore int, requiredCounters []string, runSeed func(*testing.T, uint64, *counters)) *counters {
+	totals := new(counters)
 	if os.Getenv(childVariable) != "" {
-		runSeed(t, *firstSeedFlag, &totals)
+		runSeed(t, *firstSeedFlag, totals)
 		encoded, _ := json.Marshal(totals.values) // A map of integers is always valid.
 		fmt.Printf("%s%s\n", countersPrefix, encoded)
-		return
+		return nil
 	}
 	seedCount := getSeedCount(seedsPerCore)
 	var children errgroup.Group
@@ -94,23 +102,33 @@ func runSeeds(t *testing.T, seedsPerCore int, requiredCounters []string, runSeed
 	for index := 0; index < seedCount**repeatCountFlag && totals.getCount("failures") < *maxFailuresFlag; index++ {
 		children.Go(func() error {
 			seed := *firstSeedFlag + uint64(index%seedCount)
-			if output, err := runChild(t, seed, &totals); err != nil {
+			if output, err := runChild(t, seed, totals); err != nil {
 				totals.addCount("failures", 1)
 				t.Errorf("seed=%d failed (%v). Repeat its scenario with:\n"+
-					"go test ./test/simulation -run '^%s$' -seed %d -seed-count 1 -repeat-count 50\n%s", seed, err, t.Name(), seed, output)
+					"go test ./test/simulation -run '^%s$' -seed %d -seed-count 1 -repeat-count 50 -operations '%s'\n%s",
+					seed, err, t.Name(), seed, *operationsFlag, output)
 			}
 			return nil
 		})
 	}
 	_ = children.Wait() // Failures are reported through t.
 	for _, name := range slices.Sorted(maps.Keys(totals.values)) {
-		if !strings.HasPrefix(name, coveringPrefix) {
+		if !strings.HasPrefix(name, coveringPrefix) && !strings.HasPrefix(name, meetingPrefix) {
 			t.Logf("%6d runs have %10d %s", totals.values[coveringPrefix+name], totals.values[name], name)
 		}
 	}
-	for _, name := range requiredCounters {
-		if count := totals.values[coveringPrefix+name]; seedCount >= coverageSeedCount && totals.values["failures"] == 0 && count < minCoveringSeedCount {
-			t.Errorf("%d of seed_count=%d reached counter=%q, expected at least %d", count, seedCount, name, minCoveringSeedCount)
+	requireCoverage(t, totals, coverageSeedCount, requiredCounters)
+	return totals
+}
+
+// requireCoverage does nothing after a failure, below minSeedCount seeds, or if -operations has replaced the draw.
+func requireCoverage(t *testing.T, totals *counters, minSeedCount int, names []string) {
+	if *seedCountFlag < minSeedCount || totals.getCount("failures") > 0 || *operationsFlag != "" {
+		return
+	}
+	for _, name := range names {
+		if count := totals.getCount(coveringPrefix + name); count < minCoveringSeedCount {
+			t.Errorf("%d of seed_count=%d reached counter=%q, expected at least %d", count, *seedCountFlag, name, minCoveringSeedCount)
 		}
 	}
 }
@@ -122,7 +140,8 @@ func runChild(t *testing.T, seed uint64, totals *counters) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	child := exec.CommandContext(ctx, executable, "-test.run=^"+t.Name()+"$", fmt.Sprint("-seed=", seed), fmt.Sprint("-debug-logs=", *debugLogsFlag))
+	child := exec.CommandContext(ctx, executable, "-test.run=^"+t.Name()+"$", fmt.Sprint("-seed=", seed),
+		fmt.Sprint("-debug-logs=", *debugLogsFlag), "-operations="+*operationsFlag)
 	// One thread is the cheapest. Every fourth seed has two, for interleavings inside critical sections.
 	threadCount := 1
 	if seed%4 == 0 {

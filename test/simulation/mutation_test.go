@@ -128,9 +128,12 @@ func TestMutationsMatchTheSource(t *testing.T) {
 }
 
 // TestMutationsAreDetected requires that TestSimulation fails without each safety mechanism.
-func TestMutationsAreDetected(t *testing.T) { requireDetection(t, "TestSimulation", mutations) }
+func TestMutationsAreDetected(t *testing.T) {
+	requireDetection(t, "expired-id,expiry,feed,history,keyed-write,wrong-clocks", mutations)
+}
 
-func requireDetection(t *testing.T, testName string, mutations []mutation) {
+// requireDetection gives every seed the same operations, which are those that reach the mutations.
+func requireDetection(t *testing.T, operationNames string, mutations []mutation) {
 	if !*mutationsFlag {
 		t.Skip("run make test-mutations")
 	}
@@ -142,7 +145,7 @@ func requireDetection(t *testing.T, testName string, mutations []mutation) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", m.writeOverlay(t), "-vet=off", "-count=1", "-v", "-timeout=0",
-				"-run=^"+testName+"$", ".", fmt.Sprint("-seed=", *firstSeedFlag), fmt.Sprint("-seed-count=", seedCount),
+				"-run=^TestSimulation$", ".", "-operations="+operationNames, fmt.Sprint("-seed=", *firstSeedFlag), fmt.Sprint("-seed-count=", seedCount),
 				fmt.Sprint("-max-failures=", *maxFailuresFlag)).CombinedOutput()
 			failures, runCount := failurePattern.FindAllSubmatch(output, -1), runCountPattern.FindSubmatch(output)
 			if len(failures) == 0 || runCount == nil {

@@ -9,6 +9,12 @@ import (
 	"github.com/nerola/logvec/internal/placement/membership"
 )
 
+func (c *cluster) restoreAfterDestroyedNodes() {
+	if c.counters.getCount("destroyed log node") > 0 {
+		c.replaceAwaitedNodes()
+	}
+}
+
 // replaceAwaitedNodes is the operator's step in docs/guide/guarantees.md. A replica that restarts while a destroyed node
 // is still a member cannot exclude that it was rolled back, until a node with that name answers from an empty disk.
 // Only a node that a replica reports as awaited is replaced, so any other wait fails the seed.

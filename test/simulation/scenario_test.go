@@ -11,21 +11,32 @@ import (
 // scenario is the configuration that a seed selects. Sizes and ages are tiny, so that a few seconds of
 // traffic cause flushes, merges, splits, truncation, snapshots, eviction and backpressure.
 type scenario struct {
+	Seed uint64
+
 	LogNodeCount, ReplicationFactor, ShardCount, QueryNodeCount, CompactorCount int
 	// CellSize is 0 for the default.
 	CellSize int
 	// With HasServers, each log node is a server with all roles, and PoolCount servers replace the query nodes and compactors.
 	HasServers bool
 	PoolCount  int
-	// With HasUpgrade, the first hosts start with a binary of version.Base.
+
+	// Operations set the fields of this group.
+	Operations []*operation
+	// With HasUpgrade, the first hosts start with the binary of the previous release.
 	HasUpgrade        bool
 	FinalizationDelay time.Duration
-	// With HasSlotMoves, the shard count changes during the faults.
+	// With HasSlotMoves, each fault waits briefly for a move, and starts between two of its steps.
 	HasSlotMoves bool
-	// AssignedFault, if not nil, starts during a move, in addition to the drawn faults.
+	// HasWrongClocks allows late expiry.
+	HasWrongClocks bool
+	// AssignedFault, if not nil, starts during a move of the last period, in addition to the drawn faults.
 	AssignedFault *faultKind
-	// LongOutage, if not 0, stops one log node for that long when the faults start.
-	LongOutage time.Duration
+	// QuietPeriod is the time for which the clients of the last period run before its faults.
+	QuietPeriod time.Duration
+	// Recoveries has the end of each period but the last.
+	Recoveries []*recovery
+	// HasTTLModel adds a model whose collection has a TTL.
+	HasTTLModel bool
 
 	WALBytes, EntryCacheBytes                                            int64
 	CheckpointInterval, RetentionPeriod, ReplacementDelay, BatchInterval time.Duration
@@ -55,6 +66,13 @@ var (
 	// longTiming makes faults outlast request deadlines, deduplication results and the replacement delay.
 	longTiming = timing{25 * time.Second, 5 * time.Second, 500 * time.Millisecond}
 )
+
+// extendFaultPeriod makes FaultPeriod at least minPeriod, at about the same number of requests.
+func (t *timing) extendFaultPeriod(minPeriod time.Duration) {
+	if t.FaultPeriod < minPeriod {
+		*t = timing{minPeriod, time.Second, max(t.ThinkTime, minPeriod/60)}
+	}
+}
 
 const shortReplacementDelay = 6 * time.Second
 

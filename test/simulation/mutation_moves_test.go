@@ -29,7 +29,7 @@ var scriptedMoveMutations = []mutation{
 }
 
 func TestMoveMutationsAreDetected(t *testing.T) {
-	requireDetection(t, "TestSlotMovesUnderFaults", moveMutations)
+	requireDetection(t, "history,slot-move", moveMutations)
 }
 
 func TestScriptedMoveMutationsAreDetected(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"testing"
 	"time"
 
 	"github.com/nerola/logvec/internal/model/collection"
@@ -41,28 +40,33 @@ func (m moveCrash) formatCounter() string {
 
 const duringMoveSuffix = " during a move"
 
-// TestSlotMovesUnderFaults is TestSimulation while the shard count changes and the slots with collections move. Each
-// kind of fault also starts between two steps of a move, and each crashScope crashes after each step.
-// Drawn faults alone reach the rarest of those counters in about 7 of 400 runs, and so by chance in fewer than
-// minCoveringSeedCount. Consecutive seeds therefore have each kind in turn as their AssignedFault.
-func TestSlotMovesUnderFaults(t *testing.T) {
-	requiredCounters := append(listRequestCounters(), "moved collection", "added shard", "compared replicas")
+// The shard count changes, and the slots with collections move. Each kind of fault also starts between two steps of a
+// move, and each crashScope crashes after each step. Drawn faults alone reach the rarest of those counters in under 2%
+// of the runs with moves, so consecutive seeds have each kind in turn as their AssignedFault.
+var _ = registerOperation(operation{
+	name: "slot-move", percent: 40, effects: []string{"moved collection"}, counters: []string{"added shard"}, rareCounters: listMoveFaultCounters(),
+	adjustScenario: func(s *scenario, _ *rand.Rand) {
+		s.HasSlotMoves, s.AssignedFault = true, &faultKinds[s.Seed%uint64(len(faultKinds))]
+		if enable := s.AssignedFault.enable; enable != nil {
+			enable(s)
+		}
+	},
+	start: func(c *cluster, random *rand.Rand) workload {
+		c.waitUntil(c.announceMoves)
+		return workload{settle: c.announceMoves, injectFaults: func(ctx context.Context) { c.runSlotMoves(ctx, random) }}
+	},
+})
+
+func listMoveFaultCounters() (names []string) {
 	for step := range policy.MoveStepCount {
 		for _, scope := range crashScopes {
-			requiredCounters = append(requiredCounters, moveCrash{step, scope}.formatCounter())
+			names = append(names, moveCrash{step, scope}.formatCounter())
 		}
 	}
 	for _, kind := range faultKinds {
-		requiredCounters = append(requiredCounters, kind.name+duringMoveSuffix)
+		names = append(names, kind.name+duringMoveSuffix)
 	}
-	runSeeds(t, 3, requiredCounters, func(t *testing.T, seed uint64, totals *counters) {
-		checkSimulation(t, seed, rand.New(rand.NewPCG(seed, 3)), totals, func(selected *scenario) {
-			selected.HasSlotMoves, selected.AssignedFault = true, &faultKinds[seed%uint64(len(faultKinds))]
-			if enable := selected.AssignedFault.enable; enable != nil {
-				enable(selected)
-			}
-		})
-	})
+	return names
 }
 
 // runSlotMoves works until ctx ends.
@@ -92,6 +96,12 @@ func (c *cluster) orderRandomMove(ctx context.Context, random *rand.Rand) {
 	if err == nil && len(infos) > 0 {
 		c.orderMove(ctx, random, pickValue(random, infos...).Reference.ID)
 	}
+}
+
+// announceMoves must precede orderMove, also after a recovery. The system shard's leader does not read the
+// shards' slots before it has recorded any.
+func (c *cluster) announceMoves() error {
+	return c.membership.RecordSlots(c.t.Context(), slottable.NewFoundingTable(c.ShardCount))
 }
 
 // orderMove draws a target for the slot of id, and does nothing if that is its owner.
@@ -128,7 +138,7 @@ func (f *fault) pauseNextMove() {
 // drawn faults wait for that start, because under them few moves take a step, and no disk may be damaged.
 func (c *cluster) createFaultContext(ctx context.Context) (context.Context, context.CancelFunc) {
 	const assignedFaultTimeout = 30 * time.Second
-	if c.AssignedFault == nil {
+	if c.AssignedFault == nil || !c.isLastPeriod() {
 		return context.WithTimeout(ctx, c.FaultPeriod)
 	}
 	ctx, cancel := context.WithCancel(ctx)

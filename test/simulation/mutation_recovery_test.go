@@ -17,12 +17,10 @@ var keyMoveMutations = []mutation{
 	}},
 }
 
-// TestKeyedWritesDetectMutations needs -mutations, and is outside make test-mutations too.
-func TestKeyedWritesDetectMutations(t *testing.T) {
-	requireDetection(t, "TestKeyedWritesDuringSlotMoves", keyMoveMutations)
+func TestKeyMoveMutationsAreDetected(t *testing.T) {
+	requireDetection(t, "keyed-increment", keyMoveMutations)
 }
 
-// TestRecoveryDetectsMutations needs -mutations. Its name keeps it out of make test-mutations, which has no time left in CI.
-func TestRecoveryDetectsMutations(t *testing.T) {
-	requireDetection(t, "TestRecoveryUnderFaults", recoveryMutations)
+func TestRecoveryMutationsAreDetected(t *testing.T) {
+	requireDetection(t, "accept-loss,cluster-restore,conditional-write,keyed-write,slot-move", recoveryMutations)
 }

@@ -6,20 +6,20 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
-	"testing"
+	"time"
 
 	"github.com/nerola/logvec/internal/platform/clock"
 )
 
-// TestReadsBesideExpiredWrites lets several clients add records with the expiry time 1 to one collection, during faults.
-// No read may return any of them.
-func TestReadsBesideExpiredWrites(t *testing.T) {
-	const clientCount = 4
-	runSeeds(t, 1, []string{"read beside expired writes"}, func(t *testing.T, seed uint64, totals *counters) {
-		random := rand.New(rand.NewPCG(seed, 9))
-		runCluster(t, random, totals, func(c *cluster) {
-			shared := c.createRewritingClient(deriveRandom(random))
-			ctx, cancel := context.WithTimeout(c.t.Context(), c.FaultPeriod)
+// Several clients add records with the expiry time 1 to one collection, as fast as they can. No read may return any of them.
+var _ = registerOperation(operation{
+	name: "expired-write", percent: 12, effects: []string{"read beside expired writes"},
+	start: func(c *cluster, random *rand.Rand) workload {
+		const clientCount = 4
+		shared := c.createRewritingClient(random, "expired-writes")
+		return workload{injectFaults: func(ctx context.Context) {
+			clock.SleepFor(ctx, time.Duration(random.Float64()*float64(c.FaultPeriod-denseTiming.FaultPeriod)))
+			ctx, cancel := context.WithTimeout(ctx, denseTiming.FaultPeriod)
 			defer cancel()
 			var clients sync.WaitGroup
 			defer clients.Wait()
@@ -27,10 +27,9 @@ func TestReadsBesideExpiredWrites(t *testing.T) {
 				client := shared.forkClient()
 				clients.Go(func() { client.addExpiredRecords(ctx, fmt.Sprint("client-", index)) })
 			}
-			c.injectFaults(ctx, deriveRandom(random))
-		}, func(selected *scenario) { selected.timing = denseTiming })
-	})
-}
+		}}
+	},
+})
 
 func (r *rewritingClient) addExpiredRecords(ctx context.Context, id string) {
 	for clock.SleepFor(ctx, drawDuration(r.random, r.cluster.NetworkLatency+r.cluster.SyncLatency)) {

@@ -11,7 +11,16 @@ import (
 	"github.com/nerola/logvec/internal/platform/clock"
 )
 
-const expiryKey = "logvec:expires_at"
+// IDs are written again after their expiry. Seeds with wrong clocks omit that.
+var _ = registerOperation(operation{
+	name: "expired-id", percent: 40, effects: []string{"rewritten expired ID"},
+	start: func(c *cluster, random *rand.Rand) workload {
+		if c.HasWrongClocks {
+			return workload{}
+		}
+		return workload{sendRequests: c.createRewritingClient(random, "rewriting").sendRequests}
+	},
+})
 
 // rewritingClient gives each new ID a time from 12 s in the past to 2 s in the future, and writes the ID again once that
 // record must be absent. It needs right clocks.
@@ -21,14 +30,8 @@ type rewritingClient struct {
 }
 
 func (r *rewritingClient) sendRequests(ctx context.Context) {
-	for isEnabled := false; clock.SleepFor(ctx, drawDuration(r.random, r.cluster.ThinkTime)); {
-		if isEnabled {
-			r.runRound(ctx)
-			continue
-		}
-		// This fails during faults, and before an upgrade is finalized.
-		_, err := r.cluster.getAPI(r.random).SendRequest(ctx, http.MethodPost, r.path+"/add", createExpiringBody("first", nil), nil)
-		isEnabled = err == nil
+	for clock.SleepFor(ctx, drawDuration(r.random, r.cluster.ThinkTime)) {
+		r.runRound(ctx)
 	}
 }
 
@@ -52,7 +55,7 @@ func (r *rewritingClient) runRound(ctx context.Context) {
 	writer, reader := r.forkClient(), r.forkClient()
 	// The outcome is irrelevant: an add of an expired record has no effect, however late it is applied.
 	requests.Go(func() {
-		_ = writer.sendRequest(http.MethodPost, "add", createExpiringBody(id, float64(expiryTime.UnixMilli())/1000), nil)
+		_ = writer.sendRequest(http.MethodPost, "add", createExpiringBody(id, encodeExpiryTime(expiryTime)), nil)
 	})
 	defer requests.Wait()
 	if !clock.SleepFor(ctx, max(time.Until(expiryTime.Add(expiryTolerance)), 0)+drawDuration(r.random, 2*time.Millisecond)) {
@@ -86,6 +89,6 @@ func (r *rewritingClient) readPermanentRecord(id string) (isPresent bool, _ erro
 	return len(answer.Metadatas) > 0, err
 }
 
-func (c *cluster) createRewritingClient(random *rand.Rand) *rewritingClient {
-	return &rewritingClient{modelClient: c.createModelClient(random, "rewriting", 0)}
+func (c *cluster) createRewritingClient(random *rand.Rand, name string) *rewritingClient {
+	return &rewritingClient{modelClient: c.createModelClient(random, name, 0)}
 }

@@ -2,56 +2,71 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"sync"
-	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
+	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/clock"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// TestKeyedWritesDuringSlotMoves moves collections between the same shards several times per age of a key, during faults.
+// Keyed increments are replayed while their collections move between the same shards, several times per age of a key.
 // A former owner then still has keys that have expired in the source.
-func TestKeyedWritesDuringSlotMoves(t *testing.T) {
+var _ = registerOperation(operation{
+	name: "keyed-increment", percent: 7, effects: []string{"applied increment"}, counters: []string{"refused increment", "replayed increment"},
+	adjustScenario: func(s *scenario, _ *rand.Rand) {
+		// A slot returns to a shard after statemachine.RequestTimeout at the earliest.
+		const keyAge = 3 * statemachine.RequestTimeout
+		s.ShardCount, s.Policy.PurgeAge, s.Policy.IdempotencyAge = 2, backupPurgeAge, keyAge
+		s.timing, s.QuietPeriod = timing{12 * time.Second, time.Second, time.Second}, 2*keyAge // Few moves end during faults.
+	},
+	start: startIncrements,
+})
+
+func startIncrements(c *cluster, random *rand.Rand) workload {
 	const clientCount, moveInterval = 3, 500 * time.Millisecond
-	// A slot returns to a shard after statemachine.RequestTimeout at the earliest.
-	const keyAge = 3 * statemachine.RequestTimeout
-	requiredCounters := []string{"moved collection", "applied increment", "refused increment", "replayed increment"}
-	runSeeds(t, 1, requiredCounters, func(t *testing.T, seed uint64, totals *counters) {
-		random := rand.New(rand.NewPCG(seed, 7))
-		runCluster(t, random, totals, func(c *cluster) {
-			var clients [clientCount]*incrementingClient
-			for index := range clients {
-				clients[index] = c.createIncrementingClient(deriveRandom(random), fmt.Sprint("counter-", index))
+	var clients []*incrementingClient
+	for index := range clientCount {
+		clients = append(clients, c.createIncrementingClient(deriveRandom(random), fmt.Sprint("counter-", index)))
+	}
+	c.waitUntil(c.announceMoves)
+	compareCounters := func() (err error) {
+		for _, client := range clients {
+			if client.pendingWrite != nil {
+				client.sendIncrement()
 			}
-			ctx, cancel := context.WithTimeout(c.t.Context(), 2*keyAge+c.FaultPeriod)
-			defer cancel()
+			if err = errors.Join(err, client.compareCounter()); client.pendingWrite != nil {
+				err = errors.Join(err, fmt.Errorf("an increment of path=%s has no outcome", client.path))
+			}
+		}
+		return err
+	}
+	return workload{
+		sendRequests: func(ctx context.Context) {
 			var tasks sync.WaitGroup
+			defer tasks.Wait()
 			for _, client := range clients {
 				tasks.Go(func() { client.sendRequests(ctx) })
 			}
-			moveRandom := deriveRandom(random)
-			tasks.Go(func() { c.monitorManifests(ctx) })
-			tasks.Go(func() {
-				for clock.SleepFor(ctx, drawDuration(moveRandom, moveInterval)) {
-					c.orderRandomMove(ctx, moveRandom)
-				}
-			})
-			time.Sleep(2 * keyAge) // Few moves end during faults.
-			c.injectFaults(ctx, deriveRandom(random))
-			tasks.Wait()
-			c.restoreAfterDestroyedNodes()
-			for _, client := range clients {
-				c.waitUntil(client.compareCounter)
+			for clock.SleepFor(ctx, drawDuration(random, moveInterval)) {
+				id := collection.ID(uuid.MustParse(pickValue(random, clients...).getCollectionID()))
+				c.orderMove(ctx, random, id)
 			}
-		}, func(selected *scenario) {
-			selected.ShardCount, selected.Policy.PurgeAge, selected.Policy.IdempotencyAge = 2, time.Hour, keyAge
-			selected.timing = timing{12 * time.Second, time.Second, time.Second}
-		})
-	})
+		},
+		settle: func() error { return errors.Join(compareCounters(), c.announceMoves()) }, audit: compareCounters,
+		returnToPoint: func(recoveryPoint) error {
+			for _, client := range clients {
+				client.minCounter = 0 // The replays of its lost increments must still have no effect.
+			}
+			return nil
+		},
+	}
 }
 
 // incrementingClient is the only writer of a counter, so an increment that is applied twice or after its 412 shows.

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"testing"
 	"time"
 
 	"github.com/nerola/logvec/internal/placement/membership"
@@ -14,20 +13,24 @@ import (
 	"github.com/nerola/logvec/internal/platform/version"
 )
 
-// TestUpgradeUnderFaults is TestSimulation on a cluster that is founded at version.Floor, and whose nodes are upgraded
-// during the faults. An activation that comes too early stops an older log node, which is a violation.
-func TestUpgradeUnderFaults(t *testing.T) {
-	requiredCounters := []string{"activation during faults", "downgraded node", "compared replicas", "checked operations"}
-	runSeeds(t, 2, requiredCounters, func(t *testing.T, seed uint64, totals *counters) {
-		random := rand.New(rand.NewPCG(seed, 2))
-		checkSimulation(t, seed, random, totals, func(selected *scenario) {
-			selected.HasUpgrade = true
-			selected.FinalizationDelay = pickValue(random, membership.ManualFinalization, time.Millisecond)
-			// The faults must outlast the restarts, the elections after them and the first heartbeats.
-			selected.timing = pickValue(random, timing{15 * time.Second, time.Second, 250 * time.Millisecond}, longTiming)
-		})
-	})
-}
+// The cluster is founded at the version of the previous release, and its nodes are upgraded during the first period. An
+// activation that comes too early stops an older log node, which is a violation.
+var _ = registerOperation(operation{
+	name: "upgrade", percent: 25, effects: []string{"replaced binary", "activation during faults"}, counters: []string{"downgraded node"},
+	adjustScenario: func(s *scenario, random *rand.Rand) {
+		s.HasUpgrade, s.FinalizationDelay = true, pickValue(random, membership.ManualFinalization, time.Millisecond)
+		// The faults must outlast the restarts, the elections after them and the first heartbeats.
+		s.extendFaultPeriod(15 * time.Second)
+	},
+	start: func(c *cluster, random *rand.Rand) workload {
+		// A recovery can return to before the finalization, so settle repeats that.
+		return workload{settle: c.finalizeUpgrade, injectFaults: func(ctx context.Context) {
+			if c.periodIndex == 0 {
+				c.runUpgrade(ctx, random)
+			}
+		}}
+	},
+})
 
 func (h *host) getBuild() version.Build {
 	if h.hasOldBinary.Load() {
@@ -51,6 +54,7 @@ func (c *cluster) runUpgrade(ctx context.Context, random *rand.Rand) {
 	hosts := slices.DeleteFunc(f.pickHosts("", allHosts), func(h *host) bool { return h == last })
 	replaceBinary := func(h *host, isOld bool) {
 		h.hasOldBinary.Store(isOld)
+		c.recordEvent("replaced binary", "node", h, "is_old", isOld)
 		h.stopProcess(pickValue(random, outage{isGraceful: true}, f.drawCrash()))
 		clock.SleepFor(ctx, drawDuration(random, c.FaultPeriod/time.Duration(6*len(hosts))))
 	}

@@ -9,13 +9,23 @@ import (
 	"time"
 )
 
-var keyedWriteCounters = []string{"keyed write", "replay of an applied write", "replay with an expired issue time"}
+// Half of the model's writes have an idempotency key. They are repeated, canceled and replayed later.
+var _ = registerOperation(operation{
+	name: "keyed-write", percent: 60, writesRows: true,
+	effects: []string{"keyed write"}, counters: []string{"replay of an applied write", "replay with an expired issue time"},
+	startOnModel: func(m *modelClient) workload {
+		m.usesKeys = true
+		return workload{stepWeight: 6, runStep: m.replayKeyedWrite}
+	},
+})
 
 // keyedWrite is a write of a modelClient with an idempotency key and an issue time.
 type keyedWrite struct {
 	route          string
 	body           jsonObject
 	key, issueTime string
+	// number is the modelClient.keyCount before the write.
+	number int
 	// deletedCount is the count of its response.
 	deletedCount int
 	// The cluster keeps the key at least until retentionEnd.
@@ -27,7 +37,7 @@ func (s *scenario) getIdempotencyAge() time.Duration {
 	return min(cmp.Or(s.Policy.IdempotencyAge, 10*time.Minute), s.Policy.PurgeAge/4)
 }
 
-// ensureIssueTime returns false during a fault, and before the cluster's upgrade is finalized.
+// ensureIssueTime can return false during a fault.
 func (m *modelClient) ensureIssueTime() bool {
 	if m.issueTime != "" {
 		return true
@@ -36,7 +46,7 @@ func (m *modelClient) ensureIssueTime() bool {
 	api := m.cluster.getAPI(m.random)
 	status, err := api.SendRequest(context.Background(), http.MethodPost, m.path+"/issue_time", nil, &result)
 	m.issueTime = result["issue_time"]
-	return status != http.StatusNotImplemented && m.classifyError(status, err) == nil
+	return m.classifyError(status, err) == nil
 }
 
 func (m *modelClient) sendWithKey(write *keyedWrite, route string, body, result any) (int, error) {
@@ -56,7 +66,8 @@ func (m *modelClient) sendAttempt(write *keyedWrite) (int, error) {
 
 // sendKeyedWrite sends the write that produces rows.
 func (m *modelClient) sendKeyedWrite(route string, body jsonObject, rows []modelRow) error {
-	write := &keyedWrite{route: route, body: body, key: fmt.Sprint("key-", len(m.keyedWrites)), issueTime: m.issueTime}
+	write := &keyedWrite{route: route, body: body, key: fmt.Sprint("key-", m.keyCount), issueTime: m.issueTime, number: m.keyCount}
+	m.keyCount++
 	if ids, hasIDs := body["ids"].([]any); !hasIDs {
 		write.deletedCount = len(m.rows) - len(rows)
 	} else if route == "delete" {
@@ -109,7 +120,10 @@ func (m *modelClient) resolveKeyedWrite() error {
 }
 
 // replayKeyedWrite delivers an earlier write again. The following comparisons show whether it had an effect.
-func (m *modelClient) replayKeyedWrite() {
+func (m *modelClient) replayKeyedWrite() error {
+	if len(m.keyedWrites) == 0 {
+		return nil
+	}
 	write := pickValue(m.random, m.keyedWrites...)
 	status, err := m.sendAttempt(write)
 	isRefused := status == http.StatusPreconditionFailed || status == http.StatusConflict
@@ -121,6 +135,7 @@ func (m *modelClient) replayKeyedWrite() {
 	case status == http.StatusPreconditionFailed:
 		m.cluster.counters.addCount("replay with an expired issue time", 1)
 	case status != http.StatusConflict || !write.isCanceled:
-		_ = m.classifyError(status, err) // Requests may fail during faults.
+		return m.classifyError(status, err)
 	}
+	return nil
 }
