@@ -48,6 +48,8 @@ type LogConfig struct {
 	// The next two are those of lognode.Config, and set by a server.
 	warmSuccessor     func(ctx context.Context, shard statemachine.ShardID, machine string)
 	describeQueryRole func(*membership.LogReport)
+	// OnInvariantViolation is that of lognode.Config.
+	OnInvariantViolation func(error)
 }
 
 // StartLog recovers a log node and starts serving. It does not wait for a quorum. With a directory that has no
@@ -117,7 +119,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 		RetentionPeriod: config.RetentionPeriod, PurgeInterval: purgeInterval, BatchInterval: config.BatchInterval, PollSchedule: config.pollSchedule,
 		GetCPUTime: config.GetCPUTime, WarmSuccessor: config.warmSuccessor, DescribeQueryRole: config.describeQueryRole,
 		Controller: config.controller, Logger: config.Logger, Registerer: config.Registerer,
-		Clocks: config.Clocks,
+		Clocks: config.Clocks, OnInvariantViolation: config.OnInvariantViolation,
 		Services: []statemachine.Service{
 			shard.NewService(config.Policy), catalog.NewService(recycleAge), tenants, backups,
 			usage.NewService(),

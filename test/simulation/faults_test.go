@@ -42,6 +42,8 @@ type faultKind struct {
 	enable func(*scenario)
 }
 
+func (k *faultKind) String() string { return k.name }
+
 var faultKinds = []faultKind{
 	{name: "crash of a log node", inject: func(f *fault) { f.crashAtStep(f.pickHosts(membership.RoleLog, 1), 200) }},
 	{name: "crash of a majority", inject: func(f *fault) { f.crashAtStep(f.pickHosts(membership.RoleLog, f.ReplicationFactor/2+1), 200) }},

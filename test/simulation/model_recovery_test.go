@@ -20,6 +20,10 @@ type modelSnapshot struct {
 	lifetimes        []lifetime
 }
 
+func (s modelSnapshot) String() string {
+	return fmt.Sprintf("{time=%v collection_id=%s possible_rows=%v}", s.time, s.collectionID, s.possibleRows)
+}
+
 type snapshotLog []modelSnapshot
 
 // addSnapshot must follow each change of the model.
@@ -84,6 +88,10 @@ func (m *modelClient) returnToPoint(point recoveryPoint) error {
 	mayHaveExpired := slices.ContainsFunc(window, func(snapshot modelSnapshot) bool {
 		return !snapshot.deleteTime.IsZero() && time.Since(snapshot.deleteTime) >= m.cluster.Policy.GetRecycleAge()
 	})
+	if point.isAcceptedLoss && m.tenantDeleteTime.After(point.startTime) {
+		// The cluster repeats the lost deletion of a tenant, with the recycle bin.
+		mayHaveExpired = mayHaveExpired || time.Since(m.tenantDeleteTime) >= m.cluster.Policy.GetRecycleAge()
+	}
 	switch {
 	case isCreating || selected == nil && mayHaveExpired:
 		m.planCreation()
@@ -110,7 +118,7 @@ func (m *modelClient) continueWith(selected *recoveredCollection, window snapsho
 	// replayKeyedWrite then requires that a lost key is refused for good. The model shows any effect of another key.
 	// The issue time stays, so the model also sends that of the lost period.
 	for _, write := range m.keyedWrites {
-		write.isApplied, write.retentionEnd = point.keepsIdempotencyKeys && write.number < after.keyCount, time.Time{}
+		write.isApplied, write.retentionEnd = point.isAcceptedLoss && write.number < after.keyCount, time.Time{}
 	}
 	// The bounds that changed during point are forgotten. All are if selected may belong to another lineage than they do.
 	bounds := make([]lifetime, len(after.lifetimes))

@@ -28,6 +28,8 @@ type resourcePath struct {
 	isCreating bool
 	// deleteTime is not zero while pendingSteps may have moved the collection to a recycle bin.
 	deleteTime time.Time
+	// tenantDeleteTime is the end of the latest request to delete a tenant.
+	tenantDeleteTime time.Time
 	// hasOtherLineage is set once the model's names may include a collection that does not descend from its present one.
 	hasOtherLineage bool
 }
@@ -63,9 +65,16 @@ func (m *modelClient) sendChange(method, path string, body any, isPermanent bool
 	return err
 }
 
-// purgeResource deletes the resource of level with name permanently.
+func (m *modelClient) deleteResource(level int, name string, isPermanent bool) error {
+	err := m.sendChange(http.MethodDelete, m.getListPath(level, "")+"/"+name, nil, isPermanent, http.StatusNotFound)
+	if level == 0 {
+		m.tenantDeleteTime = time.Now()
+	}
+	return err
+}
+
 func (m *modelClient) purgeResource(level int, name string) error {
-	return m.sendChange(http.MethodDelete, m.getListPath(level, "")+"/"+name, nil, true, http.StatusNotFound)
+	return m.deleteResource(level, name, true)
 }
 
 func (m *modelClient) lookUpResource(level int, name string) (id string, status int, err error) {

@@ -28,7 +28,7 @@ func prepareLoss(c *cluster) preparedRecovery {
 			synctest.Wait()
 			c.recordEvent("copy of all disks")
 			c.store.keepsSegments.Store(true)
-			point = recoveryPoint{startTime: time.Now(), endTime: time.Now(), keepsIdempotencyKeys: true}
+			point = recoveryPoint{startTime: time.Now(), endTime: time.Now(), isAcceptedLoss: true}
 			for _, h := range c.listHosts(membership.RoleLog) {
 				images[h] = h.process.Load().nextDisk.CloneAfterPowerLoss(nil, 0)
 			}

@@ -21,9 +21,7 @@ var _ = registerOperation(operation{
 func (m *modelClient) planRecycling(levels []int) {
 	m.deleteTime = time.Now()
 	for _, level := range levels {
-		m.planSteps(func() error {
-			return m.sendChange(http.MethodDelete, m.getListPath(level, "")+"/"+m.names[level], nil, false, http.StatusNotFound)
-		})
+		m.planSteps(func() error { return m.deleteResource(level, m.names[level], false) })
 	}
 	for _, level := range slices.Backward(levels) {
 		name := m.generateName()

@@ -59,7 +59,12 @@ func (c *cluster) runUpgrade(ctx context.Context, random *rand.Rand) {
 		clock.SleepFor(ctx, drawDuration(random, c.FaultPeriod/time.Duration(6*len(hosts))))
 	}
 	replaceBinary(last, false)
+	upgraded := last.process.Load()
 	replaceBinary(last, true)
+	// A process sends heartbeats during its graceful shutdown, and those would rightly permit the finalization.
+	for !upgraded.isCrashed.Load() && !upgraded.isShutDown.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
 	c.recordEvent("downgraded node", "node", last)
 	for _, h := range hosts {
 		replaceBinary(h, false)

@@ -15,8 +15,9 @@ import (
 // recoveryPoint bounds the state to which a cluster returns. That has every write that was acknowledged before
 // startTime, and none that began after endTime.
 type recoveryPoint struct {
-	startTime, endTime   time.Time
-	keepsIdempotencyKeys bool
+	startTime, endTime time.Time
+	// isAcceptedLoss is false for a restore, which keeps no idempotency keys.
+	isAcceptedLoss bool
 }
 
 // recovery returns the cluster to an instant of the preceding period.

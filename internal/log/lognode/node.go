@@ -94,6 +94,8 @@ type Config struct {
 	GetCPUTime func() time.Duration
 	// Build defaults to version.GetBuild. Tests set it to simulate an older binary.
 	Build version.Build
+	// OnInvariantViolation is for tests. If it is not nil, each command is followed by a check of its whole machine.
+	OnInvariantViolation func(error)
 	// Clocks defaults to those of the process, which lose the wall clock's setting at a restart.
 	Clocks wallclock.Machine
 	// SyncsCommitRecords delays each acknowledgement until a commit record in the object store covers it. No rollback

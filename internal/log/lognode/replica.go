@@ -47,6 +47,8 @@ type replica struct {
 	// lastTerm and lastIndex belong to the last entry that was applied since the start.
 	lastTerm  uint64
 	lastIndex statemachine.RaftIndex
+	// onInvariantViolation is that of Config.
+	onInvariantViolation func(error)
 }
 
 type appliedCommand struct {
@@ -55,7 +57,7 @@ type appliedCommand struct {
 }
 
 func newReplica(node *Node, handle *multiraft.Replica) *replica {
-	created := &replica{node: node, handle: handle, results: newDeduplicationTable()}
+	created := &replica{node: node, handle: handle, results: newDeduplicationTable(), onInvariantViolation: node.config.OnInvariantViolation}
 	created.versions = statemachine.NewVersionMachine(node.config.Build.BinaryVersion)
 	created.machines = []statemachine.Machine{statemachine.ServiceVersion: created.versions}
 	for _, service := range created.listServices() {
@@ -196,6 +198,7 @@ func (r *replica) applyEntryLocked(entry multiraft.Entry) error {
 				Index: entry.Index, Position: uint32(len(entry.Data) - reader.Len() - len(logged.body)), Length: uint32(len(logged.body)),
 			}}
 			payload, err := r.applyCommandLocked(machine)
+			r.checkInvariantsLocked(machine, logged.service)
 			if errcode.GetCode(err) == errcode.NewerFormat {
 				return fmt.Errorf("service=%d: %w", logged.service, err)
 			}

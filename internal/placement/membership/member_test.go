@@ -167,6 +167,9 @@ func FuzzMachineRequests(f *testing.F) {
 		if statemachine.CheckCommand(fuzzed, statemachine.Kind(kind), version.Binary) == nil {
 			_, _ = fuzzed.Apply(&statemachine.Command{Kind: statemachine.Kind(kind), Body: body})
 		}
+		if err := fuzzed.CheckLastChange(); err != nil {
+			t.Fatal(err)
+		}
 		_, _ = fuzzed.Read(&statemachine.Query{Kind: statemachine.Kind(kind), Body: body})
 		if _, err := fuzzed.Read(&statemachine.Query{Kind: readPlan, Body: wire.Marshal(uint64(1))}); err != nil {
 			t.Fatal(err)

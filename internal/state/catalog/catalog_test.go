@@ -340,12 +340,8 @@ func FuzzMachine(f *testing.F) {
 			_, _ = m.Apply(&statemachine.Command{Kind: statemachine.Kind(kind), Body: data, Version: version.Binary})
 		}
 		_, _ = m.Read(&statemachine.Query{Kind: statemachine.Kind(kind), Body: data})
-		referenceCount := 0
-		for _, shared := range m.configurations {
-			referenceCount += shared.referenceCount
-		}
-		if referenceCount != m.entries.GetLength() {
-			t.Fatalf("reference_count=%d, expected entry_count=%d", referenceCount, m.entries.GetLength())
+		if err := m.CheckInvariants(); err != nil {
+			t.Fatal(err)
 		}
 	})
 }

@@ -7,17 +7,13 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/state/shard/manifest"
 	"github.com/nerola/logvec/internal/state/shard/registry"
-	"github.com/nerola/logvec/internal/statemachine"
 )
 
-// reportInvariantViolation follows a command of kind. It visits the whole state.
-func (m *Machine) reportInvariantViolation(kind statemachine.Kind) {
-	if err := m.checkInvariants(); err != nil {
-		m.config.OnInvariantViolation(fmt.Errorf("shard=%d after a command of kind=%d: %w", m.shardID, kind, err))
-	}
-}
+// CheckLastChange implements statemachine.ChangeChecker. A commit validates its manifest before it installs it.
+func (m *Machine) CheckLastChange() error { return m.registry.CheckLastChange() }
 
-func (m *Machine) checkInvariants() error {
+// CheckInvariants implements statemachine.InvariantChecker.
+func (m *Machine) CheckInvariants() error {
 	referenceCounts := map[collection.ObjectID]int{}
 	for _, c := range m.registry.ListCollections() {
 		entries := c.GetEntries()
@@ -28,7 +24,7 @@ func (m *Machine) checkInvariants() error {
 			referenceCounts[entries[index].Object]++
 		}
 	}
-	return cmp.Or(m.blobs.CheckInvariants(referenceCounts, m.slots.HasTable()), m.writeKeys.CheckInvariants())
+	return cmp.Or(m.registry.CheckInvariants(), m.blobs.CheckInvariants(referenceCounts, m.slots.HasTable()), m.writeKeys.CheckInvariants())
 }
 
 // checkOffsets checks the offsets and hash ranges of the package's invariants 1 and 2.

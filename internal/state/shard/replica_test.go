@@ -191,6 +191,9 @@ func FuzzApply(f *testing.F) {
 		_, err := m.Apply(&statemachine.Command{
 			Kind: statemachine.Kind(kind), Body: body, Time: statemachine.Time(time.Hour), Location: statemachine.PayloadLocation{Index: 1000},
 		})
+		if err := m.CheckInvariants(); err != nil {
+			t.Fatal(err)
+		}
 		if m.WriteChanges(keys); err != nil && !maps.EqualFunc(before, keys, bytes.Equal) {
 			t.Fatalf("a command failed with error=%v, but changed the state", err)
 		}

@@ -29,9 +29,6 @@ func (m *Machine) newUnwrappedError(kind statemachine.Kind) error {
 
 // Apply implements statemachine.Machine.
 func (m *Machine) Apply(command *statemachine.Command) ([]byte, error) {
-	if m.config.OnInvariantViolation != nil {
-		defer m.reportInvariantViolation(command.Kind)
-	}
 	if m.slots.HasTable() && isShardWideCommand(command) {
 		return nil, m.newUnwrappedError(command.Kind)
 	}

@@ -251,6 +251,9 @@ func FuzzMachine(f *testing.F) {
 		if _, err := m.Apply(&statemachine.Command{Kind: statemachine.Kind(kind), Body: data}); err != nil && m.version != 1 {
 			t.Fatalf("failed command changed version to %d: %v", m.version, err)
 		}
+		if err := m.CheckInvariants(); err != nil {
+			t.Fatal(err)
+		}
 	})
 }
 

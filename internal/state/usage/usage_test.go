@@ -164,6 +164,9 @@ func FuzzLedger(f *testing.F) {
 		if err != nil && applied.accounts.Len()+len(applied.reporters) > 0 {
 			t.Errorf("a command changed the ledger, and failed with err=%v", err)
 		}
+		if err := applied.CheckInvariants(); err != nil {
+			t.Fatal(err)
+		}
 		_ = applied.LoadKey(AppendKey([]byte{recordKeyPrefix}, Key{}), body)
 		_ = applied.LoadKey(wire.AppendUint64([]byte{reporterKeyPrefix}, 1), body)
 		_ = applied.LoadKey(body, nil)

@@ -280,6 +280,7 @@ func (c *Cluster) Propose(ctx context.Context, address statemachine.Address, bod
 		command.Location = statemachine.PayloadLocation{Index: shard.getNextIndexLocked(), Length: uint32(len(command.Body))}
 		shard.entries = append(shard.entries, bytes.Clone(command.Body))
 		result, err := shard.machines[address.Service].Apply(&command)
+		statemachine.RequireValidChange(shard.machines[address.Service], address.Service, &command)
 		return bytes.Clone(result), err
 	})
 }

@@ -74,8 +74,6 @@ type Config struct {
 	MoveFlow *overload.Flow
 	// OnMoveStep is for tests. It runs on the source's leader after each step of a slot move.
 	OnMoveStep func(MoveStep)
-	// OnInvariantViolation is for tests. If it is not nil, each command is followed by a check of the whole shard.
-	OnInvariantViolation func(error)
 }
 
 // MoveStep is a completed step of the protocol of package slots.

@@ -47,6 +47,7 @@ type changeSet struct {
 }
 
 func (r *Registry) MarkCollection(c *Collection) {
+	r.lastMarked = c
 	if !c.Derived.isDirty {
 		c.Derived.isDirty = true
 		r.changes.collections = append(r.changes.collections, c.Slot)

@@ -39,6 +39,8 @@ type Registry struct {
 	logBytes uint64
 	history  compactedHistory
 	changes  changeSet
+	// lastMarked is the latest argument of MarkCollection, or nil. Its slot may be free.
+	lastMarked *Collection
 	// With many shards, nearly every collection has its own Tenant and Database.
 	tenantBlocks               slab.Blocks[Tenant]
 	databaseBlocks             slab.Blocks[Database]
