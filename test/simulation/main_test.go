@@ -38,7 +38,7 @@ var (
 	firstSeedFlag   = flag.Uint64("seed", 1, "the first seed")
 	seedCountFlag   = flag.Int("seed-count", 0, "the number of consecutive seeds; 0 selects it by the core count")
 	repeatCountFlag = flag.Int("repeat-count", 1, "the number of runs of each seed")
-	maxFailuresFlag = flag.Int("max-failures", 3, "the number of failures after which no further seed starts")
+	maxFailuresFlag = flag.Int("max-failures", 3, "the number of failures after which all seeds stop")
 	debugLogsFlag   = flag.Bool("debug-logs", false, "include the nodes' debug logs in a failure")
 )
 
@@ -99,11 +99,15 @@ func runSeeds(t *testing.T, seedsPerCore int, requiredCounters []string, runSeed
 	seedCount := getSeedCount(seedsPerCore)
 	var children errgroup.Group
 	children.SetLimit(runtime.GOMAXPROCS(0))
-	for index := 0; index < seedCount**repeatCountFlag && totals.getCount("failures") < *maxFailuresFlag; index++ {
+	ctx, stopChildren := context.WithCancel(t.Context())
+	defer stopChildren()
+	for index := 0; index < seedCount**repeatCountFlag && ctx.Err() == nil; index++ {
 		children.Go(func() error {
 			seed := *firstSeedFlag + uint64(index%seedCount)
-			if output, err := runChild(t, seed, totals); err != nil {
-				totals.addCount("failures", 1)
+			if output, err := runChild(ctx, t.Name(), seed, totals); err != nil && ctx.Err() == nil {
+				if totals.addCount("failures", 1); totals.getCount("failures") >= *maxFailuresFlag {
+					stopChildren()
+				}
 				t.Errorf("seed=%d failed (%v). Repeat its scenario with:\n"+
 					"go test ./test/simulation -run '^%s$' -seed %d -seed-count 1 -repeat-count 50 -operations '%s'\n%s",
 					seed, err, t.Name(), seed, *operationsFlag, output)
@@ -133,14 +137,14 @@ func requireCoverage(t *testing.T, totals *counters, minSeedCount int, names []s
 	}
 }
 
-func runChild(t *testing.T, seed uint64, totals *counters) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(t.Context(), seedTimeout)
+func runChild(ctx context.Context, testName string, seed uint64, totals *counters) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
 	defer cancel()
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	child := exec.CommandContext(ctx, executable, "-test.run=^"+t.Name()+"$", fmt.Sprint("-seed=", seed),
+	child := exec.CommandContext(ctx, executable, "-test.run=^"+testName+"$", fmt.Sprint("-seed=", seed),
 		fmt.Sprint("-debug-logs=", *debugLogsFlag), "-operations="+*operationsFlag)
 	// One thread is the cheapest. Every fourth seed has two, for interleavings inside critical sections.
 	threadCount := 1

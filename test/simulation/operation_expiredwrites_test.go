@@ -11,7 +11,7 @@ import (
 	"github.com/nerola/logvec/internal/platform/clock"
 )
 
-// Several clients add records with the expiry time 1 to one collection, as fast as they can. No read may return any of them.
+// Several clients add records with a past expiry time to one collection, as fast as they can. No read may return any of them.
 var _ = registerOperation(operation{
 	name: "expired-write", percent: 12, effects: []string{"read beside expired writes"},
 	start: func(c *cluster, random *rand.Rand) workload {
