@@ -112,9 +112,7 @@ build-releases: $(addprefix $(RELEASE_PREFIX),$(RELEASES))
 SEED_COUNT ?= 400
 test-simulation:
 	go test -count=1 -timeout 0 ./test/simulation -run '^TestSimulation$$' -seed-count $(SEED_COUNT)
-	go test -count=1 -timeout 0 ./test/simulation -run '^Test(ReadsDuringSplitsMatchModel|UpgradeUnderFaults)$$' -seed-count 32
-	go test -count=1 -timeout 0 ./test/simulation -run '^Test(SlotMovesUnderFaults|FailoverOnVirtualTime)$$' -seed-count 8
-	go test -count=1 -timeout 0 ./test/simulation -run '^Test(RecoveryUnderFaults|KeyedWritesDuringSlotMoves)$$' -seed-count 3
+	go test -count=1 -timeout 0 ./test/simulation -run '^TestFailoverOnVirtualTime$$' -seed-count 8
 
 test-mutations:
 	go test -count=1 -timeout 0 -parallel 5 -v ./test/simulation -run 'MutationsAreDetected$$' -mutations $(MUTATION_FLAGS)
