@@ -63,9 +63,7 @@ func TestRestartMutationsAreDetected(t *testing.T) {
 
 // requireScriptedDetection runs the tests that match pattern, in a directory below internal.
 func requireScriptedDetection(t *testing.T, directory, pattern string, mutations []mutation) {
-	if !*mutationsFlag {
-		t.Skip("run make test-mutations")
-	}
+	mutations = selectMutations(t, mutations)
 	runTests := func(t *testing.T, m mutation) ([]byte, error) {
 		return exec.CommandContext(t.Context(), "go", "test", "-overlay", m.writeOverlay(t), "-vet=off", "-count=1", "-timeout=2m", "-run="+pattern,
 			path.Join("../../internal", directory)).CombinedOutput()

@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +15,13 @@ import (
 	"testing"
 )
 
-var mutationsFlag = flag.Bool("mutations", false, "run the tests that build one binary per mutation")
+var (
+	mutationsFlag      = flag.Bool("mutations", false, "run the tests that build one binary per mutation")
+	mutationSampleFlag = flag.String("mutation-sample", "", "a key, such as a commit, that selects some of the mutations; by default all run")
+)
+
+// mutationSampleCount fits two minutes on 32 cores.
+const mutationSampleCount = 16
 
 // mutation removes one safety mechanism from a file below internal. replacements holds pairs of old and new text.
 type mutation struct {
@@ -120,9 +128,33 @@ var (
 	runCountPattern = regexp.MustCompile(`(\d+) runs\n`)
 )
 
+func listAllMutations() []mutation {
+	return slices.Concat(mutations, moveMutations, scriptedMoveMutations, restartMutations, recoveryMutations, keyMoveMutations)
+}
+
+// selectMutations returns those of group that the flags select, and skips t if there are none. It makes t parallel.
+func selectMutations(t *testing.T, group []mutation) []mutation {
+	if !*mutationsFlag {
+		t.Skip("run make test-mutations")
+	}
+	if *mutationSampleFlag != "" {
+		all := listAllMutations()
+		random := rand.New(rand.NewChaCha8(sha256.Sum256([]byte(*mutationSampleFlag))))
+		random.Shuffle(len(all), func(left, right int) { all[left], all[right] = all[right], all[left] })
+		group = slices.DeleteFunc(all[:mutationSampleCount], func(sampled mutation) bool {
+			return !slices.ContainsFunc(group, func(m mutation) bool { return m.name == sampled.name })
+		})
+	}
+	if len(group) == 0 {
+		t.Skip("the sample has no mutation of this test")
+	}
+	t.Parallel()
+	return group
+}
+
 // TestMutationsMatchTheSource keeps the list current between runs of TestMutationsAreDetected.
 func TestMutationsMatchTheSource(t *testing.T) {
-	for _, m := range slices.Concat(mutations, moveMutations, scriptedMoveMutations, restartMutations, recoveryMutations, keyMoveMutations) {
+	for _, m := range listAllMutations() {
 		t.Run(m.name, func(t *testing.T) { m.writeOverlay(t) })
 	}
 }
@@ -134,9 +166,7 @@ func TestMutationsAreDetected(t *testing.T) {
 
 // requireDetection gives every seed the same operations, which are those that reach the mutations.
 func requireDetection(t *testing.T, operationNames string, mutations []mutation) {
-	if !*mutationsFlag {
-		t.Skip("run make test-mutations")
-	}
+	mutations = selectMutations(t, mutations)
 	seedCount := *seedCountFlag
 	if seedCount == 0 {
 		seedCount = 2000
