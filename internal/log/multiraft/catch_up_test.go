@@ -246,3 +246,29 @@ func TestWindowBoundsTheQueueOfAnyLinkAndFillsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestFlushesArePacedUntilTheWALIsNearItsBudget(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 3, 1)
+		c.adjustConfig = func(config *Config) {
+			config.Controller = overload.NewController(overload.Config{ProcessorCount: 1}, nil)
+		}
+		c.startNodes(c.nodes...)
+		node, leader := c.waitForLeader(0)
+		defer startReads(leader, 0)()
+		flow := node.host.config.Controller.GetFlow(overload.ClassFlush)
+		for _, diskUsage := range []float64{reclaimShare + checkpointShare/2, pressureShare} {
+			for node.getDiskUsage() < diskUsage {
+				c.writeToAllGroups(1, 16<<10)
+				time.Sleep(retentionInterval)
+			}
+			time.Sleep(time.Second)
+			flow.TryAcquireBytes(1 << 30) // A flush in progress has used its rate.
+			status, isExpected := leader.replica.GetLogStatus(), diskUsage < pressureShare
+			if isPaced := !flow.TryAcquireBytes(1); isPaced != isExpected || status.IsReclaimPaced != isExpected || status.ReclaimIndex == 0 {
+				t.Errorf("disk_usage=%.2f: is_paced=%t status=%+v, expected a ReclaimIndex and is_paced=%t", diskUsage, isPaced, status, isExpected)
+			}
+		}
+	})
+}

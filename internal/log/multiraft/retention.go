@@ -7,6 +7,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/wal"
 	"github.com/nerola/logvec/internal/platform/clock"
+	"github.com/nerola/logvec/internal/platform/overload"
 	"github.com/nerola/logvec/internal/statemachine"
 )
 
@@ -232,6 +233,9 @@ func (w *walRetention) updatePressure(files []wal.FileInfo, neededFile wal.FileN
 	}
 	s.host.metrics.diskUsage.Set(w.diskUsage)
 
+	if w.diskUsage >= pressureShare {
+		s.config.Controller.GetFlow(overload.ClassFlush).SuspendRateLimit(pressureCheckpointInterval)
+	}
 	w.planRelocation(files)
 	reclaimFile := max(findReclaimFile(files, neededFile, keptBytes), w.relocationLimit)
 	for _, r := range s.replicas {

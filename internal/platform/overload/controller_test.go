@@ -149,3 +149,13 @@ func TestOnlyQueueingAtTheStoreCountsAsItsCongestion(t *testing.T) {
 		})
 	}
 }
+
+func TestFlushesAndCatchUpDoNotBurstOnALinkWithoutAQueue(t *testing.T) {
+	for class, maxRate := range map[Class]float64{ClassFlush: 8, ClassCatchUp: 4.5} {
+		synctest.Test(t, func(t *testing.T) {
+			if rate := measureRate(startLoad(t, ResourceLink, 0, nil).GetFlow(class), 2*time.Second); rate > maxRate {
+				t.Errorf("class=%d: rate=%.1f MiB/s, expected at most %.1f", class, rate, maxRate)
+			}
+		})
+	}
+}

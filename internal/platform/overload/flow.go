@@ -25,6 +25,8 @@ type Flow struct {
 	bucket tokenBucket
 	// backlog is the time for which the flow has used its rate, minus idleWeight times its pauses.
 	backlog time.Duration
+	// Until suspensionEndTime the flow has no rate limit.
+	suspensionEndTime time.Time
 }
 
 func (f *Flow) initialize(controller *Controller, policy *classPolicy, metrics promauto.Factory) {
@@ -88,6 +90,15 @@ func (f *Flow) AcquireBytes(ctx context.Context, byteCount int) error {
 // TryAcquireBytes is AcquireBytes for a caller that cannot block.
 func (f *Flow) TryAcquireBytes(byteCount int) bool { return f.reserveBytes(byteCount, 0) <= 0 }
 
+// SuspendRateLimit lets the work of f, also that in progress, proceed at once for duration, because requests will wait for it.
+func (f *Flow) SuspendRateLimit(duration time.Duration) {
+	if f.hasRateLimit() {
+		f.controller.mutex.Lock()
+		defer f.controller.mutex.Unlock()
+		f.suspensionEndTime = time.Now().Add(duration)
+	}
+}
+
 // CountBytes records a transfer of f that is exempt from its rate.
 func (f *Flow) CountBytes(byteCount int) {
 	if f.hasRateLimit() {
@@ -108,7 +119,7 @@ func (f *Flow) reserveBytes(byteCount int, maxDelay time.Duration) (delay time.D
 	now := time.Now()
 	f.controller.mutex.Lock()
 	defer f.controller.mutex.Unlock()
-	if f.controller.advanceLocked(now) {
+	if f.controller.advanceLocked(now) && !now.Before(f.suspensionEndTime) {
 		if delay = f.bucket.nextTime.Sub(now); delay > maxDelay {
 			return delay
 		}
