@@ -48,6 +48,8 @@ type shardHistory struct {
 	warmUpStartTime statemachine.Time
 	// transferEndTime is the end of transferTimeout, or 0 once the preferred leader leads.
 	transferEndTime statemachine.Time
+	// previousLeader was preferred before the present one.
+	previousLeader string
 	// lastLeader is the last one that was observed.
 	lastLeader string
 	// substitute holds the replica of evacuatedNode, which gets it back if it returns: its disk has most of the shard.
@@ -169,7 +171,7 @@ func (d *draft) adoptElectedLeaders() {
 		if index > 0 && shard.transferEndTime == 0 &&
 			(!preferred.mayBeLive() || shard.getLeaderRank(shard.target[index]) <= shard.getLeaderRank(preferred)) {
 			shard.moveToIndex(shard.target[index], 0)
-			shard.successor = ""
+			shard.previousLeader, shard.successor = preferred.Name, ""
 		}
 	}
 }
@@ -294,12 +296,18 @@ func (b *leaderBalancer) selectSuccessor(shard *draftShard) *draftNode {
 	return best
 }
 
-// isCachedOn reports whether the disk cache of node has nearly as much of the shard as that of any replica.
+// isCachedOn reports whether the disk cache of node has nearly as much of the shard as that of any replica. Only servers
+// report that. Without a report, the previous leader is the likeliest.
 func (s *draftShard) isCachedOn(node *draftNode) bool {
 	const minCachedShare = 0.75
-	return !slices.ContainsFunc(s.target, func(other *draftNode) bool {
-		return float64(node.CachedCounts[s.id]) < minCachedShare*float64(other.CachedCounts[s.id])
-	})
+	maxCount := 0
+	for _, replica := range s.target {
+		maxCount = max(maxCount, replica.CachedCounts[s.id])
+	}
+	if maxCount == 0 {
+		return node.Name == s.previousLeader
+	}
+	return float64(node.CachedCounts[s.id]) >= minCachedShare*float64(maxCount)
 }
 
 // handover is a possible change of leader.
@@ -410,7 +418,7 @@ func (b *leaderBalancer) updateTarget(shard *draftShard, leader *draftNode) {
 			shard.nextHandoverTime = b.now + statemachine.Time(minLeadershipPeriod)
 		}
 		shard.moveToIndex(leader, 0)
-		shard.transferEndTime = b.now + statemachine.Time(transferTimeout)
+		shard.previousLeader, shard.transferEndTime = previous.Name, b.now+statemachine.Time(transferTimeout)
 	}
 	shard.successor = ""
 }

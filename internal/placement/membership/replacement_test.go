@@ -284,14 +284,16 @@ func TestWidespreadOutagePostponesAllReplacements(t *testing.T) {
 }
 
 func TestNodesThatJoinInQuickSuccessionFormOneCell(t *testing.T) {
-	runModelCluster(t, 3, 12, func(c *modelCluster) {
-		for index := 3; index < 6; index++ {
-			c.startNode(index)
-			time.Sleep(HeartbeatInterval * 9 / 10)
-		}
-		time.Sleep(5 * time.Second)
-		if cells, expected := c.listCells(), []placement.CellID{1, 1, 1, 2, 2, 2}; !slices.Equal(cells, expected) {
-			c.t.Errorf("cells=%v, expected %v", cells, expected)
-		}
-	})
+	for gap := HeartbeatInterval / 2; gap < HeartbeatInterval; gap += HeartbeatInterval / 20 {
+		runModelCluster(t, 3, 12, func(c *modelCluster) {
+			for index := 3; index < 6; index++ {
+				c.startNode(index)
+				time.Sleep(gap)
+			}
+			time.Sleep(5 * time.Second)
+			if cells, expected := c.listCells(), []placement.CellID{1, 1, 1, 2, 2, 2}; !slices.Equal(cells, expected) {
+				c.t.Errorf("gap=%s: cells=%v, expected %v", gap, cells, expected)
+			}
+		})
+	}
 }
