@@ -34,7 +34,7 @@ func (c *Config) createIdentityConfig(fs vfs.FS) *identity.Config {
 // fails if the prefix is found to be another one.
 func (n *Node) bindCluster(config *Config, settings *identity.Config, id identity.ClusterID, access identity.Access) {
 	config.Logger.Info("node has identified its cluster", "cluster_id", id)
-	if config.CreateClusterNetwork != nil && id != "" {
+	if config.CreateClusterNetwork != nil {
 		config.Network = config.CreateClusterNetwork(id)
 	}
 	n.clusterBinding = clusterBinding{clusterID: id, network: config.Network, store: identity.NewGuardedStore(settings, id, access)}
@@ -59,11 +59,9 @@ func (n *Node) identifyClient(ctx context.Context, config *Config, access identi
 		return err
 	}
 	n.bindCluster(config, settings, id, access)
-	if id != "" {
-		monitor := &identity.SeedMonitor{Network: n.network}
-		n.logNetwork = monitor
-		n.startTask(func(ctx context.Context) { monitor.ReportForeignSeeds(ctx, settings, id) })
-	}
+	monitor := &identity.SeedMonitor{Network: n.network}
+	n.logNetwork = monitor
+	n.startTask(func(ctx context.Context) { monitor.ReportForeignSeeds(ctx, settings, id) })
 	if access == identity.ReadWrite {
 		n.startCheck(func(ctx context.Context) error { return n.store.AuthorizeWrites(ctx, n.network) })
 	}

@@ -72,7 +72,7 @@ func (c *Config) writeLogRecord(ctx context.Context, record directoryRecord) err
 
 // BindCacheDirectory records id in the directory of a disk cache, unless that belongs to another cluster.
 func BindCacheDirectory(config *Config, id ClusterID) error {
-	if config.Directory == "" || id == "" {
+	if config.Directory == "" {
 		return nil
 	}
 	record, _, err := config.readDirectoryRecord(cacheFileName)

@@ -98,7 +98,7 @@ func (r peerReply) describeOutcome() string {
 	case strings.Contains(r.err.Error(), "tls: "):
 		return fmt.Sprintf("failed the TLS handshake, so its --credentials-dir differs from this one: %v", r.err)
 	case r.lacksMethod():
-		return "is not a log node, or runs a release without cluster IDs"
+		return "is not a log node, or runs release 49a45f1; to upgrade that, stop all nodes and then start them with this release"
 	}
 	return fmt.Sprintf("is unreachable: %v", r.err)
 }
@@ -122,7 +122,6 @@ func requestClusterID(ctx context.Context, network rpc.Network, seeds []string) 
 }
 
 // WaitForClusterID returns the ID of the cluster at config.Seeds. It needs one log node, and no quorum.
-// The ID is empty if the log nodes are not upgraded yet, so that roles can be upgraded in any order.
 func WaitForClusterID(ctx context.Context, config *Config) (id ClusterID, err error) {
 	err = retryCheck(ctx, config.Logger, "waiting for a log node", isPermanentError, func() (err error) {
 		id, err = requestClusterID(ctx, config.Network, config.Seeds)

@@ -258,20 +258,11 @@ func checkAccess(ctx context.Context, store objectstore.Store, records []prefixR
 	return checks.Wait()
 }
 
-// checkPrefix returns the records of a prefix that belongs to id, which is empty for a cluster that is not upgraded yet.
+// checkPrefix returns the records of a prefix that belongs to id.
 func checkPrefix(ctx context.Context, store objectstore.Store, id ClusterID) ([]prefixRecord, error) {
 	records, err := readPrefixRecords(ctx, store)
 	if err != nil {
 		return nil, err
-	}
-	if id == "" && records[0].ClusterID == "" {
-		if hasMarkers, err := hasKeyWithPrefix(ctx, store, markerKeyPrefix); hasMarkers || err != nil {
-			return records, err
-		}
-		return nil, createRefusal("the bucket prefix has no key below %s, so no cluster uses it; %s", markerKeyPrefix, storeRemedy)
-	}
-	if id == "" && records[0].IsUpgraded {
-		id = records[0].ClusterID
 	}
 	return records, compareRecords(records, id)
 }
