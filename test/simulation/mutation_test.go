@@ -49,7 +49,6 @@ var mutations = []mutation{
 	{"retry_deduplication", "log/lognode/deduplication.go", []string{"position, isFound := bucket.positions.findPosition(bucket.records, id); isFound", "position := 0; false"}},
 	{"tombstone_rule", "engine/table/compact.go", []string{"if startOffset == 0 {", "if compaction.RetainedOffset = nil; true {"}},
 	{"feed_tombstones", "engine/table/compact.go", []string{"if compaction.RetainedOffset == nil {", "if true {"}},
-	{"clock_confirmation", "log/wallclock/wallclock.go", []string{"bounds.includeRange(c.storeOrigin)", "bounds"}},
 	{"truncation_bound", "log/multiraft/snapshot_flush.go", []string{"if !isRetained {", "if !isRetained || true {"}},
 
 	{"sync_before_acknowledgment", "log/multiraft/replica_raft.go", []string{"r.sendAfterSync(response)", "if response.GetTo() == r.id { r.sendAfterSync(response) } else { r.sendMessage(response) }"}},
@@ -75,6 +74,10 @@ var mutations = []mutation{
 		"if decoded.Batch.Operation.IsDelete() {\n\t\treturn statemachine.Admission{}, nil", "if true {\nreturn statemachine.Admission{}, nil",
 	}},
 	{"orphan_sweep", "compactor/sweep.go", []string{"if len(objects) > 0 {", "if false {"}},
+}
+
+var clockMutations = []mutation{
+	{"clock_confirmation", "log/wallclock/wallclock.go", []string{"bounds.includeRange(c.storeOrigin)", "bounds"}},
 }
 
 // preparations holds, by the name of a mutation, a harmless change of another file that sends the traffic through the mutated code.
@@ -129,7 +132,7 @@ var (
 )
 
 func listAllMutations() []mutation {
-	return slices.Concat(mutations, moveMutations, scriptedMoveMutations, restartMutations, recoveryMutations, keyMoveMutations)
+	return slices.Concat(mutations, clockMutations, moveMutations, scriptedMoveMutations, restartMutations, recoveryMutations, keyMoveMutations)
 }
 
 // selectMutations returns those of group that the flags select, and skips t if there are none. It makes t parallel.
@@ -161,7 +164,11 @@ func TestMutationsMatchTheSource(t *testing.T) {
 
 // TestMutationsAreDetected requires that TestSimulation fails without each safety mechanism.
 func TestMutationsAreDetected(t *testing.T) {
-	requireDetection(t, "expired-id,expiry,feed,history,keyed-write,wrong-clocks", mutations)
+	requireDetection(t, "expired-id,expiry,feed,history,keyed-write", mutations)
+}
+
+func TestClockMutationsAreDetected(t *testing.T) {
+	requireDetection(t, "expiry,wrong-clocks", clockMutations)
 }
 
 // requireDetection gives every seed the same operations, which are those that reach the mutations.
