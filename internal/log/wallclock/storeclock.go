@@ -15,6 +15,8 @@ const (
 	storeTimeout = time.Second
 	// confirmationTolerance is the difference within which two clocks count as equal. A shard's clock lags by as much.
 	confirmationTolerance = 100 * time.Millisecond
+	// maxFirstLag is what the rounding of expiry times and the shard's margins leave of the 2 s within which a record expires.
+	maxFirstLag = 500 * time.Millisecond
 )
 
 type originRange struct{ lowest, highest time.Duration }
@@ -32,11 +34,22 @@ func (c *Clock) measureStoreClock(ctx context.Context) time.Duration {
 			c.config.Logger.Warn("records may expire late, because the object store's time is unknown", "error", err)
 			return storeTimeout
 		}
-		c.markStoreSampled()
+		if !c.awaitsNextSecond() {
+			c.markStoreSampled()
+		}
 		if isFinished || time.Now().After(deadline) || !clock.SleepFor(ctx, storePollInterval) {
 			return sampleInterval
 		}
 	}
+}
+
+// awaitsNextSecond reports whether the store's samples allow the wall clock's time, but their lower bound lags it by over
+// maxFirstLag. If the wall clock is right, the store's second then ends within 1 s - maxFirstLag. Otherwise a sample by then excludes it.
+func (c *Clock) awaitsNextSecond() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	origin := c.filter.accepted.origin
+	return origin <= c.storeOrigin.highest && origin-c.storeOrigin.lowest > maxFirstLag
 }
 
 // sampleStoreClock narrows c.storeOrigin by one request. isFinished is false if another request can improve it.

@@ -40,7 +40,7 @@ type Config struct {
 type Clock struct {
 	config              Config
 	measurementRequests chan struct{}
-	// storeSampled is closed after the first request for the store's time.
+	// storeSampled is closed after the first request for the store's time that fails, or that awaitsNextSecond does not follow.
 	storeSampled     chan struct{}
 	markStoreSampled func()
 	// saved is the content of the state file. It belongs to RunSampler.

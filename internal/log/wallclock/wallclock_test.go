@@ -249,3 +249,17 @@ func FuzzDecodeState(f *testing.F) {
 		}
 	})
 }
+
+// Rounding and margins use 1.4 s of the 2 s within which a record must expire.
+func TestFirstReadingAfterARebootLagsByAtMostHalfASecond(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 37 * time.Millisecond {
+		runWithMachine(t, func(m *testMachine) {
+			time.Sleep(phase)
+			m.restartProcess(0, 0)
+			startTime := time.Now()
+			if reading, delay := m.readErrors(), time.Since(startTime); reading.Earliest < -time.Second/2 || delay > 600*time.Millisecond {
+				t.Errorf("a start at phase=%v of the store's second has errors=%+v after delay=%v", phase, reading, delay)
+			}
+		})
+	}
+}
