@@ -15,4 +15,14 @@ Handshakes now yield to requests, so they get half of the processors instead of 
 | Pause for three times each handshake's duration | It cuts the rate of handshakes to a quarter on an idle node too |
 | **Yield until the next poll** | Chosen. It takes only the time that requests leave |
 
-[E17](e17-handshakes-of-one-address.md) remains: the clients of that flood stay connected, and nothing distinguishes them from the others.
+**Result.** The builds ran alternately on an idle machine. Each cell has the requests that failed in the 12 s around the pause, in three runs. The generator opens a connection for each request that finds no idle one.
+
+| Certificate; client timeout; servers; requests/s | Before | After |
+|---|---|---|
+| RSA-2048; 5 s; three of one core; 6,000 | 71,600; 58,600; 59,300, and no recovery | 0; 0; 0 |
+| ECDSA; 1 s; three of one core; 6,000 | 14,600; 2,700; 3,100 | 112; 145; 0 |
+| RSA-2048; 2 s; one of four cores; 10,000 | 12,300; 10,900; 11,700, in waves for over 8 s | 3,600; 4,000; 4,000 |
+
+In the last row, the pause starts 5,000 handshakes, which two slots cannot compute within the timeout. The generator repeats those that timed out, so the third second after the start of the pause had 93% to 95% of the rate.
+
+[E17](e17-handshakes-of-one-address.md) remains, with a p90 of 12 s in one run: the clients of that flood stay connected, and nothing distinguishes them from the others.

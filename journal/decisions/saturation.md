@@ -42,6 +42,20 @@ The hypervisor withheld CPU time during the first run of the earlier build.
 
 The ranges overlap, so these runs show neither a gain nor a loss.
 
+## Tenant isolation
+
+`tools/isolation` ran for 8 s per load with the cluster on seven cores, alternately with the earlier build. Each cell has the other tenant's p99 in ms in three runs. It had no error in any.
+The later build also has other changes of the same day, including the [stages](request-stages.md).
+
+| Load | Before | After |
+|---|---|---|
+| `regex` | 23; 15; 20 | 22; 19; 16 |
+| `small-writes` | 17; 17; 17 | 16; 15; 17 |
+| `burst` | 89; 31; 36 | 57; 67; 22 |
+| `lookups` | 18; 18; 17 | 32; 28; 29 |
+
+`lookups` is worse in every run, although within its target of 50 ms. Beside a hot tenant on three servers of one core, the others' goodput was 82%, 97% and 98% before, and 97%, 97% and 99% after.
+
 ## What remains
 
 - The limit on a dominant tenant still counts its requests that wait for the log. It applies only to an excess of arrivals, and grows while the CPU is not saturated.
