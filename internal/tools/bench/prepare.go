@@ -3,6 +3,7 @@ package bench
 import (
 	"os"
 	"runtime"
+	"sync"
 
 	"github.com/valyala/fasthttp"
 )
@@ -25,10 +26,14 @@ func reserveBacklogMemory() (ballast []byte) {
 
 // openConnections fills the pool of each endpoint that is up, for the same reason.
 func (c *apiClient) openConnections() {
+	var fills sync.WaitGroup
 	for _, endpoint := range c.endpoints {
-		fillPool(endpoint.reads.client)
-		fillPool(endpoint.writes.client)
+		fills.Go(func() {
+			fillPool(endpoint.reads.client)
+			fillPool(endpoint.writes.client)
+		})
 	}
+	fills.Wait()
 }
 
 func fillPool(client *fasthttp.HostClient) {

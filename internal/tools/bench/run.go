@@ -143,7 +143,7 @@ func (r *runner) prepareDataset(ctx context.Context) (err error) {
 	if err == nil && r.options.Workload == WorkloadWake && r.options.ClearCaches != nil {
 		err = r.options.ClearCaches()
 	}
-	if err != nil {
+	if err != nil || !r.options.StartTime.IsZero() {
 		return err
 	}
 	return r.waitForCopies(ctx, "traffic")
