@@ -10,6 +10,7 @@ import json
 import os
 import re
 import subprocess
+import sys
 from datetime import datetime
 from pathlib import Path
 from typing import Any
@@ -41,11 +42,22 @@ def print_table(rows: list[list[str]]) -> None:
         print("  ".join(cell.rjust(width) for cell, width in zip(row, widths)))
 
 
-def merge_reports(results_directory: Path, run: str) -> dict[str, Any]:
+def merge_reports(
+    results_directory: Path, run: str, omitted_hosts: list[str]
+) -> dict[str, Any]:
     """Print the table of the generators' reports, and return their sum."""
     merged_path = results_directory / f"{run}.json"
     binary = os.environ.get("BENCH_BINARY") or os.environ["LOGVEC_BINARY"]
-    paths = sorted(results_directory.glob(f"*/{run}.*.json"))
+    paths = [
+        log_path.with_suffix(".json")
+        for log_path in sorted(results_directory.glob(f"*/{run}.*.log"))
+        if log_path.parent.name not in omitted_hosts
+    ]
+    for path in paths:
+        if not path.exists():
+            sys.exit(
+                f"{path} is missing, so the run lacked part of its load; see the log beside it"
+            )
     subprocess.run(
         [binary, "bench", "merge", "--json", merged_path, *paths], check=True
     )
@@ -127,8 +139,15 @@ def main() -> None:
         default=[],
         help="adds a table by interval and server, such as d:steal or raft_leaders",
     )
+    parser.add_argument(
+        "--omit",
+        action="append",
+        default=[],
+        metavar="HOST",
+        help="omits a late generator",
+    )
     arguments = parser.parse_args()
-    report = merge_reports(arguments.results_directory, arguments.run)
+    report = merge_reports(arguments.results_directory, arguments.run, arguments.omit)
     start = datetime.fromisoformat(report["start_time"]).timestamp()
     end = start + report["duration_seconds"]
     print_intervals(report)

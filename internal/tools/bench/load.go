@@ -177,7 +177,12 @@ func (r *runner) waitForCopies(ctx context.Context, step string) error {
 		return nil
 	}
 	key := r.data.TenantKeys[sharedTenant]
-	path, _, err := r.createCollection(sharedTenant, fmt.Sprintf("barrier-%d-%s", r.data.RunCount, step))
+	runID := int64(r.data.RunCount)
+	if !r.options.StartTime.IsZero() {
+		// The counts differ once a copy has missed a start time.
+		runID = r.options.StartTime.Unix()
+	}
+	path, _, err := r.createCollection(sharedTenant, fmt.Sprintf("barrier-%d-%s", runID, step))
 	if err == nil {
 		err = r.client.callSetup(path+"/upsert", key, fmt.Appendf(nil, `{"ids":["%d"],"embeddings":[[0]]}`, r.options.CopyIndex), nil)
 	}
