@@ -57,6 +57,10 @@ deletion times. Two things needed a change.
 estimate of 900 net. The "until finalized" row of the known issues is gone except for J17's stored indexes, and so are K38, M32, and
 one trigger each of K32 and K64. K37, K40 and K47 remain, because they concern state that an earlier release has written.
 
+The raise of a new cluster's shards now follows that of the system shard, in series. `logvec up` on an empty directory was ready after 2.25 to
+2.57 s with the gate, and after 2.04 to 2.21 s at the commit before it, in five alternating runs on four cores of a busy host. Requests
+pay nothing, because the check is at the start of a leadership.
+
 ## Tests
 
 Each fixture has its whole WAL, from the founding on. `TestFixturesReplayToTheStatesOfTheRelease` applies it without Raft, and digests
@@ -66,6 +70,10 @@ commands at old versions stay.
 
 Tests that used to start real nodes at an old version cannot do that any more. The rollback to disks of an earlier release and the restore
 of its backup now use the fixtures, in `TestSuspensionOutlastsARestoreAndARollbackToAnEarlierRelease`.
+
+The refused rolling upgrade was also run once from `52382ff` and `e462288`. The new nodes gave their message, and the earlier binary then
+continued on the same directory. After the stopped upgrade, those two releases exit with their own message about an unknown checkpoint
+key. Beside `49a45f1`, a new query node stopped earlier, at the cluster's identity, so that message now has the upgrade step too.
 
 ## What stayed, against the plan
 
