@@ -28,7 +28,7 @@ RACE_TOOLCHAIN ?= go1.27.3
 # The real-time stages have wall-clock timeouts, so they run after the stages that saturate every core. In each
 # list, the longest stages come first.
 CPU_BOUND_STAGES := test-go lint-go test-simulation lint-python build-releases
-REAL_TIME_STAGES := test-real-time test-clients test-examples test-s3
+REAL_TIME_STAGES := test-real-time test-clients test-packages test-examples test-s3
 # Each of these starts enough clusters for every core, so they run in series.
 FINAL_STAGES := test-history test-clock-skew test-upgrades test-reproductions
 STAGES := $(CPU_BOUND_STAGES) $(REAL_TIME_STAGES) $(FINAL_STAGES)
@@ -51,7 +51,7 @@ time-%:
 		echo "Stage $* ended with status $$status after $$(($$(date +%s) - start)) s."; exit $$status
 
 # These stages run in separate make processes, which must not build a shared prerequisite concurrently.
-time-test-clients time-test-examples time-test-s3 time-test-history time-test-reproductions time-test-known-issues: build $(PYTHON_READY)
+time-test-clients time-test-packages time-test-examples time-test-s3 time-test-history time-test-reproductions time-test-known-issues: build $(PYTHON_READY)
 
 BASE ?= main
 check: $(GOLANGCI_LINT) lint-python
@@ -125,6 +125,9 @@ test-known-issues: build $(PYTHON_READY)
 
 test-clients: build $(PYTHON_READY)
 	$(PYTEST) --numprocesses $(JOBS) --dist worksteal test/conformance test/backpressure
+
+test-packages: build $(PYTHON_READY)
+	$(PYTEST) test/clients
 
 test-examples: build $(PYTHON_READY) $(if $(shell command -v npm),$(NODE_READY))
 	$(PYTEST) test/examples

@@ -10,10 +10,10 @@ import os
 import re
 import zlib
 from pathlib import Path
+from typing import TYPE_CHECKING
 
-import chromadb
-from chromadb.api import ClientAPI
-from chromadb.config import Settings
+if TYPE_CHECKING:
+    from chromadb.api import ClientAPI
 
 DIMENSION = 384
 
@@ -26,7 +26,11 @@ def get_url_and_key() -> tuple[str, str]:
     return url, key
 
 
-def connect_client() -> ClientAPI:
+def connect_client() -> "ClientAPI":
+    """Return Chroma's client. The examples that do not call this run without chromadb."""
+    import chromadb
+    from chromadb.config import Settings
+
     url, key = get_url_and_key()
     return chromadb.HttpClient(
         host=url,

@@ -183,6 +183,7 @@ Each file records one design decision, bug or measurement, with the options that
 
 ## HTTP API and catalog
 
+- Decision: [logvec's own clients](decisions/clients.md)
 - Bug: [J25: a collection had the dimension null beside its deletion](bugs/j25-null-dimension-beside-deletion.md)
 - Decision: [Idempotency keys with a logical issue time](decisions/idempotency-keys.md)
 - Decision: [The catalog and the tenant cache](decisions/catalog.md)

@@ -150,6 +150,9 @@ def server(request):
 def is_deselected(item):
     """A test that waits for a flush needs a cluster that flushes at once. Only marked tests run on partitions."""
     flag_set = item.callspec.params.get("server") if hasattr(item, "callspec") else None
+    # The flags of a cluster make no difference to a client library.
+    if item.path.parent.name == "clients":
+        return flag_set not in (None, "default", "external")
     if flag_set == "partitions":
         return not item.get_closest_marker("reads_partitions")
     return flag_set == "default" and bool(item.get_closest_marker("waits_for_flush"))

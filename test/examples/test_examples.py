@@ -28,6 +28,11 @@ runpy.run_path(sys.argv[2], run_name="__main__")
 """
 
 EXPECTED_LINES = {
+    "logvec_client.py": [
+        "found: ['The printer shows error E4012', 'Ann drinks green tea']",
+        "recalls: 1",
+        "after delete: 1",
+    ],
     "python_client.py": [
         "found: [['Ann drinks green tea']]",
         "after update: [['Ann drinks water']]",

@@ -1,17 +1,21 @@
-"""Versions, conditional writes, patches, transactions and the change feed."""
+"""The routes of logvec for a collection of chromadb, with its validation and embedding functions."""
 
-import time
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
-from typing import Any, NotRequired, TypedDict, TypeVar, Unpack
+from typing import Any, TypeVar, Unpack, cast
 from urllib.parse import quote
 
 import chromadb
 from chromadb.api.fastapi import FastAPI
 
+from logvec.blocking import run_blocking
+from logvec.chromadb_session import SessionTransport
+from logvec.collection_client import (
+    BlockingTransaction,
+    CollectionClient,
+    run_blocking_transaction,
+)
+from logvec.encoding import STRICT_ENCODER, Json
 from logvec.preparation import (
-    Operation,
-    copy_json,
     describe_sparse_functions,
     mark_sparse_vectors,
     prepare_patch_metadata,
@@ -19,62 +23,11 @@ from logvec.preparation import (
     require_sparse_function,
     validate_write_selector,
 )
-from logvec.transport import (
-    ConflictError,
-    Json,
-    Transport,
-    encode_json,
-    sleep_before_retry,
-)
+from logvec.records import ChangePage, Columns, Page, Record, Selector, Versions
+from logvec.resources import CollectionInfo
 
 Result = TypeVar("Result")
-# Per ID: a version that was read, 0 for an absent record, or None for no condition.
-Versions = Sequence[int | None] | None
 
-
-class Selector(TypedDict, total=False):
-    ids: Sequence[str]
-    where: Mapping[str, Any]
-    where_document: Mapping[str, Any]
-
-
-class Columns(TypedDict):
-    ids: Sequence[str]
-    embeddings: NotRequired[Sequence[Any] | None]
-    documents: NotRequired[Sequence[str | None] | None]
-    metadatas: NotRequired[Sequence[Mapping[str, Any] | None] | None]
-    uris: NotRequired[Sequence[str | None] | None]
-
-
-@dataclass(frozen=True)
-class Record:
-    id: str
-    version: int
-    document: str | None
-    metadata: Json
-    # Only get_changes sets these.
-    uri: str | None = None
-    embedding: list[float] | None = None
-
-
-@dataclass(frozen=True)
-class ChangePage:
-    records: list[Record]
-    deleted_ids: list[str]
-    next_cursor: str
-    has_more: bool
-    # The records whose logvec:expires_at is ordinary metadata, and expires nothing.
-    literal_expiry_ids: frozenset[str] = frozenset()
-
-
-@dataclass(frozen=True)
-class Page:
-    records: list[Record]
-    # It is None on the last page.
-    next_cursor: str | None
-
-
-RECORD_COLUMNS = ["versions", "documents", "metadatas"]
 EXPIRY_KEY, TTL_KEY = "logvec:expires_at", "logvec:ttl_seconds"
 RESERVED_PREFIX, LITERAL_PREFIX = "logvec:", "logvec:literal:"
 LITERAL_EXPIRY_KEY = LITERAL_PREFIX + "expires_at"
@@ -101,13 +54,13 @@ def split_metadata(metadata: Json) -> list[Json]:
     """Return parts that an upsert merges into metadata. Each has the expiry key, or the target would apply its TTL."""
     if (
         len(metadata) <= MAX_PART_KEY_COUNT
-        and len(encode_json(metadata)) <= MAX_PART_JSON_BYTES
+        and len(STRICT_ENCODER.encode(metadata)) <= MAX_PART_JSON_BYTES
     ):
         return [metadata]
     expiry = {key: metadata[key] for key in EXPIRY_KEYS if key in metadata}
     parts, part_bytes = [dict(expiry)], 0
     for key, value in metadata.items():
-        field_bytes = len(encode_json({key: value}))
+        field_bytes = len(STRICT_ENCODER.encode({key: value}))
         part_bytes += field_bytes
         if len(parts[-1]) >= MAX_PART_KEY_COUNT or part_bytes > MAX_PART_JSON_BYTES:
             parts.append(dict(expiry))
@@ -136,24 +89,10 @@ def split_large_records(body: Json) -> Json:
     return split_body | optional_columns
 
 
-def parse_records(result: Json) -> list[Record]:
-    absent = [None] * len(result["ids"])
-    columns = (
-        result.get(name) or absent for name in [*RECORD_COLUMNS, "uris", "embeddings"]
-    )
-    return [
-        Record(
-            record_id,
-            version,
-            document,
-            mark_sparse_vectors(document, metadata or {}),
-            uri,
-            embedding,
-        )
-        for record_id, version, document, metadata, uri, embedding in zip(
-            result["ids"], *columns, strict=True
-        )
-    ]
+def mark_records(records: list[Record]) -> list[Record]:
+    for record in records:
+        mark_sparse_vectors(record.document, record.metadata)
+    return records
 
 
 class Collection:
@@ -174,19 +113,20 @@ class Collection:
             quote(collection.tenant, safe=""),
             quote(collection.database, safe=""),
         )
-        self._database_url = f"{server._api_url}/tenants/{tenant}/databases/{database}"
-        url = f"{self._database_url}/collections/{collection.id}"
+        database_url = f"{server._api_url}/tenants/{tenant}/databases/{database}"
         self._collection = collection
-        self._transport = Transport(server._session, url, timeout_seconds)
+        self._routes = CollectionClient(
+            cast(CollectionInfo, {"id": str(collection.id), "name": collection.name}),
+            lambda suffix: SessionTransport(
+                server._session, database_url + suffix, timeout_seconds
+            ),
+        )
+        self._transport = self._routes._transport
 
     def get_records(
         self, limit: int | None = None, **selector: Unpack[Selector]
     ) -> list[Record]:
-        return parse_records(
-            self._transport.send_read(
-                "get", {**selector, "limit": limit, "include": RECORD_COLUMNS}
-            )
-        )
+        return mark_records(self._routes.get_records(limit, **selector))
 
     def get_page(
         self,
@@ -196,14 +136,12 @@ class Collection:
         **selector: Unpack[Selector],
     ) -> Page:
         """Return the records after cursor, which is the next_cursor of a call with the same order_by and selector."""
-        body = {"order_by": order_by, "limit": limit, "cursor": cursor or ""}
-        page = self._transport.send_read(
-            "get", {**selector, **body, "include": RECORD_COLUMNS}
-        )
-        return Page(parse_records(page), page["next_cursor"])
+        page = self._routes.get_page(order_by, limit, cursor, **selector)
+        mark_records(page.records)
+        return page
 
     def count_records(self, **selector: Unpack[Selector]) -> int:
-        return int(self._transport.send_read("count", {**selector})["count"])
+        return self._routes.count_records(**selector)
 
     def get_changes(
         self,
@@ -212,21 +150,9 @@ class Collection:
         include_embeddings: bool = False,
     ) -> ChangePage:
         """Return the page after cursor, or raise CursorExpiredError. Without a cursor, the feed starts with all records."""
-        include = [
-            *RECORD_COLUMNS,
-            "uris",
-            *(["embeddings"] if include_embeddings else []),
-        ]
-        page = self._transport.send_read(
-            "changes", {"cursor": cursor, "limit": limit, "include": include}
-        )
-        return ChangePage(
-            parse_records(page),
-            page["deleted_ids"],
-            page["next_cursor"],
-            page["has_more"],
-            frozenset(page.get("literal_expiry_ids", ())),
-        )
+        page = self._routes.get_changes(cursor, limit, include_embeddings)
+        mark_records(page.records)
+        return page
 
     def copy_changes(
         self,
@@ -243,7 +169,7 @@ class Collection:
         if target._collection.id == self._collection.id:
             raise ValueError("expected another collection as the target")
         # A late write of an earlier call must not follow the check, or a page without records.
-        target._transport.cancel_abandoned_writes()
+        run_blocking(target._transport.cancel_abandoned_writes())
         if cursor is None:
             self._check_copy_target(target)
         page = self.get_changes(cursor, limit)
@@ -279,11 +205,11 @@ class Collection:
         if ids:
             split_body = split_large_records(body)
             route = "add" if len(split_body["ids"]) == len(ids) else "upsert"
-            target._transport.send_write(route, split_body)
+            run_blocking(target._transport.send_write(route, split_body))
         return page
 
     def _check_copy_target(self, target: "Collection") -> None:
-        source_entry, target_entry = self._read_entry(), target._read_entry()
+        source_entry, target_entry = self._routes.get_info(), target._routes.get_info()
         ttl_seconds = (source_entry["metadata"] or {}).get(TTL_KEY)
         if ttl_seconds is not None and TTL_KEY not in (target_entry["metadata"] or {}):
             raise ValueError(
@@ -296,54 +222,33 @@ class Collection:
                 "but a copy without a cursor needs an empty collection"
             )
 
-    def _read_entry(self) -> Any:
-        """Return the collection's current name and settings."""
-        transport = self._transport
-        return Transport(
-            transport.session, self._database_url, transport.timeout_seconds
-        ).send_read(f"collections/by-id/{self._collection.id}", None)
-
     def swap_names(self, other: "Collection") -> None:
         """Exchange the current names of the two collections. Each object keeps its records.
 
-        A repetition would undo the swap, so there is one attempt. After UnknownOutcomeError, look a name up.
+        After UnknownOutcomeError, look a name up, because a repetition would undo the swap.
         """
-        if other._database_url != self._database_url:
-            raise ValueError(
-                f"expected a collection of {self._database_url}, got one of {other._database_url}"
-            )
-        entries = [self._read_entry(), other._read_entry()]
-        url = f"{self._database_url}/swap_collections"
-        names = [entry["name"] for entry in entries]
-        ids = [entry["id"] for entry in entries]
-        self._transport.send_once(url, {"names": names, "ids": ids})
+        self._routes.swap_names(other._routes)
 
     def add_records(self, **columns: Unpack[Columns]) -> None:
-        self._transport.send_write(
-            "add", prepare_write(self._collection, "add", columns)
-        )
+        self._routes.add_records(**prepare_write(self._collection, "add", columns))
 
     def upsert_records(
         self, if_versions: Versions = None, **columns: Unpack[Columns]
     ) -> None:
         body = prepare_write(self._collection, "upsert", columns)
-        self._transport.send_write("upsert", body | {"if_versions": if_versions})
+        self._routes.upsert_records(if_versions=if_versions, **body)
 
     def update_records(
         self, if_versions: Versions = None, **columns: Unpack[Columns]
     ) -> None:
         body = prepare_write(self._collection, "update", columns)
-        self._transport.send_write("update", body | {"if_versions": if_versions})
+        self._routes.update_records(if_versions=if_versions, **body)
 
     def delete_records(
         self, if_versions: Versions = None, **selector: Unpack[Selector]
     ) -> int:
         validate_write_selector(selector)
-        return int(
-            self._transport.send_write(
-                "delete", {**selector, "if_versions": if_versions}
-            )["deleted"]
-        )
+        return self._routes.delete_records(if_versions=if_versions, **selector)
 
     def patch_records(
         self,
@@ -354,70 +259,24 @@ class Collection:
         """Return the number of patched records."""
         validate_write_selector(selector)
         metadata = prepare_patch_metadata(self._collection, metadata)
-        body = {**selector, "metadata": metadata, "increment": increment}
-        return int(self._transport.send_write("patch", body)["patched"])
+        return self._routes.patch_records(metadata, increment, **selector)
 
     def run_transaction(self, callback: "Callable[[Transaction], Result]") -> Result:
         """Commit the writes of callback. After a conflict, repeat it until the timeout."""
-        deadline, attempt_index = time.monotonic() + self._transport.timeout_seconds, 0
-        while True:
-            transaction = Transaction(self)
-            try:
-                result = callback(transaction)
-                transaction._commit_writes()
-                return result
-            except ConflictError:
-                if time.monotonic() >= deadline:
-                    raise
-            sleep_before_retry(attempt_index)
-            attempt_index += 1
+        return run_blocking_transaction(
+            self._transport, lambda: Transaction(self), callback
+        )
 
 
-class Transaction:
-    """Reads see one snapshot, without the transaction's own writes, which are buffered."""
+class Transaction(BlockingTransaction):
+    """The argument of the callback of Collection.run_transaction."""
 
     def __init__(self, collection: Collection) -> None:
-        self._collection = collection
-        self._read_token: int | None = None
-        self._read_ids: set[str] = set()
-        self._operations: list[Json] = []
+        super().__init__(collection._transport)
+        self._collection = collection._collection
 
-    def get_records(
-        self, limit: int | None = None, **selector: Unpack[Selector]
-    ) -> list[Record]:
-        body = {
-            **selector,
-            "limit": limit,
-            "include": RECORD_COLUMNS,
-            "read_token": self._read_token,
-        }
-        result = self._collection._transport.send_read("conditional/get", body)
-        self._read_token = result["read_token"]
-        self._read_ids.update(copy_json(selector.get("ids")) or (), result["ids"])
-        return parse_records(result)
+    def _parse_records(self, result: Json) -> list[Record]:
+        return mark_records(super()._parse_records(result))
 
-    def add_records(self, **columns: Unpack[Columns]) -> None:
-        self._buffer_write("add", columns)
-
-    def upsert_records(self, **columns: Unpack[Columns]) -> None:
-        self._buffer_write("upsert", columns)
-
-    def update_records(self, **columns: Unpack[Columns]) -> None:
-        self._buffer_write("update", columns)
-
-    def delete_records(self, ids: Sequence[str]) -> None:
-        payload = {"ids": copy_json(ids)}
-        self._operations.append({"operation": "delete", "payload": payload})
-
-    def _buffer_write(self, operation: Operation, columns: Columns) -> None:
-        payload = prepare_write(self._collection._collection, operation, columns)
-        self._operations.append({"operation": operation, "payload": payload})
-
-    def _commit_writes(self) -> None:
-        if self._operations:
-            body = {
-                "read_token": self._read_token,
-                "read_ids": sorted(self._read_ids),
-                "operations": self._operations,
-            }
-            self._collection._transport.send_write("conditional/commit", body)
+    def _prepare_write(self, operation: Any, columns: Columns) -> Json:
+        return prepare_write(self._collection, operation, columns)

@@ -1,7 +1,6 @@
 """The bodies of writes, from chromadb's own validation and embedding functions."""
 
 import base64
-import json
 from collections.abc import Mapping, Sequence
 from types import MappingProxyType
 from typing import Any, Literal
@@ -10,15 +9,10 @@ import chromadb
 import numpy
 from chromadb.api.types import normalize_metadata, validate_where_document
 
-from logvec.transport import Json, encode_json
+from logvec.encoding import Json, copy_json
 
 Operation = Literal["add", "upsert", "update"]
 COLUMN_NAMES = ("ids", "embeddings", "documents", "metadatas", "uris")
-
-
-def copy_json(value: Any) -> Any:
-    """Return a deep copy of value that consists of the types of JSON."""
-    return json.loads(encode_json(value))
 
 
 def copy_embeddings(embeddings: Sequence[Any] | None) -> list[Any] | None:
@@ -123,18 +117,9 @@ def prepare_patch_metadata(
 
 
 def validate_write_selector(selector: Mapping[str, Any]) -> None:
-    """Refuse an empty text, which every document contains. chromadb's check of where lacks logvec's operators."""
+    """chromadb's check of where lacks logvec's operators, so it checks only where_document."""
     if where_document := selector.get("where_document"):
         validate_where_document(copy_json(where_document))
-    filters = [copy_json(selector.get("where"))]
-    while filters:
-        match filters.pop():
-            case {"#document": {"$contains": ""}}:
-                raise ValueError("expected a non-empty text in $contains of #document")
-            case dict(clauses):
-                filters.extend(clauses.values())
-            case list(operands):
-                filters.extend(operands)
 
 
 def describe_sparse_functions(collection: chromadb.Collection) -> Json:

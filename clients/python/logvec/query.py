@@ -4,14 +4,9 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, Unpack
 
-from logvec.collection import (
-    RECORD_COLUMNS,
-    Collection,
-    Record,
-    Selector,
-    parse_records,
-)
-from logvec.transport import Transport
+from logvec.blocking import run_blocking
+from logvec.collection import Collection, mark_records
+from logvec.records import RECORD_COLUMNS, Record, Selector, parse_records
 
 
 @dataclass(frozen=True)
@@ -38,19 +33,15 @@ def query_collections(
     if isinstance(query, str):
         embeddings = first._collection._embed([query], is_query=True)
     ids = [str(collection._collection.id) for collection in collections]
-    transport = Transport(
-        first._transport.session, first._database_url, first._transport.timeout_seconds
-    )
     body = {
         "collections": ids,
         "query_embeddings": embeddings,
         "n_results": result_count,
     }
-    result = transport.send_read(
-        "query", {**selector, **body, "include": [*RECORD_COLUMNS, "distances"]}
-    )
-    records = parse_records(
-        {name: result[name][0] for name in ["ids", *RECORD_COLUMNS]}
+    body |= {**selector, "include": [*RECORD_COLUMNS, "distances"]}
+    result = run_blocking(first._routes._open_transport("").send_read("query", body))
+    records = mark_records(
+        parse_records({name: result[name][0] for name in ["ids", *RECORD_COLUMNS]})
     )
     return [
         Match(collections[ids.index(collection_id)], record, distance)

@@ -1,106 +1,138 @@
-"""Requests to one collection, repeated so that each write is applied at most once."""
+"""The retry rules of every client: requests are repeated so that each write is applied at most once."""
 
-import json
 import random
 import re
+import threading
 import time
 import uuid
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
-from typing import Any
+from collections.abc import Awaitable, Callable
+from typing import Any, NamedTuple, Protocol, TypeVar
 
-import httpx
-from chromadb.base_types import SparseVector
+import orjson
 
-Json = dict[str, Any]
+from logvec.encoding import Json, encode_json
+from logvec.errors import (
+    ConflictError,
+    CursorExpiredError,
+    NotFoundError,
+    RequestError,
+    UnknownOutcomeError,
+)
+
+Result = TypeVar("Result")
 
 RETRIED_STATUSES = {429, 502, 503, 504}
 # Every other status from 500 leaves the outcome of a write open.
 REFUSING_SERVER_STATUSES = {501, 503}
+ERRORS_BY_STATUS = {404: NotFoundError, 410: CursorExpiredError}
 # This exceeds the server's request timeout.
 ATTEMPT_TIMEOUT_SECONDS = 30.0
 MAX_BACKOFF_SECONDS = 1.0
 # A write renews an older issue time, which could expire during its retries. Each renewal counts as an idempotency key.
 MAX_ISSUE_TIME_AGE_SECONDS = 60.0
-# These precede the first byte of a request.
-UNSENT_REQUEST_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
-CHROMADB_WRITE_ROUTES = {"add", "upsert", "update", "delete", "conditional/commit"}
-
-# The issue times of this process's writes that have failed and may still arrive, by collection ID and idempotency key.
-abandoned_writes: dict[tuple[str, str], str] = {}
 
 
-class RequestError(Exception):
-    """The server refused the request, and applied nothing."""
-
-    def __init__(self, response: httpx.Response) -> None:
-        super().__init__(f"status={response.status_code}: {response.text}")
-        self.status = response.status_code
-
-
-class ConflictError(RequestError):
-    """A record has changed since it was read, or a transaction's token has expired."""
+class Request(NamedTuple):
+    method: str
+    path: str
+    content: bytes | None
+    headers: dict[str, str]
 
 
-class CursorExpiredError(RequestError):
-    """The change feed must be read again without a cursor, into an empty copy."""
+class Response(NamedTuple):
+    status: int
+    content: bytes
+    # The header Retry-After, or "".
+    retry_after: str
+
+    @property
+    def is_success(self) -> bool:
+        return 200 <= self.status < 300
+
+    @property
+    def text(self) -> str:
+        return self.content.decode(errors="replace")
 
 
-class UnknownOutcomeError(Exception):
-    """No attempt had a definite outcome within the timeout. A write may have been applied."""
+class AttemptError(Exception):
+    """An attempt got no complete response. is_unsent means that no byte of its request was sent."""
+
+    def __init__(self, cause: BaseException, is_unsent: bool) -> None:
+        super().__init__(repr(cause))
+        self.is_unsent = is_unsent
 
 
-def sleep_before_retry(attempt_index: int, min_seconds: float = 0) -> None:
+class Connection(Protocol):
+    """An HTTP library's connection pool. It repeats no request, and follows no redirect."""
+
+    async def send_request(self, request: Request) -> Response:
+        """Raise AttemptError if there is no complete response."""
+
+    async def sleep(self, seconds: float) -> None: ...
+
+
+class AbandonedWrites:
+    """The issue times of this process's writes that have failed and may still arrive, by collection ID and idempotency key."""
+
+    def __init__(self) -> None:
+        self.lock = threading.Lock()
+        self.issue_times: dict[str, dict[str, str]] = {}
+
+    def add_write(self, collection_id: str, key: str, issue_time: str) -> None:
+        with self.lock:
+            self.issue_times.setdefault(collection_id, {})[key] = issue_time
+
+    def list_writes(self, collection_id: str) -> list[tuple[str, str]]:
+        return list(self.issue_times.get(collection_id, {}).copy().items())
+
+    def remove_write(self, collection_id: str, key: str) -> None:
+        with self.lock:
+            writes = self.issue_times.get(collection_id, {})
+            writes.pop(key, None)
+            if not writes:
+                self.issue_times.pop(collection_id, None)
+
+
+abandoned_writes = AbandonedWrites()
+
+
+def choose_backoff_seconds(attempt_index: int) -> float:
     limit = min(0.01 * 2 ** min(attempt_index, 10), MAX_BACKOFF_SECONDS)
-    time.sleep(min_seconds + random.uniform(0, limit))
+    return random.uniform(0, limit)
 
 
-def get_error_name(response: httpx.Response) -> str:
+def get_error_name(response: Response) -> str:
     """Return "" if a proxy has answered. Its JSON can have the same field, with a text such as "Bad Gateway"."""
     try:
-        name = str(response.json()["error"])
+        name = str(orjson.loads(response.content)["error"])
     except (ValueError, KeyError, TypeError):
         return ""
     return name if re.fullmatch(r"\w+Error|Backoff", name) else ""
 
 
-def has_unknown_outcome(response: httpx.Response) -> bool:
+def has_unknown_outcome(response: Response) -> bool:
     """Return whether response is an error, but not the server's statement that it has applied nothing."""
-    status = response.status_code
-    is_refusal = status in range(400, 500) or status in REFUSING_SERVER_STATUSES
+    is_refusal = (
+        response.status in range(400, 500)
+        or response.status in REFUSING_SERVER_STATUSES
+    )
     return not response.is_success and not (is_refusal and get_error_name(response))
 
 
-def parse_response(response: httpx.Response) -> Any:
+def parse_response(response: Response) -> Any:
     if response.is_success:
         try:
-            return response.json()
+            return orjson.loads(response.content)
         except ValueError as error:
             raise UnknownOutcomeError(
-                f"status={response.status_code} has no JSON body: {response.text:.200}"
+                f"status={response.status} has no JSON body: {response.text:.200}"
             ) from error
-    if get_error_name(response) in ("ConditionalWriteConflictError", "StaleReadError"):
-        raise ConflictError(response)
-    if response.status_code == 410:
-        raise CursorExpiredError(response)
-    raise RequestError(response)
-
-
-def convert_value(value: Any) -> Any:
-    """Return a NumPy array or scalar, a sparse vector or another container as a value that json encodes."""
-    if hasattr(value, "tolist"):
-        return value.tolist()
-    if isinstance(value, SparseVector):
-        return value.to_dict()
-    if isinstance(value, Mapping):
-        return dict(value)
-    if isinstance(value, Sequence) and not isinstance(value, bytes | bytearray):
-        return list(value)
-    raise TypeError(f"a value of type={type(value).__name__} is not JSON serializable")
-
-
-def encode_json(value: Any) -> str:
-    return json.dumps(value, default=convert_value, allow_nan=False)
+    name = get_error_name(response)
+    if name in ("ConditionalWriteConflictError", "StaleReadError"):
+        raise ConflictError(response.status, response.text)
+    # A proxy's 404 says nothing about a collection.
+    error_type = ERRORS_BY_STATUS.get(response.status) if name else None
+    raise (error_type or RequestError)(response.status, response.text)
 
 
 def create_key_headers(key: str, issue_time: str) -> dict[str, str]:
@@ -108,144 +140,172 @@ def create_key_headers(key: str, issue_time: str) -> dict[str, str]:
 
 
 class Transport:
-    """It is safe for concurrent use."""
+    """Requests to the routes below path, with headers. It is safe for concurrent use.
 
-    def __init__(self, session: httpx.Client, url: str, timeout_seconds: float) -> None:
-        self.session, self.url, self.timeout_seconds = session, url, timeout_seconds
-        self.collection_id = url.rpartition("/")[2]
+    For send_write, path is that of a collection, and ends with its ID.
+    """
+
+    def __init__(
+        self,
+        connection: Connection,
+        path: str,
+        headers: dict[str, str],
+        timeout_seconds: float,
+    ) -> None:
+        self.connection, self.path, self.headers = connection, path, headers
+        self.timeout_seconds = timeout_seconds
+        self.collection_id = path.rpartition("/")[2]
         self.issue_time, self.issue_receive_time = "", time.monotonic()
 
-    def send_read(self, route: str, body: Json | None) -> Any:
-        """Send a GET if body is None."""
-        return parse_response(self.repeat_request(route, body, {})[0])
+    def create_request(
+        self, method: str, route: str, body: Json | None, headers: dict[str, str]
+    ) -> Request:
+        return Request(
+            method,
+            f"{self.path}/{route}" if route else self.path,
+            None if body is None else encode_json(body),
+            self.headers | headers,
+        )
 
-    def send_once(self, url: str, body: Json) -> Any:
-        """Send a write that takes no idempotency key."""
-        try:
-            response = self.session.post(
-                url, json=body, timeout=ATTEMPT_TIMEOUT_SECONDS
-            )
-        except httpx.TransportError as error:
-            raise UnknownOutcomeError(f"url={url} gave no response") from error
-        if has_unknown_outcome(response):
-            raise UnknownOutcomeError(
-                f"url={url} gave status={response.status_code}: {response.text}"
-            )
+    async def send_read(self, route: str, body: Json | None = None) -> Any:
+        """Send a GET if body is None."""
+        method = "GET" if body is None else "POST"
+        request = self.create_request(method, route, body, {})
+        return parse_response((await self.repeat_request(request))[0])
+
+    async def send_unkeyed_write(
+        self,
+        method: str,
+        route: str,
+        body: Json | None = None,
+        headers: dict[str, str] | None = None,
+    ) -> Any:
+        """Send a write that takes no idempotency key. It is repeated only while no attempt can have been applied."""
+        request = self.create_request(method, route, body, headers or {})
+        response, _ = await self.repeat_request(request, is_idempotent=False)
         return parse_response(response)
 
-    def send_write(self, route: str, body: Json) -> Any:
+    async def send_repeatable_write(self, route: str, body: Json) -> Any:
+        """Send a write that takes no idempotency key, but whose repetition changes nothing."""
+        request = self.create_request("POST", route, body, {})
+        response, is_ambiguous = await self.repeat_request(request)
+        if is_ambiguous and not response.is_success:
+            raise create_unknown_outcome_error(request, response)
+        return parse_response(response)
+
+    async def send_write(self, route: str, body: Json) -> Any:
         """Send a write with an idempotency key and an issue time. No failed write of this process can follow it."""
-        self.cancel_abandoned_writes()
+        request = self.create_request("POST", route, body, {})
+        await self.cancel_abandoned_writes()
         while True:
-            issue_time, key = self.fetch_issue_time(), str(uuid.uuid4())
+            issue_time, key = await self.fetch_issue_time(), str(uuid.uuid4())
+            request.headers.update(create_key_headers(key, issue_time))
             try:
-                response = self.repeat_write(
-                    route, body, create_key_headers(key, issue_time)
-                )
+                response = await self.repeat_write(request)
             except BaseException:
-                abandoned_writes[self.collection_id, key] = issue_time
-                hook = CancellationHook(self.session, self.url, self.timeout_seconds)
-                if hook not in self.session.event_hooks["request"]:
-                    self.session.event_hooks["request"].append(hook)
+                self.abandon_write(key, issue_time)
                 raise
-            if (
-                response.status_code != 412
-                or get_error_name(response) == "StaleReadError"
-            ):
+            if response.status != 412 or get_error_name(response) == "StaleReadError":
                 return parse_response(response)
             self.issue_time = ""
 
-    def fetch_issue_time(self) -> str:
+    def abandon_write(self, key: str, issue_time: str) -> None:
+        abandoned_writes.add_write(self.collection_id, key, issue_time)
+
+    async def fetch_issue_time(self) -> str:
         """Return the cached issue time while it is recent."""
         issue_time = self.issue_time
         age_seconds = time.monotonic() - self.issue_receive_time
         if not issue_time or age_seconds > MAX_ISSUE_TIME_AGE_SECONDS:
-            issue_time = self.send_read("issue_time", {})["issue_time"]
+            issue_time = (await self.send_read("issue_time", {}))["issue_time"]
             self.issue_time, self.issue_receive_time = issue_time, time.monotonic()
         return issue_time
 
-    def cancel_abandoned_writes(self) -> None:
-        for (owner_id, key), issue_time in abandoned_writes.copy().items():
-            if owner_id != self.collection_id:
-                continue
-            headers = create_key_headers(key, issue_time)
-            response = self.repeat_request("cancel", {}, headers)[0]
-            # After 412, the issue time of every attempt is invalid.
-            if response.status_code != 412:
-                parse_response(response)
-            abandoned_writes.pop((owner_id, key), None)
+    async def send_cancellation(self, headers: dict[str, str]) -> Response:
+        request = self.create_request("POST", "cancel", {}, headers)
+        return (await self.repeat_request(request))[0]
 
-    def repeat_write(
-        self, route: str, body: Json, headers: dict[str, str]
-    ) -> httpx.Response:
+    async def cancel_abandoned_writes(self) -> None:
+        for key, issue_time in abandoned_writes.list_writes(self.collection_id):
+            response = await self.send_cancellation(create_key_headers(key, issue_time))
+            # After 412, the issue time of every attempt is invalid.
+            if response.status != 412:
+                parse_response(response)
+            abandoned_writes.remove_write(self.collection_id, key)
+
+    async def repeat_write(self, request: Request) -> Response:
         """Return a response that describes every attempt, or raise UnknownOutcomeError."""
-        response, is_ambiguous = self.repeat_request(route, body, headers)
+        response, is_ambiguous = await self.repeat_request(request)
         if is_ambiguous and not response.is_success:
             # An error describes only its own attempt, and an earlier one may still arrive.
             # With the issue time, the cancellation gets 412 if the server may have forgotten the key.
-            cancellation = self.repeat_request("cancel", {}, headers)[0]
+            cancellation = await self.send_cancellation(request.headers)
             if (
-                response.status_code == 412
+                response.status == 412
                 or not cancellation.is_success
                 or parse_response(cancellation)["applied"]
             ):
-                raise UnknownOutcomeError(
-                    f"{route} may have been applied, and its last attempt got "
-                    f"status={response.status_code}: {response.text}"
-                )
+                raise create_unknown_outcome_error(request, response)
         return response
 
-    def repeat_request(
-        self, route: str, body: Json | None, headers: dict[str, str]
-    ) -> tuple[httpx.Response, bool]:
+    async def repeat_request(
+        self, request: Request, is_idempotent: bool = True
+    ) -> tuple[Response, bool]:
         """Return the last response, and whether any attempt had an unknown outcome."""
-        content = None if body is None else encode_json(body)
-        deadline, is_ambiguous, attempt_index = (
-            time.monotonic() + self.timeout_seconds,
-            False,
-            0,
-        )
+        deadline = time.monotonic() + self.timeout_seconds
+        is_ambiguous, attempt_index = False, 0
         while True:
             response, failure, retry_after_seconds = None, None, 0
             try:
-                response = self.session.request(
-                    "GET" if body is None else "POST",
-                    f"{self.url}/{route}",
-                    content=content,
-                    headers=headers,
-                    timeout=ATTEMPT_TIMEOUT_SECONDS,
-                )
+                response = await self.connection.send_request(request)
                 is_ambiguous = is_ambiguous or has_unknown_outcome(response)
-                if response.status_code not in RETRIED_STATUSES:
+            except AttemptError as error:
+                failure, is_ambiguous = error, is_ambiguous or not error.is_unsent
+            if is_ambiguous and not is_idempotent:
+                raise create_unknown_outcome_error(
+                    request, response, failure
+                ) from failure
+            if response is not None:
+                if response.status not in RETRIED_STATUSES:
                     return response, is_ambiguous
-                if (header := response.headers.get("Retry-After", "")).isdigit():
-                    retry_after_seconds = int(header)
-            except httpx.TransportError as error:
-                is_unsent = isinstance(error, UNSENT_REQUEST_ERRORS)
-                failure, is_ambiguous = error, is_ambiguous or not is_unsent
+                if response.retry_after.isdecimal():
+                    retry_after_seconds = int(response.retry_after)
             has_time = time.monotonic() + retry_after_seconds < deadline
             if has_time:
-                sleep_before_retry(attempt_index, retry_after_seconds)
+                backoff_seconds = choose_backoff_seconds(attempt_index)
+                await self.connection.sleep(retry_after_seconds + backoff_seconds)
             if not has_time or time.monotonic() >= deadline:
                 if response is not None and not is_ambiguous:
                     return response, False
                 raise UnknownOutcomeError(
-                    f"{route} has no definite outcome after timeout_seconds={self.timeout_seconds}"
+                    f"{request.method} {request.path} has no definite outcome after "
+                    f"timeout_seconds={self.timeout_seconds}: {describe_attempt(response, failure)}"
                 ) from failure
             attempt_index += 1
 
+    async def repeat_after_conflicts(
+        self, run_attempt: Callable[[], Awaitable[Result]]
+    ) -> Result:
+        deadline, attempt_index = time.monotonic() + self.timeout_seconds, 0
+        while True:
+            try:
+                return await run_attempt()
+            except ConflictError:
+                if time.monotonic() >= deadline:
+                    raise
+            await self.connection.sleep(choose_backoff_seconds(attempt_index))
+            attempt_index += 1
 
-@dataclass(frozen=True)
-class CancellationHook:
-    """A request hook of session that cancels the collection's abandoned writes before chromadb's own writes to it."""
 
-    session: httpx.Client
-    url: str
-    timeout_seconds: float
+def create_unknown_outcome_error(
+    request: Request, response: Response | None, failure: AttemptError | None = None
+) -> UnknownOutcomeError:
+    return UnknownOutcomeError(
+        f"{request.method} {request.path} may have been applied: {describe_attempt(response, failure)}"
+    )
 
-    def __call__(self, request: httpx.Request) -> None:
-        transport = Transport(self.session, self.url, self.timeout_seconds)
-        route = request.url.path.partition(f"/{transport.collection_id}/")[2]
-        # A request with a key is from send_write, which has cancelled them.
-        if route in CHROMADB_WRITE_ROUTES and "Idempotency-Key" not in request.headers:
-            transport.cancel_abandoned_writes()
+
+def describe_attempt(response: Response | None, failure: AttemptError | None) -> str:
+    if response is None:
+        return f"the last attempt failed with {failure}"
+    return f"the last attempt got status={response.status}: {response.text:.500}"
