@@ -43,12 +43,22 @@ func runFailover(t *testing.T, config Config) (refusalCount int, maxDelay time.D
 	return refusalCount, maxDelay
 }
 
-// Every poll takes 25 ms, as beside long computations. The 10,000 requests that wait for the log must not take the
-// growth of the budget that such cycles need.
+// A poll takes 4 ms, and 40 ms for 0.4 s of the failover. The queue that grows meanwhile must then drain, although the CPU
+// counts as saturated and thousands of requests wait for the log.
 func TestRequestsThatWaitForTheLogDoNotReduceTheBudget(t *testing.T) {
-	config := Config{ProcessorCount: 16, WaitForPoll: func() { time.Sleep(25 * time.Millisecond) }}
-	if refusalCount, maxDelay := runFailover(t, config); refusalCount > 0 || maxDelay > 500*time.Millisecond {
-		t.Errorf("refusal_count=%d max_delay=%v, expected 0 and at most 500 ms", refusalCount, maxDelay)
+	var slowStartTime time.Time
+	config := Config{ProcessorCount: 8, WaitForPoll: func() {
+		if slowStartTime.IsZero() {
+			slowStartTime = time.Now().Add(1200 * time.Millisecond)
+		}
+		pollDelay := 4 * time.Millisecond
+		if elapsed := time.Since(slowStartTime); elapsed > 0 && elapsed < 400*time.Millisecond {
+			pollDelay *= 10
+		}
+		time.Sleep(pollDelay)
+	}}
+	if refusalCount, maxDelay := runFailover(t, config); refusalCount > 0 || maxDelay > 600*time.Millisecond {
+		t.Errorf("refusal_count=%d max_delay=%v, expected 0 and at most 600 ms", refusalCount, maxDelay)
 	}
 }
 
