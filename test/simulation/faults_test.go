@@ -53,6 +53,7 @@ var faultKinds = []faultKind{
 	{name: "crash of a compactor", inject: func(f *fault) { f.crashAtStep(f.pickHosts(membership.RoleCompactor, 1), 20) }},
 	{name: "crash during recovery", inject: (*fault).crashDuringRecovery},
 	{name: "graceful restart", inject: (*fault).restartGracefully},
+	{name: "writes during an absence", inject: (*fault).writeDuringAbsence},
 	{name: "empty disk", inject: (*fault).eraseDisk, changesDisks: true},
 	{name: "rolled-back disk", inject: (*fault).rollBackDisk, changesDisks: true},
 	{name: "damaged last batch", inject: (*fault).damageLastBatch, changesDisks: true},
