@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/nerola/logvec/internal/model/collection"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/state/shard/feed"
 	"github.com/nerola/logvec/internal/state/shard/manifest"
 	"github.com/nerola/logvec/internal/state/shard/registry"
@@ -12,7 +15,7 @@ import (
 func (m *Machine) readSegmentPage(after collection.ID, _ *statemachine.Query) (shardproto.SegmentPage, error) {
 	page, visitedCount := shardproto.SegmentPage{IsLast: true}, 0
 	m.registry.VisitIDsFrom(after, func(id collection.ID) bool {
-		if c := m.registry.FindVisible(id); c != nil && id != after && c.Stored.CompactedOffset > 0 {
+		if c := m.registry.FindVisible(id); c != nil && id != after && c.Stored.CompactedOffset > 0 && !c.IsHidden() {
 			page.Records = feed.AppendSegmentRecord(page.Records, c, c.GetEncodedEntries(), nil)
 		}
 		visitedCount++
@@ -29,7 +32,18 @@ func (m *Machine) readSegmentPage(after collection.ID, _ *statemachine.Query) (s
 // An entry in both lists does not touch its blob.
 func (m *Machine) replaceEntries(c *registry.Collection, oldEntries, entries []manifest.Entry, now statemachine.Time) {
 	oldChanged, changed := m.replaceReferences(c, oldEntries, entries, now)
-	m.feed.PublishChange(c, oldChanged, changed, entries, m.blobs.HasSharedReference)
+	if !m.uncacheHiddenEntries(c, oldChanged, changed) {
+		m.feed.PublishChange(c, oldChanged, changed, entries, m.blobs.HasSharedReference)
+	}
+}
+
+// uncacheHiddenEntries publishes entries as removed if c is in the recycle bin, where no query reads it. It reports whether it did.
+func (m *Machine) uncacheHiddenEntries(c *registry.Collection, entries ...[]manifest.Entry) bool {
+	if !c.IsHidden() || m.commandVersion < version.ScaleOut {
+		return false
+	}
+	m.feed.PublishChange(c, slices.Concat(entries...), nil, nil, m.blobs.HasSharedReference)
+	return true
 }
 
 // replaceReferences is replaceEntries without the feed. It returns the result of manifest.TrimEqualPartitions.
@@ -96,5 +110,6 @@ func (m *Machine) hideCollection(intent shardproto.DeleteIntent, now statemachin
 		return m.executeDeleteIntent(intent, now)
 	}
 	m.registry.HideCollection(c, now)
+	m.uncacheHiddenEntries(c, c.GetEntries())
 	return shardproto.Empty{}, nil
 }

@@ -69,6 +69,26 @@ func TestFeedAgreesWithAScanThroughMergesSplitsAndDeletions(t *testing.T) {
 	})
 }
 
+func TestFeedAndScanOmitTheRecycleBin(t *testing.T) {
+	runWithFixture(t, Config{FlushAge: time.Second}, func(f *fixture) {
+		live, deleted := f.createCollection(1, "a"), f.createCollection(2, "a")
+		f.flushRecords(live, 1)
+		f.flushRecords(deleted, 1)
+		f.appendRecords(deleted, 1)
+		f.expectCode(f.client.HideCollection(f.Context(), shardproto.DeleteIntent{ID: deleted.ID}), errcode.OK)
+		time.Sleep(time.Second)
+		f.commitJob(f.requireJob(shardproto.ClassFlush))
+		followed, scanned := segmentSet{}, segmentSet{}
+		_, err := f.client.ReadSegmentFeed(f.Context(), 1, 0, shardclient.SegmentVisitor{VisitChange: followed.applyChange})
+		f.expectCode(err, errcode.OK)
+		_, err = f.client.ScanSegments(f.Context(), 1, context.Context.Err, scanned.applyChange)
+		f.expectCode(err, errcode.OK)
+		if len(followed) != 1 || !maps.Equal(followed, scanned) {
+			f.Errorf("the feed gives segments=%v and a scan %v, expected only that of the live collection", followed, scanned)
+		}
+	})
+}
+
 func FuzzDecodeFeed(f *testing.F) {
 	f.Add(feed.AppendSegmentRecord([]byte{shardproto.FeedDeletedBlob, 1, 2}, &registry.Collection{}, manifest.AppendEntry(nil, &manifest.Entry{}), nil))
 	f.Fuzz(func(t *testing.T, records []byte) {

@@ -98,6 +98,8 @@ type Machine struct {
 	moveOrder    orderState
 	// instanceID is Tail.InstanceID.
 	instanceID uint32
+	// commandVersion is the Version of the command that is being applied.
+	commandVersion version.Version
 	// appendResult is the array of the last append's result.
 	appendResult [16]byte
 }

@@ -32,6 +32,7 @@ func (m *Machine) Apply(command *statemachine.Command) ([]byte, error) {
 	if m.slots.HasTable() && isShardWideCommand(command) {
 		return nil, m.newUnwrappedError(command.Kind)
 	}
+	m.commandVersion = command.Version
 	return m.Registry.Apply(command)
 }
 
