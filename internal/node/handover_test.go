@@ -6,10 +6,14 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/nerola/logvec/internal/node"
 	"github.com/nerola/logvec/internal/node/nodetest"
@@ -107,6 +111,39 @@ func TestStandbyAnswersFromItsDiskAfterACrash(t *testing.T) {
 		}
 		if tierCounts["disk"] == 0 || tierCounts["disk"]+tierCounts["memory"] != len(paths) {
 			c.t.Errorf("tier_counts=%v, expected reads from the disk and none from the object store", tierCounts)
+		}
+	})
+}
+
+func TestFullDiskCacheKeepsItsShardsThroughTheRestartOfAPeer(t *testing.T) {
+	t.Parallel()
+	const collectionCount, documentBytes = 120, 15 << 10
+	directory, registry := t.TempDir(), prometheus.NewRegistry()
+	options := nodetest.Options{ServerCount: 3, ShardCount: 6, ConfigureServer: func(config *node.ServerConfig) {
+		// The cache has room for half of the collections, and a server owns a third.
+		config.CacheDirectory, config.Query.DiskCacheBytes = directory+"/"+config.Log.Name, collectionCount/2*(documentBytes+5<<10)
+		if config.Log.Name == "server-1" {
+			config.Log.Registerer = registry
+		}
+	}}
+	runCellClusterWithOptions(t, options, 0, func(c *cellCluster) {
+		countFetches := func() float64 {
+			families, err := registry.Gather()
+			requireNoError(c.t, err)
+			index := slices.IndexFunc(families, func(family *dto.MetricFamily) bool { return family.GetName() == "logvec_cache_fill_fetches_total" })
+			return families[index].GetMetric()[0].GetCounter().GetValue()
+		}
+		record := nodetest.Object{"ids": []string{"a"}, "embeddings": [][]int{{1}}, "documents": []string{strings.Repeat("a", documentBytes)}}
+		for index := range collectionCount {
+			api := c.GetAPI(0)
+			api.RequireSuccess(c.t, http.MethodPost, api.GetOrCreateCollection(c.t, fmt.Sprint("memories-", index))+"/add", record, nil)
+			time.Sleep(300 * time.Millisecond) // A pack has few collections.
+		}
+		time.Sleep(time.Minute)
+		initialCount := countFetches()
+		c.ShutDownNode(c.Names[0])
+		if time.Sleep(time.Minute); countFetches() > initialCount {
+			c.t.Errorf("the fill has sent %v GETs for inherited shards, expected none", countFetches()-initialCount)
 		}
 	})
 }

@@ -1,6 +1,9 @@
 package placement
 
 import (
+	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -94,7 +97,22 @@ func TestNodeThatLosesElectionsRepeatedlyWaitsLongerForItsShards(t *testing.T) {
 }
 
 func TestNewPlannerReturnsTheShardsThatANodeHasCached(t *testing.T) {
-	c := newStallingCluster(t, 3, 3, new([]int))
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { checkReturnOfCachedShards(t, rand.New(rand.NewPCG(seed, 0))) })
+	}
+}
+
+func checkReturnOfCachedShards(t *testing.T, random *rand.Rand) {
+	rateFactors := make([]float64, 31)
+	for id := range rateFactors {
+		rateFactors[id] = math.Exp(0.5 * random.NormFloat64())
+	}
+	c := newLoadedCell(t, 3, func(c *modelCluster) {
+		for id, shard := range c.observed.Shards[1:] {
+			*shard.RequestRate *= rateFactors[id]
+		}
+	})
+	c.runPlans(time.Minute)
 	initialTargets := c.layout.Targets
 	for index := range c.observed.Nodes {
 		node := &c.observed.Nodes[index]
@@ -109,10 +127,14 @@ func TestNewPlannerReturnsTheShardsThatANodeHasCached(t *testing.T) {
 	c.runPlans(time.Second)
 	c.planner, c.observed.Nodes[0].IsStopping = Planner{}, false
 	c.runPlans(time.Minute)
+	coldCount := 0
 	for id, target := range c.layout.Targets {
 		if target[0] != initialTargets[id][0] {
-			t.Errorf("shard=%d has target=%v after %v", id, target, initialTargets[id])
+			coldCount++
 		}
+	}
+	if coldCount > 1 {
+		t.Errorf("cold_count=%d with leader_counts=%v, expected at most 1 shard whose leader has not cached it", coldCount, c.listLeaderCounts())
 	}
 }
 

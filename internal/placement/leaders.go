@@ -244,7 +244,9 @@ func (b *leaderBalancer) continueHandovers() {
 			leader, successor := shard.target[0], shard.target[1]
 			rankGain := shard.getLeaderRank(leader) - shard.getLeaderRank(successor)
 			margin := min(b.margin, b.getMargin(leader, successor)) / 2
-			if rankGain > 0 || (rankGain == 0 && successor.getUtilization(shard.leaderLoad)+margin < leader.getUtilization(b.sumIncomingLoad(leader))) {
+			isUseful := successor.getUtilization(shard.leaderLoad)+margin < leader.getUtilization(b.sumIncomingLoad(leader)) ||
+				b.isReturn(shard, leader, successor, margin)
+			if rankGain > 0 || rankGain == 0 && isUseful {
 				b.chargeSuccessor(index, successor)
 				hasChanged = true
 			}
@@ -296,18 +298,20 @@ func (b *leaderBalancer) selectSuccessor(shard *draftShard) *draftNode {
 	return best
 }
 
+func (s *draftShard) hasCacheReport() bool {
+	return slices.ContainsFunc(s.target, func(node *draftNode) bool { return node.CachedCounts[s.id] > 0 })
+}
+
 // isCachedOn reports whether the disk cache of node has nearly as much of the shard as that of any replica. Only servers
 // report that. Without a report, the previous leader is the likeliest.
 func (s *draftShard) isCachedOn(node *draftNode) bool {
 	const minCachedShare = 0.75
-	maxCount := 0
-	for _, replica := range s.target {
-		maxCount = max(maxCount, replica.CachedCounts[s.id])
-	}
-	if maxCount == 0 {
+	if !s.hasCacheReport() {
 		return node.Name == s.previousLeader
 	}
-	return float64(node.CachedCounts[s.id]) >= minCachedShare*float64(maxCount)
+	return !slices.ContainsFunc(s.target, func(other *draftNode) bool {
+		return float64(node.CachedCounts[s.id]) < minCachedShare*float64(other.CachedCounts[s.id])
+	})
 }
 
 // handover is a possible change of leader.
@@ -331,8 +335,7 @@ func (b *leaderBalancer) listBalancingHandovers() (handovers []handover) {
 			if node.IsStarting || awaitsRestart && !shard.target[0].leadsMoreThan(node) {
 				continue
 			}
-			if shard.canBeLedBy(node) && shard.getLeaderRank(node) == 0 && shard.canWarmUpOn(node) &&
-				b.acceptsForBalance(shard, shard.target[0], node) {
+			if shard.canBeLedBy(node) && shard.getLeaderRank(node) == 0 && b.acceptsForBalance(shard, shard.target[0], node) {
 				coldTierCount := min(followerIndex, 1)
 				if !shard.isCachedOn(node) {
 					coldTierCount++
@@ -350,6 +353,17 @@ func (b *leaderBalancer) startBalancingHandover() bool {
 	slices.SortStableFunc(handovers, func(left, right handover) int {
 		return cmp.Or(cmp.Compare(right.leader.getUtilization(0), left.leader.getUtilization(0)), cmp.Compare(left.getCost(b.margin), right.getCost(b.margin)))
 	})
+	// Returns precede all other handovers, also while their successors are busy with earlier ones.
+	isReturn := func(h handover) bool { return b.isReturn(b.cell.shards[h.shardIndex], h.leader, h.successor, 0) }
+	isBlocked := func(h handover) bool { return !b.cell.shards[h.shardIndex].canWarmUpOn(h.successor) }
+	if slices.ContainsFunc(handovers, isReturn) {
+		index := slices.IndexFunc(handovers, func(h handover) bool { return isReturn(h) && !isBlocked(h) })
+		if index >= 0 {
+			b.chargeSuccessor(handovers[index].shardIndex, handovers[index].successor)
+		}
+		return index >= 0
+	}
+	handovers = slices.DeleteFunc(handovers, isBlocked)
 	// relays holds, by node, the handover that leaves its successor with the least load.
 	relays := map[*draftNode]handover{}
 	for _, h := range handovers {
@@ -381,6 +395,13 @@ func (b *leaderBalancer) startRelay(first, second handover, handovers []handover
 	}
 	b.chargeSuccessor(second.shardIndex, second.successor)
 	b.chargeSuccessor(first.shardIndex, first.successor)
+}
+
+// isReturn reports whether a handover evens out the counts with a shard that only the successor has on its disk. That needs no gain of
+// load. The loss must stay below half of the margin of the opposite handover, plus tolerance.
+func (b *leaderBalancer) isReturn(shard *draftShard, leader, successor *draftNode, tolerance float64) bool {
+	return leader.leadsMoreThan(successor) && shard.isCachedOn(successor) && !shard.isCachedOn(leader) && shard.hasCacheReport() &&
+		successor.getUtilization(shard.leaderLoad) < leader.getUtilization(b.getMargin(successor, leader)/2+tolerance)
 }
 
 // leadsMoreThan reports whether a handover to other would even out their counts of leaderships.

@@ -43,6 +43,9 @@ const (
 	scanPageRate = 50
 	// ownershipDelay is how long a new ownership must last before a scan, so that a restart causes none.
 	ownershipDelay = 10 * time.Second
+	// inheritanceDelay outlasts the restart of a zone, and a brief outage. Until then, the fill of an inherited shard
+	// evicts nothing, because the node would have to download the evicted shards again when it gets them back.
+	inheritanceDelay = 10 * time.Minute
 	// unknownPosition is after the end of any feed.
 	unknownPosition shardproto.FeedPosition = math.MaxUint64
 )
@@ -55,6 +58,8 @@ type Ownership interface {
 	AppendOwnedSegments(destination []collection.Segment, id collection.ID, partitionBits uint8, segments []collection.Segment) []collection.Segment
 	// IsStandby reports whether this node is the next owner of an unpartitioned collection.
 	IsStandby(id collection.ID) bool
+	// HasLocalReplica reports whether this node's machine replicates a shard, so that it owns the shard whenever it leads it.
+	HasLocalReplica(shardID statemachine.ShardID) bool
 }
 
 // Views is the memory cache of a query node.
@@ -182,6 +187,11 @@ func (f *follower) fetchPendingSegments(ctx context.Context) (err error) {
 		queue := &pending.queues[priority]
 		// A standby that has taken over has more load than usual, and often returns the shard soon.
 		isThrottled := priority == priorityStandby || priority == prioritySpeculative && f.wasStandby
+		if priority == prioritySpeculative && len(*queue) > 0 && f.config.Ownership.HasLocalReplica(f.shardID) && !f.filler.hasFreeSpace(0) {
+			if isThrottled = true; now.Sub(f.seenTime) < inheritanceDelay {
+				continue
+			}
+		}
 		if *queue, err = f.filler.fetchSegments(ctx, *queue, priority, isThrottled, now.Add(fetchDuration)); len(*queue) > 0 {
 			break
 		}

@@ -26,9 +26,9 @@ const (
 	maxGapBytes = 32 << 10
 	// maxFillUsage is the share of the disk cache above which a speculative fill would only evict what queries have read.
 	maxFillUsage = 0.9
-	// standbyRateDivisor leaves a standby 4 MiB/s per core by default, about twice what it needs at the full load. No query
+	// standbyRateDivisor leaves a standby 2 MiB/s per core by default, a little more than a server ingests at the full load. No query
 	// waits for its segments, so it spreads a backlog over minutes.
-	standbyRateDivisor = 8
+	standbyRateDivisor = 16
 	// minReplacementPeriod limits the downloads of a full cache to 0.6 MB/s for each GB of its secondary copies.
 	minReplacementPeriod = 30 * time.Minute
 )
@@ -63,16 +63,19 @@ func (f *filler) isCached(entry collection.Segment) bool {
 	return f.blobs.ContainsRange(entry.Object, int64(entry.Position), int64(entry.Length))
 }
 
+func (f *filler) hasFreeSpace(sizeBytes uint64) bool {
+	usedBytes, capacityBytes := f.blobs.GetUsage()
+	return float64(usedBytes)+float64(sizeBytes) < maxFillUsage*float64(capacityBytes)
+}
+
 // admitRun reports whether the cache has room for sizeBytes at priority.
 func (f *filler) admitRun(sizeBytes uint64, priority fillPriority) bool {
-	usedBytes, _ := f.blobs.GetUsage()
 	occupancy := f.blobs.GetOccupancy()
-	limitBytes := int64(maxFillUsage*float64(occupancy.CapacityBytes)) - int64(sizeBytes)
 	switch {
-	case priority == priorityRecent, usedBytes < limitBytes:
+	case priority == priorityRecent, f.hasFreeSpace(sizeBytes):
 		return true
 	case priority == prioritySpeculative:
-		return occupancy.PrimaryBytes < limitBytes
+		return float64(occupancy.PrimaryBytes)+float64(sizeBytes) < maxFillUsage*float64(occupancy.CapacityBytes)
 	}
 	roomBytes := occupancy.CapacityBytes - occupancy.PrimaryBytes
 	return roomBytes > 2*int64(sizeBytes) && f.admitReplacement(float64(sizeBytes)/float64(roomBytes))

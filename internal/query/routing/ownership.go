@@ -49,6 +49,12 @@ func (t *routingTable) isShardStandby(shardID statemachine.ShardID) bool {
 	return machine != "" && index >= 0 && shard.Replicas[index].Machine == machine
 }
 
+// HasLocalReplica reports whether this node's machine has a replica of a shard.
+func (r *Router) HasLocalReplica(shardID statemachine.ShardID) bool {
+	table := r.getTable()
+	return int(shardID) < len(table.Shards) && table.Shards[shardID].HasReplicaOn(table.Members[table.localName].Machine)
+}
+
 // IsStandby reports whether this node inherits a collection without an assignment from the leader of its shard.
 func (r *Router) IsStandby(id collection.ID) bool {
 	table := r.getTable()
