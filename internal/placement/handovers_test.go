@@ -126,6 +126,9 @@ func checkReturnOfCachedShards(t *testing.T, random *rand.Rand) {
 	c.observed.Nodes[0].IsStopping = true
 	c.runPlans(time.Second)
 	c.planner, c.observed.Nodes[0].IsStopping = Planner{}, false
+	if c.runPlans(planInterval); c.countLeaders(0) < 8 {
+		t.Errorf("leader_counts=%v after one plan, expected at least 8 for the first node", c.listLeaderCounts())
+	}
 	c.runPlans(time.Minute)
 	coldCount := 0
 	for id, target := range c.layout.Targets {

@@ -215,11 +215,11 @@ func (s *draftShard) canBeLedBy(node *draftNode) bool {
 	return node.isAvailable() && s.hasVoter(node) && (isCaughtUp || node.Name == s.Leader)
 }
 
-// isHandoverUrgent reports whether a warm-up would cost more than it saves: the preferred leader is slow, or it
-// carries the load of a replica that is down, or it stops.
+// isHandoverUrgent reports whether warmUpPeriod would cost more than it saves: the preferred leader is slow, carries the load
+// of a replica that is down, stops, or lacks the shard on its disk.
 func (s *draftShard) isHandoverUrgent() bool {
 	hasInheritedLoad := s.getLeaderRank(s.target[0]) == 0 && countMatches(s.target, (*draftNode).mayBeLive) < len(s.target)
-	return s.target[0].IsSlow && s.hasHealthyMajority() || hasInheritedLoad || s.target[0].IsStopping
+	return s.target[0].IsSlow && s.hasHealthyMajority() || hasInheritedLoad || s.target[0].IsStopping || s.isReturning
 }
 
 func (s *draftShard) canWarmUpOn(node *draftNode) bool {
@@ -244,9 +244,7 @@ func (b *leaderBalancer) continueHandovers() {
 			leader, successor := shard.target[0], shard.target[1]
 			rankGain := shard.getLeaderRank(leader) - shard.getLeaderRank(successor)
 			margin := min(b.margin, b.getMargin(leader, successor)) / 2
-			isUseful := successor.getUtilization(shard.leaderLoad)+margin < leader.getUtilization(b.sumIncomingLoad(leader)) ||
-				b.isReturn(shard, leader, successor, margin)
-			if rankGain > 0 || rankGain == 0 && isUseful {
+			if rankGain > 0 || (rankGain == 0 && successor.getUtilization(shard.leaderLoad)+margin < leader.getUtilization(b.sumIncomingLoad(leader))) {
 				b.chargeSuccessor(index, successor)
 				hasChanged = true
 			}
@@ -353,17 +351,12 @@ func (b *leaderBalancer) startBalancingHandover() bool {
 	slices.SortStableFunc(handovers, func(left, right handover) int {
 		return cmp.Or(cmp.Compare(right.leader.getUtilization(0), left.leader.getUtilization(0)), cmp.Compare(left.getCost(b.margin), right.getCost(b.margin)))
 	})
-	// Returns precede all other handovers, also while their successors are busy with earlier ones.
-	isReturn := func(h handover) bool { return b.isReturn(b.cell.shards[h.shardIndex], h.leader, h.successor, 0) }
-	isBlocked := func(h handover) bool { return !b.cell.shards[h.shardIndex].canWarmUpOn(h.successor) }
-	if slices.ContainsFunc(handovers, isReturn) {
-		index := slices.IndexFunc(handovers, func(h handover) bool { return isReturn(h) && !isBlocked(h) })
-		if index >= 0 {
-			b.chargeSuccessor(handovers[index].shardIndex, handovers[index].successor)
-		}
-		return index >= 0
+	if index := slices.IndexFunc(handovers, b.isReturn); index >= 0 {
+		b.cell.shards[handovers[index].shardIndex].isReturning = true
+		b.chargeSuccessor(handovers[index].shardIndex, handovers[index].successor)
+		return true
 	}
-	handovers = slices.DeleteFunc(handovers, isBlocked)
+	handovers = slices.DeleteFunc(handovers, func(h handover) bool { return !b.cell.shards[h.shardIndex].canWarmUpOn(h.successor) })
 	// relays holds, by node, the handover that leaves its successor with the least load.
 	relays := map[*draftNode]handover{}
 	for _, h := range handovers {
@@ -397,11 +390,12 @@ func (b *leaderBalancer) startRelay(first, second handover, handovers []handover
 	b.chargeSuccessor(first.shardIndex, first.successor)
 }
 
-// isReturn reports whether a handover evens out the counts with a shard that only the successor has on its disk. That needs no gain of
-// load. The loss must stay below half of the margin of the opposite handover, plus tolerance.
-func (b *leaderBalancer) isReturn(shard *draftShard, leader, successor *draftNode, tolerance float64) bool {
-	return leader.leadsMoreThan(successor) && shard.isCachedOn(successor) && !shard.isCachedOn(leader) && shard.hasCacheReport() &&
-		successor.getUtilization(shard.leaderLoad) < leader.getUtilization(b.getMargin(successor, leader)/2+tolerance)
+// isReturn reports whether h evens out the counts with a shard that only the successor has on its disk. That needs no gain of load,
+// but its loss must stay below half of the margin of the opposite handover.
+func (b *leaderBalancer) isReturn(h handover) bool {
+	shard := b.cell.shards[h.shardIndex]
+	return h.leader.leadsMoreThan(h.successor) && shard.hasCacheReport() && shard.isCachedOn(h.successor) && !shard.isCachedOn(h.leader) &&
+		h.successor.getUtilization(h.load) < h.leader.getUtilization(b.getMargin(h.successor, h.leader)/2)
 }
 
 // leadsMoreThan reports whether a handover to other would even out their counts of leaderships.

@@ -210,6 +210,8 @@ type draftShard struct {
 	leaderLoad float64
 	// hasLostNode is set while a node of the shard's cell is dead. Its replicas in other cells then count as the cell's own.
 	hasLostNode bool
+	// isReturning is set if this plan has a handover for which leaderBalancer.isReturn holds.
+	isReturning bool
 }
 
 func newDraft(current *Layout, observed *Observation, shardHistories []shardHistory) *draft {

@@ -28,6 +28,8 @@ const (
 	// A load is charged its memory, and at least minWarmUpBytes, so maxWarmUpCount small views take 3 s. From the object
 	// store, warmUpBytesPerSecond is a quarter of a link of 1 Gbit/s.
 	maxWarmUpCount, minWarmUpBytes, warmUpBytesPerSecond = 768, 128 << 10, 32 << 20
+	// diskChargeDivisor discounts a load that uses no link. Such loads then take up to half of a core.
+	diskChargeDivisor = 4
 	// warmUpConcurrency sustains that rate at the latency of S3.
 	warmUpConcurrency = 16
 )
@@ -82,7 +84,11 @@ func (s *Service) handleWarmUp(ctx context.Context, body []byte) ([]byte, error)
 			defer cached.Release()
 			s.metrics.refreshCount.Inc()
 			if state, err := cached.Refresh(ctx); err == nil && state.Tier != TierWarm && state.Table != nil {
-				return s.warmUpRate.WaitForBytes(ctx, int(max(0, state.Table.GetMemoryBytes()-minWarmUpBytes)))
+				chargedBytes := state.Table.GetMemoryBytes()
+				if state.Tier == TierDisk {
+					chargedBytes /= diskChargeDivisor
+				}
+				return s.warmUpRate.WaitForBytes(ctx, int(max(0, chargedBytes-minWarmUpBytes)))
 			}
 			return nil
 		})
