@@ -17,14 +17,16 @@ import (
 
 	"github.com/nerola/logvec/internal/platform/credentials"
 	"github.com/nerola/logvec/internal/platform/httpclient"
-	"github.com/nerola/logvec/internal/tools/localcluster"
 )
 
 // adminRequestTimeout exceeds the gateway's own timeout.
 const adminRequestTimeout = time.Minute
 
 // adminAPI sends HTTP requests with the admin key, so that a gateway validates and logs each change. It never retries.
-type adminAPI struct{ dataDirectory, credentialsDirectory, endpoint, key string }
+type adminAPI struct {
+	cluster                             endpointFlags
+	credentialsDirectory, endpoint, key string
+}
 
 // responseError is a response other than 200.
 type responseError struct {
@@ -38,10 +40,8 @@ func (e *responseError) Error() string { return fmt.Sprintf("%s (status %d)", e.
 func (a *adminAPI) createCommandGroup(name, summary string) *cobra.Command {
 	group := &cobra.Command{Use: name, Short: summary}
 	flags := group.PersistentFlags()
-	flags.StringVar(&a.dataDirectory, "data-dir", defaultDataDirectory, "directory of a running 'logvec up'; ignored with --endpoint")
-	flags.StringVar(&a.endpoint, "endpoint", "", "URL of a query node or of the load balancer")
+	a.cluster.addFlags(flags)
 	flags.StringVar(&a.credentialsDirectory, "credentials-dir", "", "directory written by 'logvec init'; --endpoint needs it or LOGVEC_ADMIN_KEY")
-	markAlternatives(flags, "data-dir", "endpoint")
 	return group
 }
 
@@ -64,17 +64,15 @@ func (a *adminAPI) addSubcommand(group *cobra.Command, usage, summary string, ru
 	return command
 }
 
-func (a *adminAPI) loadCredentials() (err error) {
-	if a.endpoint != "" {
-		a.key, err = credentials.LoadSecret(a.credentialsDirectory, credentials.AdminKey)
+func (a *adminAPI) loadCredentials() error {
+	endpoints, localKey, err := a.cluster.findEndpoints()
+	if err != nil {
 		return err
 	}
-	description, err := localcluster.ReadRunningDescription(a.dataDirectory)
-	if err != nil {
-		return fmt.Errorf("no cluster is running in --data-dir=%s, and --endpoint is not set: %w", a.dataDirectory, err)
+	if a.endpoint, a.key = endpoints[0], localKey; localKey == "" {
+		a.key, err = credentials.LoadSecret(a.credentialsDirectory, credentials.AdminKey)
 	}
-	a.endpoint, a.key = description.Endpoints[0], description.AdminKey
-	return nil
+	return err
 }
 
 // sendRequest calls the route whose path is /api/v2/tenants and then segments. A nil body is omitted.

@@ -14,7 +14,6 @@ import (
 	"github.com/nerola/logvec/internal/gateway/payload"
 	"github.com/nerola/logvec/internal/state/catalog"
 	"github.com/nerola/logvec/internal/state/tenant"
-	"github.com/nerola/logvec/internal/tools/localcluster"
 	"github.com/nerola/logvec/internal/tools/transfer"
 )
 
@@ -47,15 +46,15 @@ func newImportCommand() *cobra.Command {
 	var target transferFlags
 	var options transfer.ImportOptions
 	var client transfer.Client
-	var dataDirectory, space, encodingName string
+	var cluster endpointFlags
+	var space, encodingName string
 	var isDryRun, merges bool
 	var chroma chromaFlags
 	target.addFlags(command, "jsonl, parquet, csv or pgdump")
 	flags := command.Flags()
 	flags.StringVar(&space, "space", "", "l2, cosine or ip, for a new collection (default: that of an exported file, or l2)")
-	flags.StringVar(&dataDirectory, "data-dir", defaultDataDirectory, "directory of a running 'logvec up'; ignored with --endpoints")
-	flags.StringSliceVar(&client.Endpoints, "endpoints", nil, "URLs of query nodes")
-	markAlternatives(flags, "data-dir", "endpoints")
+	cluster.addFlags(flags)
+	cluster.addPluralFlag()
 	flags.StringVar(&client.Key, "key", "", "API key; prefer LOGVEC_KEY (default: the admin key of --data-dir)")
 	for index, name := range payload.DefaultLineFields {
 		flags.StringVar(&options.Fields[index], name+"-field", name, "field or column with the "+name)
@@ -79,13 +78,11 @@ func newImportCommand() *cobra.Command {
 	flags.BoolVar(&isDryRun, "dry-run", false, "only validate the file")
 	chroma.addFlags(flags)
 	configureClient := func(bar *progressBar) error {
-		if len(client.Endpoints) == 0 {
-			description, err := localcluster.ReadRunningDescription(dataDirectory)
-			if err != nil {
-				return fmt.Errorf("no cluster is running in --data-dir=%s, and --endpoints is not set: %w", dataDirectory, err)
-			}
-			client.Endpoints, client.Key = description.Endpoints, cmp.Or(client.Key, description.AdminKey)
+		endpoints, localKey, err := cluster.findEndpoints()
+		if err != nil {
+			return err
 		}
+		client.Endpoints, client.Key = endpoints, cmp.Or(client.Key, localKey)
 		client.KeyVariable = "LOGVEC_KEY"
 		client.HTTPClient = &http.Client{Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, DialContext: transfer.DialWithoutLinger, MaxIdleConnsPerHost: options.Concurrency,

@@ -24,7 +24,7 @@ type chromaFlags struct {
 // The flags that only one kind of source uses.
 var (
 	chromaFlagNames = []string{"from-chroma", "chroma-tenant", "chroma-database", "chroma-key", "delete-missing"}
-	sharedFlagNames = []string{"collection", "tenant", "database", "data-dir", "endpoints", "key", "retry-timeout", "merge"}
+	sharedFlagNames = []string{"collection", "tenant", "database", "data-dir", "endpoint", "endpoints", "key", "retry-timeout", "merge"}
 )
 
 func (c *chromaFlags) addFlags(flags *pflag.FlagSet) {

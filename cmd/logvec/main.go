@@ -61,6 +61,7 @@ func newRootCommand() *cobra.Command {
 		newVerifyCommand(),
 		newBenchCommand(),
 		newCheckCommand(),
+		newVersionCommand(),
 	)
 	root.InitDefaultCompletionCmd()
 	for _, command := range root.Commands() {

@@ -33,8 +33,10 @@ func TestMisspelledSubcommandIsAnError(t *testing.T) {
 func TestVersionNamesTheCommit(t *testing.T) {
 	version.Commit = "0123abc"
 	defer func() { version.Commit = "" }()
-	if output, err := executeCommand(t, "--version"); err != nil || !strings.Contains(output, "commit 0123abc") {
-		t.Errorf("output = %q, error = %v", output, err)
+	for _, argument := range []string{"--version", "version"} {
+		if output, err := executeCommand(t, argument); err != nil || !strings.Contains(output, "commit 0123abc") {
+			t.Errorf("%s: output = %q, error = %v", argument, output, err)
+		}
 	}
 }
 

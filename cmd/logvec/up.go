@@ -43,6 +43,8 @@ func newUpCommand() *cobra.Command {
 	flags.IntVar(&options.ZoneCount, "zones", 0, "number of zones that the log nodes alternate between, fixed at creation (default one per node)")
 	addShardFlags(flags, &options.ShardCount, &options.ReplicationFactor)
 	flags.BoolVar(&options.NoRestart, "no-restart", false, "leave a node that exits stopped")
+	var logLevel slog.Level
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error, for this process and for every node")
 	logFlags, queryFlags := newLogPolicyFlags(&node.LogConfig{}), newQueryPolicyFlags(&node.QueryConfig{})
 	flags.AddFlagSet(queryFlags)
 	flags.AddFlagSet(logFlags)
@@ -63,7 +65,8 @@ func newUpCommand() *cobra.Command {
 		options.LogArguments, options.QueryArguments = formatChangedFlags(logFlags), formatChangedFlags(queryFlags)
 		logWriter := process.NewLogWriter(command.ErrOrStderr(), func(lineCount int) { reportDroppedLines(options.Logger, lineCount) })
 		defer logWriter.FlushLines()
-		options.Logger = slog.New(slog.NewTextHandler(logWriter, nil))
+		options.Logger = slog.New(slog.NewTextHandler(logWriter, &slog.HandlerOptions{Level: logLevel}))
+		options.LogLevel = logLevel
 		if !flags.Changed(finalizeDelayFlag) {
 			options.OnReady = func(ctx context.Context, description localcluster.Description) {
 				if err := finalizeLocalUpgrade(ctx, description); err != nil && ctx.Err() == nil {

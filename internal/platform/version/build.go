@@ -2,6 +2,7 @@ package version
 
 import (
 	"cmp"
+	"regexp"
 	"runtime/debug"
 )
 
@@ -16,25 +17,34 @@ type Build struct {
 // Commit is set by the linker, because the go command records none in a container build or a linked Git worktree.
 var Commit string
 
-// GetCommit returns the Git commit of this binary, possibly with the suffix "-dirty", or "unknown".
+// pseudoVersionPattern matches the module version of an untagged commit, which ends with its time and its hash.
+var pseudoVersionPattern = regexp.MustCompile(`[-.]\d{14}-([0-9a-f]{12})$`)
+
+// GetCommit returns the Git commit of this binary, possibly with the suffix "-dirty", or else its tag or "unknown".
 func GetCommit() string {
-	revision := Commit
-	if info, hasInfo := debug.ReadBuildInfo(); hasInfo {
-		for _, setting := range info.Settings {
-			if setting.Key == "vcs.revision" {
-				revision = cmp.Or(revision, setting.Value)
-			}
+	info, _ := debug.ReadBuildInfo()
+	return cmp.Or(Commit, findRevision(cmp.Or(info, &debug.BuildInfo{})), "unknown")
+}
+
+// findRevision falls back to the module version, which is all that `go install MODULE@VERSION` records.
+func findRevision(info *debug.BuildInfo) string {
+	for _, setting := range info.Settings {
+		if setting.Key == "vcs.revision" {
+			return setting.Value
 		}
 	}
-	return cmp.Or(revision, "unknown")
+	if match := pseudoVersionPattern.FindStringSubmatch(info.Main.Version); match != nil {
+		return match[1]
+	}
+	if info.Main.Version == "(devel)" {
+		return ""
+	}
+	return info.Main.Version
 }
+
+var hashPattern = regexp.MustCompile(`^([0-9a-f]{7})[0-9a-f]*`)
 
 // GetBuild returns the Build of this process.
 func GetBuild() Build {
-	const abbreviatedLength, hashLength = 7, 40
-	release := GetCommit()
-	if len(release) >= hashLength {
-		release = release[:abbreviatedLength] + release[hashLength:]
-	}
-	return Build{Release: release, BinaryVersion: Binary}
+	return Build{Release: hashPattern.ReplaceAllString(GetCommit(), "$1"), BinaryVersion: Binary}
 }

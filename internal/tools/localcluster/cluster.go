@@ -68,6 +68,8 @@ type Options struct {
 	ObjectBandwidth int64
 	// LogArguments and QueryArguments are further flags of `logvec log` and `logvec query`, such as --flush-age=50ms.
 	LogArguments, QueryArguments []string
+	// LogLevel is the --log-level of every node.
+	LogLevel slog.Level
 	// NoRestart leaves a node that exits stopped, for fault tests.
 	NoRestart bool
 	// OnReady, unless nil, runs when every node is ready, before DescriptionFile is written.

@@ -3,6 +3,7 @@ package localcluster
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -155,6 +156,9 @@ func (p *plan) createNode(command, name string, metricsOffset int, arguments []s
 	if command != RoleObjectStore {
 		// Stored addresses may now belong to a copy of this directory, or to its original.
 		arguments = append(arguments, fmt.Sprint("--connection-scope=", p.options.Port))
+	}
+	if p.options.LogLevel != slog.LevelInfo {
+		arguments = append(arguments, "--log-level="+p.options.LogLevel.String())
 	}
 	return Node{
 		Name: name, Role: command, DataDirectory: dataDirectory, MetricsURL: "http://" + metricsAddress + process.MetricsPath,
