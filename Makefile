@@ -13,6 +13,8 @@ RELEASE_PREFIX := $(abspath $(TOOLS))/logvec-
 PYTHON_BIN := $(abspath $(TOOLS))/python/bin
 PYTHON_READY := $(TOOLS)/python/installed
 NODE_READY := examples/javascript/node_modules/.package-lock.json
+TYPESCRIPT_READY := clients/typescript/node_modules/.package-lock.json
+NPM := $(shell command -v npm)
 PYTEST := LOGVEC_BINARY=$(abspath bin/logvec) $(PYTHON_BIN)/pytest
 # A failed test of test/chaos keeps its nodes' logs, metrics and stacks here.
 export CHAOS_ARTIFACTS ?= $(abspath $(TOOLS))/failures
@@ -27,7 +29,7 @@ RACE ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 RACE_TOOLCHAIN ?= go1.27.3
 # The real-time stages have wall-clock timeouts, so they run after the stages that saturate every core. In each
 # list, the longest stages come first.
-CPU_BOUND_STAGES := test-go lint-go test-simulation lint-python build-releases
+CPU_BOUND_STAGES := test-go lint-go test-simulation lint-python lint-typescript build-releases
 REAL_TIME_STAGES := test-real-time test-clients test-packages test-examples test-s3
 # Each of these starts enough clusters for every core, so they run in series.
 FINAL_STAGES := test-history test-clock-skew test-upgrades test-reproductions
@@ -58,7 +60,7 @@ check: $(GOLANGCI_LINT) lint-python
 	tools/check.sh $(BASE) $(GOLANGCI_LINT) $(REAL_TIME_PACKAGES) test/simulation
 	go test -count=1 ./test/simulation -run '^TestSimulation$$|Mutation' -seed-count 20
 
-lint: lint-go lint-python
+lint: lint-go lint-python lint-typescript
 
 lint-go: $(GOLANGCI_LINT)
 	set -e; for module in $(GO_MODULES); do (cd $$module && go vet ./... && $(GOLANGCI_LINT) run --allow-parallel-runners ./...); done
@@ -67,6 +69,9 @@ lint-python: $(PYTHON_READY)
 	$(PYTHON_BIN)/ruff check .
 	$(PYTHON_BIN)/ruff format --check .
 	$(PYTHON_BIN)/mypy
+
+lint-typescript: $(if $(NPM),$(TYPESCRIPT_READY))
+	$(if $(NPM),npm run --prefix clients/typescript lint && npm run --prefix clients/typescript build,@echo "The TypeScript client is skipped: npm is not in PATH.")
 
 # With the race detector, the ranking tests omit their large cases.
 test-go:
@@ -126,10 +131,11 @@ test-known-issues: build $(PYTHON_READY)
 test-clients: build $(PYTHON_READY)
 	$(PYTEST) --numprocesses $(JOBS) --dist worksteal test/conformance test/backpressure
 
-test-packages: build $(PYTHON_READY)
+test-packages: build $(PYTHON_READY) $(if $(NPM),$(TYPESCRIPT_READY))
+	$(if $(NPM),npm run --prefix clients/typescript build)
 	$(PYTEST) test/clients
 
-test-examples: build $(PYTHON_READY) $(if $(shell command -v npm),$(NODE_READY))
+test-examples: build $(PYTHON_READY) $(if $(NPM),$(NODE_READY))
 	$(PYTEST) test/examples
 
 test-s3: $(PYTHON_READY) $(if $(shell command -v micromamba),$(SEAWEEDFS)/bin/weed)
@@ -154,6 +160,9 @@ $(PYTHON_READY): test/requirements.txt test/constraints.txt examples/requirement
 # The optional packages are Chroma's own server.
 $(NODE_READY): examples/javascript/package-lock.json
 	npm ci --prefix examples/javascript --omit=optional --ignore-scripts --no-audit --no-fund
+
+$(TYPESCRIPT_READY): clients/typescript/package-lock.json
+	npm ci --prefix clients/typescript --ignore-scripts --no-audit --no-fund
 
 $(RELEASE_PREFIX)%:
 	mkdir -p $@.source && git archive $* | tar -x -C $@.source

@@ -42,6 +42,13 @@ The wrapper of chromadb is a third connection under the same retry rules, and ca
 orjson is several times faster than `json`, but writes NaN as `null`, which would remove a metadata key. So a body that contains `null` is encoded again by `json`, which refuses NaN.
 Top-level fields that are `None` are omitted, so the usual body has no `null`. Vectors are base64, except in `$knn`, where the server takes only numbers.
 
+## TypeScript
+
+The package uses `node:http`, because `fetch` hides whether a failed request was sent and resolves `%2E%2E` in a path. `fetch` was not measured. The client takes 0.31 to 0.38 of the CPU of Chroma's per query, and 0.23 to 0.32 per upsert.
+It has its own small JSON encoder: `JSON.stringify` writes NaN as `null`, omits `undefined`, which widens a filter, and prints a large float as an integer that it does not equal.
+
+The retry rules had to be written a second time. To keep the two equal, one test suite drives all three clients, the TypeScript one through a pipe.
+
 ## What an error cannot know
 
 A first version of the random fault test replayed every request at its end, including those that its proxy had refused in the server's name. The server applied them, because a refusal does not use up a key.

@@ -6,6 +6,7 @@ import inspect
 import threading
 
 import logvec
+from typescript_adapter import open_typescript_constructor
 
 ASYNC_TYPES = (
     logvec.AsyncClient,
@@ -66,4 +67,5 @@ def open_async_constructor():
 CONSTRUCTORS = {
     "blocking": lambda: contextlib.nullcontext(logvec.Client),
     "asyncio": open_async_constructor,
+    "typescript": open_typescript_constructor,
 }

@@ -2,6 +2,7 @@
 
 import http.client
 import socket
+import ssl
 import threading
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -40,6 +41,8 @@ class RequestHandler(BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(reply[1])))
         self.send_header("Set-Cookie", "session=1")
         self.send_header("Location", "/elsewhere")
+        if reply[0] == 429:
+            self.send_header("Retry-After", "3600")
         self.end_headers()
         self.wfile.write(reply[1])
 
@@ -52,10 +55,13 @@ class RequestHandler(BaseHTTPRequestHandler):
 class FaultProxy(ThreadingHTTPServer):
     request_queue_size = socket.SOMAXCONN
 
-    def __init__(self, upstream_url: str):
+    def __init__(self, upstream_url: str, ssl_context: ssl.SSLContext | None = None):
         super().__init__(("127.0.0.1", 0), RequestHandler)
         self.upstream_address = urlsplit(upstream_url).netloc
         self.url = f"http://127.0.0.1:{self.server_port}"
+        if ssl_context:
+            self.socket = ssl_context.wrap_socket(self.socket, server_side=True)
+            self.url = self.url.replace("http:", "https:")
         self.requests: list[ProxiedRequest] = []
         self.held_requests: list[ProxiedRequest] = []
         self.faults: list[tuple[str, Fault]] = []

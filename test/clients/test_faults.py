@@ -2,11 +2,15 @@
 
 import json
 import random
+import shutil
 import socket
+import ssl
+import subprocess
 import threading
 
 import logvec
 import pytest
+from fault_proxy import FaultProxy
 
 UNAVAILABLE = 503, b'{"error": "UnavailableError", "message": "no quorum"}'
 REFUSAL = 400, b'{"error": "InvalidArgumentError", "message": "refused"}'
@@ -122,6 +126,32 @@ def test_unkeyed_write_is_repeated_only_after_a_refusal(connect, proxy):
     proxy.inject_faults("/first", proxy.drop_response)
     with pytest.raises(logvec.UnknownOutcomeError):
         client.delete_collection("first")
+
+
+def test_retry_after_beyond_the_timeout_ends_the_attempts(notes, proxy):
+    proxy.inject_faults("/patch", lambda _: (429, b'{"error": "Backoff"}'))
+    with pytest.raises(logvec.RequestError, match="status=429"):
+        increment_counter(notes)
+
+
+@pytest.mark.skipif(not shutil.which("openssl"), reason="openssl is not in PATH")
+def test_certificate_is_verified(connect, create_client, server, tmp_path):
+    command = "openssl req -x509 -newkey ed25519 -nodes -keyout key.pem -out certificate.pem -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run(
+        command.split(), cwd=tmp_path, capture_output=True, timeout=60, check=True
+    )
+    certificate_path = tmp_path / "certificate.pem"
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate_path, tmp_path / "key.pem")
+    options = {"ssl_context": ssl.create_default_context(cafile=certificate_path)}
+    if create_client.__module__ == "typescript_adapter":
+        options = {"tls": {"ca": certificate_path.read_text()}}
+    with FaultProxy(server.endpoints[0], context) as proxy:
+        with pytest.raises(OSError, match="self.signed certificate"):
+            connect(url=proxy.url).count_collections()
+        client = connect(url=proxy.url, **options)
+        assert client.count_collections() == client.count_collections() == 0
+        assert (len(proxy.requests), proxy.connection_count) == (2, 1)
 
 
 def test_closed_idle_connection_is_not_used(connect, proxy):

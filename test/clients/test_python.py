@@ -1,4 +1,4 @@
-"""What is specific to the Python clients: threads, event loops, forks, NumPy and the built package."""
+"""What is specific to the Python clients: threads, event loops, forks and NumPy."""
 
 import asyncio
 import os
