@@ -132,6 +132,8 @@ A filter on a row with large metadata read only its patches, and now also asks t
 Imports and copies sent `null` to omit the TTL, which would now add a key to their records. They send the literal key with `null` instead.
 
 **The TTL.** The gateway reads the stored metadata, adds its TTL, and proposes the result with a checksum of what it read. `Apply` cannot merge it, because large metadata is only on the disk.
+The first version also merged before the finalization, when `Apply` ignores the checksum. It wrote a removed TTL back in 3 to 8 of 100 races, and later upserts expired.
+Until the finalization the metadata is now replaced, as on the nodes of `8c53c575` beside it. A refusal would have failed requests that those nodes accept.
 
 **Plausible times.** The bounds are constants, because a query node's clock must have no effect. Virtual clocks start in 2000, below the lower bound, so the test clusters first advance to 2002.
 An export writes a stored time from 1e11 as a literal key, so it can still be imported.

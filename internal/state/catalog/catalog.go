@@ -78,8 +78,8 @@ type UpdateRequest struct {
 	Name string
 	// Metadata replaces the collection's metadata.
 	Metadata []byte
-	// UpdateMetadata, if not nil, computes the new metadata instead. It is called again after a concurrent change, and
-	// must not add a TTL.
+	// UpdateMetadata, if not nil, computes the new metadata instead, once version.ScaleOut is active. It is called again
+	// after a concurrent change, and must not add a TTL.
 	UpdateMetadata func(current []byte) []byte
 	// UpdateConfiguration computes the new configuration. It is called again after a concurrent change.
 	UpdateConfiguration func(current []byte) ([]byte, error)

@@ -9,6 +9,7 @@ import (
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
 	"github.com/nerola/logvec/internal/platform/overload"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard/shardclient"
 	"github.com/nerola/logvec/internal/state/tenant"
@@ -21,6 +22,7 @@ type Client struct {
 	data     *shardclient.Client
 	deferred deferredIntents
 	firstIDs firstIDCache
+	versions statemachine.VersionCache
 	// These are nil in a client that only executes intents.
 	dimensions    *dimensionCache
 	largeRequests *overload.LimiterSet
@@ -152,6 +154,15 @@ func (c *Client) CountTenantCollections(ctx context.Context, owner *tenant.Tenan
 func (c *Client) UpdateCollection(ctx context.Context, owner *tenant.Tenant, database string, id collection.ID, update UpdateRequest) error {
 	if id == (collection.ID{}) {
 		return newCollectionNotFoundError(id.String()) // The command would select a collection by update.Name.
+	}
+	if update.UpdateMetadata != nil {
+		// A shard that ignores ExpectedMetadataChecksum would let the result overwrite a concurrent change.
+		err := c.versions.RequireVersion(ctx, c.log, c.selectShard(owner.Name), version.ScaleOut, "a conditional update of metadata")
+		if errcode.GetCode(err) == errcode.VersionNotActive {
+			update.UpdateMetadata = nil
+		} else if err != nil {
+			return err
+		}
 	}
 	if HasTTL(update.Metadata) {
 		if err := c.data.EnableTTL(ctx, collection.Reference{Tenant: owner.Name, Database: database, ID: id}); err != nil {

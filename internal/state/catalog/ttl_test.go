@@ -10,6 +10,7 @@ import (
 
 	"github.com/nerola/logvec/internal/model/collection"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/platform/version"
 	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/state/shard"
 	"github.com/nerola/logvec/internal/state/shard/shardproto"
@@ -129,6 +130,27 @@ func TestMetadataUpdateIsRepeatedAfterAConcurrentChange(t *testing.T) {
 			if stored, err := f.GetCollectionByID(t.Context(), defaultTenant, DefaultDatabaseName, id); string(stored.Metadata) != concurrent+"b" {
 				t.Errorf("metadata=%q error=%v, expected %q", stored.Metadata, err, concurrent+"b")
 			}
+		}
+	})
+}
+
+func TestMetadataUpdateRestoresNoRemovedValueBeforeTheFinalization(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := statemachinetest.NewClusterAtVersion(version.Floor, 3, shard.NewService(shard.Config{}), NewService(recycleAge), NewTenantService(recycleAge))
+		defer cluster.Close()
+		f := &fixture{Client: NewClient(cluster), t: t, cluster: cluster}
+		id := f.createCollection(defaultTenant, "notes", errcode.OK).ID
+		updateCollection := func(update UpdateRequest) {
+			requireCode(t, f.UpdateCollection(t.Context(), defaultTenant, DefaultDatabaseName, id, update), errcode.OK)
+		}
+		updateCollection(UpdateRequest{Metadata: []byte("removed")})
+		removeConcurrently := sync.OnceFunc(func() { updateCollection(UpdateRequest{Metadata: []byte("a")}) })
+		updateCollection(UpdateRequest{Metadata: []byte("b"), UpdateMetadata: func(current []byte) []byte {
+			removeConcurrently()
+			return []byte(string(current) + "b")
+		}})
+		if stored, err := f.GetCollectionByID(t.Context(), defaultTenant, DefaultDatabaseName, id); string(stored.Metadata) != "b" {
+			t.Errorf("metadata=%q error=%v, expected the replacement %q", stored.Metadata, err, "b")
 		}
 	})
 }
