@@ -109,9 +109,6 @@ func (f *restoreFlags) restoreCluster(command *cobra.Command) error {
 	}
 	if err != nil {
 		return fmt.Errorf("restore backup %d: %w", manifest.ID, err)
-	} else if result.WasComplete {
-		_, err = fmt.Fprintf(command.OutOrStdout(), "An earlier run has completed the restore of backup %d.\n%s\n", manifest.ID, nextStep)
-		return err
 	} else if result.ReusedBytes > 0 {
 		command.PrintErrf("Resumed an earlier run, which had copied %d bytes.\n", result.ReusedBytes)
 	}

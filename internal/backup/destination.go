@@ -48,8 +48,7 @@ func createOccupiedError(key string) error {
 	return errcode.Errorf(errcode.AlreadyExists, "the destination has key=%s; a restore needs an empty bucket or prefix", key)
 }
 
-// claimDestination marks store as an incomplete restore that this run owns, on every endpoint. If an earlier run has
-// completed the restore, it changes nothing and returns that state.
+// claimDestination marks store as an incomplete restore that this run owns, on every endpoint.
 func claimDestination(ctx context.Context, store objectstore.Store, manifest *Manifest) (*restoreDestination, error) {
 	encoded, err := wire.EncodeDocument(documentFormatVersion, manifest)
 	if err != nil {
@@ -69,8 +68,8 @@ func claimDestination(ctx context.Context, store objectstore.Store, manifest *Ma
 		return nil, fmt.Errorf("list the destination: %w", err)
 	}
 	if len(existing) > 0 {
-		if err := d.loadEarlierRun(ctx, &claimed, existing[0].Key); err != nil || len(d.state.Shards) > 0 {
-			return d, err
+		if err := d.loadEarlierRun(ctx, &claimed, existing[0].Key); err != nil {
+			return nil, err
 		}
 	}
 	claimed.MinEpoch = selectMinEpoch(d.state.MinEpoch)
@@ -89,7 +88,7 @@ func claimDestination(ctx context.Context, store objectstore.Store, manifest *Ma
 	return d, err
 }
 
-// loadEarlierRun requires that the destination, which has firstKey, holds nothing but a run of the restore claimed.
+// loadEarlierRun requires that the destination, which has firstKey, holds nothing but an incomplete run of the restore claimed.
 func (d *restoreDestination) loadEarlierRun(ctx context.Context, claimed *initialState, firstKey string) (err error) {
 	const endpointsMessage = "the destination has a restore with other endpoints; set --s3-endpoints as for its first run, in the same order"
 	switch d.state, d.tag, err = d.readState(ctx); {
@@ -102,6 +101,10 @@ func (d *restoreDestination) loadEarlierRun(ctx context.Context, claimed *initia
 	case d.state.ManifestDigest != claimed.ManifestDigest:
 		return errcode.Errorf(errcode.AlreadyExists, "the destination has the restore of another backup, with backup_id=%d and recovery point %s; "+
 			"select that backup and its source to resume it, or use an empty bucket or prefix", d.state.BackupID, d.state.RecoveryTime.Format(time.RFC3339))
+	case len(d.state.Shards) > 0:
+		// That run may have omitted damaged collections, and the source may have revoked keys since.
+		return errcode.Errorf(errcode.AlreadyExists, "the destination has a complete restore of backup_id=%d, with the collections and API keys that "+
+			"its run restored; start log nodes on it, or use an empty bucket or prefix to restore again", d.state.BackupID)
 	case len(d.state.MarkerKeys) != len(claimed.MarkerKeys):
 		return errcode.Errorf(errcode.AlreadyExists, endpointsMessage)
 	}

@@ -64,8 +64,8 @@ func TestRepeatedRestoreCopiesNoBlobTwice(t *testing.T) {
 		if err != nil || result.ReusedBytes == 0 {
 			t.Fatalf("result=%+v error=%v", result, err)
 		}
-		if result, err = backup.Restore(t.Context(), source.Store, destination, manifest, backup.FailOnDamage); err != nil || !result.WasComplete {
-			t.Fatalf("repetition of the complete restore: result=%+v error=%v", result, err)
+		if _, err = backup.Restore(t.Context(), source.Store, destination, manifest, backup.FailOnDamage); !strings.Contains(fmt.Sprint(err), "has a complete restore") {
+			t.Fatalf("repetition of the complete restore: error = %v, expected a refusal", err)
 		}
 		destination.SetInterceptor(nil)
 		startCluster(t, destination, backup.Policy{}).requireDatabase(contents)
@@ -105,9 +105,8 @@ func TestPausedRunLeavesItsRepetitionIntact(t *testing.T) {
 				expected[object.Key] = string(data)
 			}
 			close(resumed)
-			// Only a run that was paused before its first request finds the complete restore.
-			if err := <-firstResult; (err == nil) != (pauseIndex == 1) {
-				t.Errorf("pause_index=%d: the paused run returned %v", pauseIndex, err)
+			if <-firstResult == nil {
+				t.Errorf("pause_index=%d: the paused run returned no error", pauseIndex)
 			}
 			for key, content := range expected {
 				if data, err := destination.GetObject(t.Context(), key); err != nil || string(data) != content {

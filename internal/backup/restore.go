@@ -36,8 +36,6 @@ type RestoreResult struct {
 	HasKeyList bool
 	// ReusedBytes is the size of the blobs that an earlier run had copied.
 	ReusedBytes int64
-	// WasComplete reports that an earlier run had finished. The other fields are then zero.
-	WasComplete bool
 }
 
 // DamagePolicy is what a restore does with a collection that has a damaged segment.
@@ -53,14 +51,12 @@ const (
 // ErrDamagedSegment is a failure that OmitDamaged avoids.
 var ErrDamagedSegment = errors.New("a segment is damaged; --skip-damaged restores all other collections")
 
-// Restore fills destination with a backup of source. It must be empty, or have an earlier run of the same restore, which
-// this one resumes. Log nodes that found a cluster on destination start with that state, and refuse to start after a failed Restore.
+// Restore fills destination with a backup of source. It must be empty, or have an incomplete run of the same restore,
+// which this one resumes. Log nodes that found a cluster on destination start with that state, and refuse to start after a failed Restore.
 func Restore(ctx context.Context, source, store objectstore.Store, manifest *Manifest, policy DamagePolicy) (result RestoreResult, _ error) {
 	destination, err := claimDestination(ctx, store, manifest)
 	if err != nil {
 		return result, err
-	} else if len(destination.state.Shards) > 0 {
-		return RestoreResult{WasComplete: true}, nil
 	}
 	image, err := loadClusterImage(ctx, source, manifest)
 	if err != nil {

@@ -42,3 +42,6 @@ A repetition cannot know that the earlier run is dead. `internal/backup/destinat
 The old cleanup deleted the prefix of each shard that the restored cluster lacks. With two runs, a paused one could have done that after the
 new cluster had added that shard. A run now lists, checks that it still owns the destination, and deletes only what it has listed.
 `TestPausedRunLeavesItsRepetitionIntact` pauses a run before each of its requests.
+
+The repetition of a complete restore first exited with 0. That hid the collections that a run with `--skip-damaged` had omitted, and kept a key that the source had
+revoked between the runs. Storing both in `restore/state` would have made some repetitions succeed, for no gain, since they change nothing. All are now refused, as at `8c53c575`.
