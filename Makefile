@@ -120,7 +120,7 @@ test-simulation:
 	go test -count=1 -timeout 0 ./test/simulation -run '^TestFailoverOnVirtualTime$$' -seed-count 8
 
 test-mutations:
-	go test -count=1 -timeout 0 -parallel 6 -v ./test/simulation -run 'MutationsAreDetected$$' -mutations -max-failures 1 $(MUTATION_FLAGS)
+	go test -count=1 -timeout 0 -parallel 5 -v ./test/simulation -run 'MutationsAreDetected$$' -mutations -max-failures 1 $(MUTATION_FLAGS)
 
 test-reproductions: build $(PYTHON_READY)
 	$(PYTEST) test/reproductions -k "not test_known_issue"

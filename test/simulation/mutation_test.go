@@ -132,7 +132,7 @@ var (
 )
 
 func listAllMutations() []mutation {
-	return slices.Concat(mutations, clockMutations, moveMutations, scriptedMoveMutations, restartMutations, recoveryMutations, keyMoveMutations)
+	return slices.Concat(mutations, clockMutations, invariantMutations, moveMutations, scriptedMoveMutations, restartMutations, recoveryMutations, keyMoveMutations)
 }
 
 // selectMutations returns those of group that the flags select, and skips t if there are none. It makes t parallel.
