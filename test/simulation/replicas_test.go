@@ -79,11 +79,15 @@ type silentLogger struct{ pebble.Logger }
 
 func (silentLogger) Infof(string, ...any) {}
 
-func readCheckpoint(disk vfs.FS) (replicas map[replicaVersion]replicaKeys, err error) {
-	store, err := pebble.Open(checkpointDirectory, &pebble.Options{
+func openCheckpointStore(disk vfs.FS) (*pebble.DB, error) {
+	return pebble.Open(checkpointDirectory, &pebble.Options{
 		FS: disk, ReadOnly: true, Logger: silentLogger{pebble.DefaultLogger},
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	})
+}
+
+func readCheckpoint(disk vfs.FS) (replicas map[replicaVersion]replicaKeys, err error) {
+	store, err := openCheckpointStore(disk)
 	if err != nil {
 		return nil, err
 	}
