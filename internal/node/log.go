@@ -137,6 +137,7 @@ func startLog(ctx context.Context, config LogConfig) (*Node, error) {
 	}
 	startedLog.Store(logNode)
 	node.isReady, node.hasRecovered, node.handOverShards = logNode.IsReady, logNode.HasRecovered, logNode.HandOverShards
+	node.getLaggingVoters = logNode.GetLaggingVoters
 	node.addStop(logNode.Shutdown)
 	node.addStop(node.waitForWritableStore)
 	node.startTask(func(ctx context.Context) {

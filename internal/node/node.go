@@ -82,6 +82,8 @@ type Node struct {
 	clusterBinding
 	// hasRecovered is lognode.Node.HasRecovered, or nil on another role.
 	hasRecovered func() bool
+	// getLaggingVoters is lognode.Node.GetLaggingVoters, or nil on another role.
+	getLaggingVoters func(statemachine.ShardID) []string
 	// handOverShards is set on a log node, warmSuccessor and hasRecentViews on a query node, and roles on a server with both.
 	handOverShards func(context.Context)
 	warmSuccessor  func(ctx context.Context, shard statemachine.ShardID, machine string)

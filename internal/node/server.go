@@ -58,6 +58,7 @@ func StartServer(ctx context.Context, config ServerConfig) (*Node, error) {
 		}
 		server.addRole(log)
 		server.clusterBinding, server.roles.log = log.clusterBinding, log
+		config.Query.Query.GetLaggingVoters = log.getLaggingVoters
 		config.Query.hasLogRecovered, clientConfig.Seeds = log.hasRecovered, append([]string{common.Address}, common.Seeds...)
 	}
 

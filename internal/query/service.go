@@ -62,8 +62,9 @@ type Config struct {
 	// WatchHeap, if not nil, registers a function for the size of the process's heap after each garbage collection.
 	// MemoryBytes is then the budget of that size.
 	WatchHeap func(observe func(heapBytes int64))
-	// GetCPUTime is that of routing.Config.
-	GetCPUTime func() time.Duration
+	// GetCPUTime and GetLaggingVoters are those of routing.Config.
+	GetCPUTime       func() time.Duration
+	GetLaggingVoters func(shard statemachine.ShardID) []string
 	// Scheduling bounds the requests in progress.
 	Scheduling overload.Config
 	// MaxLoadCount bounds the concurrent loads of small collections from the object store, and separately
@@ -122,6 +123,7 @@ func NewService(config Config) *Service {
 		router: routing.NewRouter(routing.Config{
 			LocalAddress: config.Address, GetMap: config.GetMap, IsReachable: config.Peers.IsResponsive,
 			HotReadRate: cmp.Or(config.HotReadRate, 2000), IsSaturated: scheduler.IsSaturated, GetCPUTime: config.GetCPUTime,
+			GetLaggingVoters: config.GetLaggingVoters,
 		}),
 		searcher:  index.NewSearcher(index.SearcherConfig{}),
 		scheduler: scheduler,

@@ -210,6 +210,14 @@ func (n *Node) ListSystemReplicas() map[string]string {
 // IsLeader reports whether the node currently serves shard.
 func (n *Node) IsLeader(shard statemachine.ShardID) bool { return n.getLeadership(shard) != nil }
 
+// GetLaggingVoters is multiraft.Replica.GetLaggingVoters if the node leads shard, and otherwise nil.
+func (n *Node) GetLaggingVoters(shard statemachine.ShardID) []string {
+	if leadership := n.getLeadership(shard); leadership != nil {
+		return leadership.replica.handle.GetLaggingVoters()
+	}
+	return nil
+}
+
 func (n *Node) getMap() *placement.Map { return cmp.Or(n.currentMap.Load(), n.initialMap) }
 
 // buildRoute combines the placement, which may be stale or unknown, with the Raft configurations of the local replicas.

@@ -43,6 +43,8 @@ type Config struct {
 	IsSaturated func() bool
 	// GetCPUTime, if not nil, returns the CPU time of the process per processor. It shows a saturation before requests queue.
 	GetCPUTime func() time.Duration
+	// GetLaggingVoters, if not nil, returns the log nodes that have not caught up with a shard that this process leads.
+	GetLaggingVoters func(shard statemachine.ShardID) []string
 }
 
 // Node is a query node and this node's record of its health.
@@ -262,11 +264,30 @@ func (r *Router) HasLocalFollower(id collection.ID) bool {
 }
 
 // SelectStandby returns the node that takes over a collection without an assignment if this node fails, or nil.
+// It omits a server whose replica lags: its views would read every record through the links of the other replicas.
 func (r *Router) SelectStandby(id collection.ID) *Node {
 	if r.IsAssigned(id) {
 		return nil
 	}
-	return r.RouteCollection(id).SelectNode(r.localNode)
+	standby := r.RouteCollection(id).SelectNode(r.localNode)
+	if standby == nil || r.hasLaggingReplica(standby, id) {
+		return nil
+	}
+	return standby
+}
+
+// hasLaggingReplica reports whether the machine of node has a replica that lags in the shard of collection id.
+func (r *Router) hasLaggingReplica(node *Node, id collection.ID) bool {
+	table := r.getTable()
+	if r.config.GetLaggingVoters == nil || len(table.Shards) <= 1 {
+		return false
+	}
+	return slices.ContainsFunc(r.config.GetLaggingVoters(table.SelectShard(id)), func(name string) bool {
+		voter := table.Members[name]
+		return voter.Machine != "" && slices.ContainsFunc(table.QueryNodes, func(member *placement.Member) bool {
+			return member.Address == node.Address && member.Machine == voter.Machine
+		})
+	})
 }
 
 // Route is the order in which nodes are asked for one partition: Owner, then owners.

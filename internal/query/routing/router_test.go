@@ -12,6 +12,7 @@ import (
 	"github.com/nerola/logvec/internal/placement"
 	"github.com/nerola/logvec/internal/placement/placementtest"
 	"github.com/nerola/logvec/internal/placement/pool"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 type testNodes struct {
@@ -59,6 +60,24 @@ func TestPartitionsFollowTheirSlicesAndFailOverToTheStandby(t *testing.T) {
 	}
 	if router.IsOwner(id, collection.HashRange{Prefix: 1, Bits: 2}) || !router.IsOwner(id, collection.HashRange{Prefix: 2, Bits: 2}) {
 		t.Error("expected the local node to cache only the second slice")
+	}
+}
+
+func TestServerWithALaggingReplicaIsNoStandby(t *testing.T) {
+	router, nodes := createRouter(2, "query0")
+	for name, machine := range map[string]string{"log1": "query1", "log2": "other"} {
+		var voter placement.Member
+		voter.Machine = machine
+		nodes.currentMap.Members[name] = voter
+	}
+	for _, member := range nodes.currentMap.QueryNodes {
+		member.Machine = member.Address
+	}
+	for laggingVoter, hasStandby := range map[string]bool{"log1": false, "log2": true, "unregistered": true} {
+		router.config.GetLaggingVoters = func(statemachine.ShardID) []string { return []string{laggingVoter} }
+		if standby := router.SelectStandby(createID(1)); (standby != nil) != hasStandby {
+			t.Errorf("lagging_voter=%s: standby=%v, expected has_standby=%t", laggingVoter, standby, hasStandby)
+		}
 	}
 }
 
