@@ -125,6 +125,7 @@ func (m *listMachine) Read(query *statemachine.Query) (statemachine.Reply, error
 	for _, location := range locations {
 		reply.PayloadBytes += int(location.Length)
 	}
+	reply.IsBackground = string(query.Body) == "background"
 	return reply, nil
 }
 

@@ -184,7 +184,8 @@ func (l *leadership) startLongPoll(ready *read, await func(context.Context) []by
 func (l *leadership) startLargeRead(ready *read, reply statemachine.Reply) {
 	node := l.replica.node
 	var flow *overload.Flow
-	if reply.IsBackground && ready.query.Log.DiskUsage < maxPacedDiskUsage {
+	// A local read uses no link. Counting it would double the rate that the flow grows to, and with it the bursts of uploads.
+	if reply.IsBackground && ready.call.GetLocalContext() == nil && ready.query.Log.DiskUsage < maxPacedDiskUsage {
 		flow = node.config.Controller.GetFlow(overload.ClassFlush)
 	}
 	node.goroutines.Go(func() {

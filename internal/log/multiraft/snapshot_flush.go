@@ -60,7 +60,7 @@ func (q *catchUpQueue) requestFlush(f *laggingFollower, retainedBytes int64) {
 			return min(time.Duration(seconds*float64(time.Second)), maxFlushSpacing)
 		}
 		q.flushes.nextRequestTime = now.Add(getDuration(retainedBytes, overload.ClassCatchUp))
-		choice.flushTimeout += getDuration(2*retainedBytes, overload.ClassFlush) // It reads and uploads each byte.
+		choice.flushTimeout += getDuration(2*retainedBytes, overload.ClassFlush) // A compactor in another process also reads them.
 	}
 	choice.stage, choice.flushStartTime = stageFlushing, now
 	choice.flushIndex, choice.retainedIndex = r.appliedIndex+1, r.getRetainedIndex()
