@@ -8,6 +8,8 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+
+	"github.com/nerola/logvec/internal/gateway/jsoncodec"
 )
 
 // datasetReader reads the files of a directory in turn, and keeps one of them open.
@@ -43,13 +45,20 @@ func OpenDirectory(directory fs.FS, formatName, encodingName string, options *Im
 	var source Source
 	var total int64
 	var omittedIndex rangeIndex
-	// An invalid file fails before any record is written. The first file with rows has the settings.
+	var settingsPath string
+	// An invalid file fails before any record is written. The first file with content has the settings.
 	for reader.files = files; len(reader.files) > 0; reader.files = reader.files[1:] {
 		if err := reader.openFile(); err != nil {
 			return nil, nil, errors.Join(err, reader.Close())
 		}
-		if total == 0 {
-			source = *reader.current
+		path, hasContent := reader.files[0].path, reader.probeContent()
+		if settingsPath == "" {
+			if source = *reader.current; hasContent {
+				settingsPath = path
+			}
+		} else if first, other := cmp.Or(source.Space, "l2"), cmp.Or(reader.current.Space, "l2"); hasContent && first != other {
+			return nil, nil, errors.Join(fmt.Errorf("%s has the space %s, and %s has %s; import them into separate collections. A file without %s has l2",
+				settingsPath, first, path, other, spaceKey), reader.Close())
 		}
 		total, omittedIndex = total+reader.current.total, cmp.Or(omittedIndex, reader.current.omittedIndex)
 		if err := reader.Close(); err != nil {
@@ -74,6 +83,15 @@ func OpenDirectory(directory fs.FS, formatName, encodingName string, options *Im
 	return &source, reader, nil
 }
 
+// probeContent reports whether the open file has a row or the settings of an empty collection. It may consume a row.
+func (r *datasetReader) probeContent() bool {
+	if r.format == FormatParquet {
+		return r.current.total > 0
+	}
+	_, err := r.current.appendLine(nil)
+	return !errors.Is(err, io.EOF) || r.current.Space != "" || r.current.settingsText != ""
+}
+
 // selectDatasetFormat takes a file with an unknown extension for Parquet, to which Hive gives none.
 func selectDatasetFormat(files []datasetFile, formatName string) (selected Format, _ error) {
 	for _, file := range files {
@@ -91,7 +109,7 @@ func selectDatasetFormat(files []datasetFile, formatName string) (selected Forma
 	return selected, nil
 }
 
-// openTextFile adds those partition fields to each record that the file's header or first record lacks.
+// openTextFile adds to each record those partition fields that it lacks.
 func (r *datasetReader) openTextFile(size int64) (source *Source, _ error) {
 	_, compression := SplitCompression(r.files[0].path)
 	stream, err := DecodeStream(r.file, compression, r.encodingName)
@@ -104,8 +122,8 @@ func (r *datasetReader) openTextFile(size int64) (source *Source, _ error) {
 	} else if source, err = OpenCSV(stream, size, r.options); err != nil {
 		return nil, err
 	}
-	fields := slices.DeleteFunc(slices.Clone(r.files[0].fields), func(field partitionField) bool { return slices.Contains(source.fieldNames, field.name) })
-	appendFileLine := source.appendLine
+	var decoder jsoncodec.Decoder
+	fields, appendFileLine := r.files[0].fields, source.appendLine
 	source.appendLine = func(destination []byte) ([]byte, error) {
 		for {
 			line, err := appendFileLine(destination)
@@ -114,13 +132,29 @@ func (r *datasetReader) openTextFile(size int64) (source *Source, _ error) {
 			}
 			line = line[:len(destination)+len(bytes.TrimRight(line[len(destination):], " \t"))]
 			if bytes.HasSuffix(line[len(destination):], []byte("}")) {
-				return appendPartitionFields(line, len(line)-len(destination) == len("{}"), fields), nil
+				object := line[len(destination):]
+				return appendPartitionFields(line, len(object) == len("{}"), selectMissingFields(&decoder, object, fields)), nil
 			} else if len(line) > len(destination) {
 				return line, nil // The record parser reports it.
 			}
 		}
 	}
 	return source, nil
+}
+
+// selectMissingFields returns the fields that object lacks. The record parser reports invalid JSON.
+func selectMissingFields(decoder *jsoncodec.Decoder, object []byte, fields []partitionField) []partitionField {
+	if len(fields) == 0 {
+		return nil
+	}
+	decoder.Reset(object)
+	for name := range decoder.IterateObject() {
+		if index := slices.IndexFunc(fields, func(field partitionField) bool { return field.name == string(name) }); index >= 0 {
+			fields = slices.Concat(fields[:index], fields[index+1:])
+		}
+		decoder.SkipValueWithNaN()
+	}
+	return fields
 }
 
 func (r *datasetReader) openFile() (err error) {

@@ -40,8 +40,13 @@ func DecodeStream(input io.Reader, compression, encodingName string) (_ io.Reade
 			return nil, fmt.Errorf("read the gzip header: %w", err)
 		}
 	case ".zst":
+		// The decoder takes 0 bytes for empty text, although that has a frame too.
+		buffered := bufio.NewReader(input)
+		if _, err := buffered.Peek(1); err != nil {
+			return nil, fmt.Errorf("read the zstd header: %w", err)
+		}
 		// A decoder without concurrency has no goroutine, and so needs no Close.
-		if input, err = zstd.NewReader(input, zstd.WithDecoderConcurrency(1)); err != nil {
+		if input, err = zstd.NewReader(buffered, zstd.WithDecoderConcurrency(1)); err != nil {
 			return nil, err
 		}
 	case ".bz2":
