@@ -147,7 +147,8 @@ func (r *Replica) areRequestsWaitingFor(remote *remoteReplica) bool {
 	s := r.session
 	isVoter := slices.ContainsFunc(r.config.Members, func(m member) bool { return !m.IsLearner && r.remotes[m.ReplicaID] == remote })
 	isSooner := func(other *remoteReplica) bool {
-		return s.isRecent(other.lastHeardTick) && s.tickCount-other.peer.lastRefusalTick > heartbeatTicks && compareLag(other, remote) < 0
+		return s.isRecent(other.lastHeardTick) && s.tickCount-other.peer.lastRefusalTick > heartbeatTicks &&
+			(other.lag == nil && !other.lacksWALSpace() || compareLag(other, remote) < 0)
 	}
 	return isVoter && !r.hasQuorum(isSooner) || r.remotes[r.policy.GetAwaitedSuccessor(s.tickCount)] == remote ||
 		r.steady.role == steadyNone && r.remotes[r.rawNode.BasicStatus().LeadTransferee] == remote

@@ -91,7 +91,7 @@ func (q *catchUpQueue) advanceSnapshot(f *laggingFollower, progress tracker.Prog
 		q.requestFlush(f, retainedBytes)
 	default:
 		choice.stage, choice.hasFlushed, choice.wasSent = stageEntries, false, true
-		if !isRequired {
+		if f.missedBytes != math.MaxInt64 {
 			s.host.metrics.skippedEntryBytes.Add(float64(f.missedBytes - retainedBytes))
 		}
 		r.startSnapshotSend(f.id, f.remote)

@@ -213,6 +213,9 @@ func TestOnlyTheFollowerThatCompletesTheQuorumSoonestIsNotPaced(t *testing.T) {
 				t.Errorf("is_near_needed=%t is_far_needed=%t, expected true and false", isNearNeeded, isFarNeeded)
 			}
 			near.lag, far.lag = nil, nil
+			if r.areRequestsWaitingFor(near) || r.areRequestsWaitingFor(far) {
+				t.Error("the quorum needs one of two current followers, expected neither")
+			}
 		})
 	})
 }
