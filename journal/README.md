@@ -506,6 +506,8 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [Ranking in float64, with ties in insertion order](decisions/ranking-order.md)
 - Decision: [Narrow margins for rows with independent errors](decisions/narrow-margins.md)
 - Decision: [Tied distances](decisions/tied-distances.md)
+- Decision: [A distance limit that survives an outlier](decisions/distance-limit.md)
+- Decision: [Embeddings in responses](decisions/vector-formatter.md)
 - Decision: [The search cascade](decisions/search-cascade.md)
 - Decision: [IVF lists and their calibration](decisions/search-ivf.md)
 - Decision: [Sign planes: a full scan that reads a third of the bits](decisions/sign-planes.md)

@@ -19,3 +19,15 @@ from the segment's filter, and then runs unchanged. The further row shows that a
 - Every row's float64 norm on the disk. It serves any filter, but a zero query would read and verify 8 bytes per row.
 
 **Limits.** A filter that excludes nearly all of the shortest rows makes a zero query read the other vectors of that segment. The log tail, and smaller groups, are read as before.
+
+## Result
+
+100,000 unit vectors of 384 dimensions in `l2`, through HTTP. CPU ms per top 10, in one run each on a busy machine.
+
+| Query | `8c53c575` | With the lists |
+|---|---|---|
+| Ordinary | 1.9 | 2.2 |
+| The zero vector | 338 | 0.7 |
+| Ordinary, with a fifth of the records as zero placeholders | 44 | 0.9 |
+
+That run preceded narrow margins for this size. `TestZeroQueryReadsFewVectors` and `TestQueryNearManyCopiesReadsFewVectors` bound the reads, and compare the results with an exact search under five filters.
