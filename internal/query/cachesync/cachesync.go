@@ -251,7 +251,7 @@ func (f *follower) queueOwnedSegments(change *shardclient.SegmentChange) {
 	}
 	residentOffset, shared := f.config.Views.GetResidentOffset(change.ID), segment.FindSharedObjects(change.Added)
 	for _, entry := range segments {
-		// A merge soon replaces most deltas, and a standby seldom needs them before that.
+		// A merge soon replaces the deltas of a busy collection, and a planned handover loads those anyway.
 		isTransient := priority == priorityStandby && entry.Kind == collection.SegmentDelta
 		switch {
 		case f.filler.isCached(entry), slices.Contains(shared, entry.Object):
