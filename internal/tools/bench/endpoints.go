@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	connectTimeout = time.Second
-	// totalConnectionLimit is what deploy/haproxy accepts.
+	// These two are the values of deploy/haproxy.
+	connectTimeout       = 500 * time.Millisecond
 	totalConnectionLimit = 8000
 	// endpointRetryDelay is how long a pool gets no requests after a failed connection.
 	endpointRetryDelay = 2 * time.Second
