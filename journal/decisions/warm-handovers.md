@@ -6,7 +6,7 @@ On nine servers of `8c53c575`, a restart of each zone in turn failed 1.3% of the
 A stopping server gave all its shards away at once, to peers that had neither their views nor their segments. It got them all back 2 s after its start, with an empty memory cache.
 The planner's warm-up covered only collections with 10 queries per second. That run logged 1,299 transfers in 25 minutes, for 91 shards.
 
-Its logs were not kept. A second run of that release, on quieter machines, logged 457 transfers in 16 minutes, with a data load, a zone's loss and a restart of each zone:
+Its logs were not available for this analysis. A second run of that release, on quieter machines, logged 457 transfers in 16 minutes, with a data load, a zone's loss and a restart of each zone:
 
 | Cause | Transfers |
 |---|--:|
@@ -79,7 +79,7 @@ The runs lasted 60 s and alternated, on a machine that was busy with other work.
 | Query p99, ms | 90; 89; 133 | 60; 172; 123 |
 | Refusals | 0 | 161; 0; 0 |
 
-The loads are gone, and the late seconds are not. One run without any restart had 3 of them, probably at its flushes. A stop now takes 4 to 11 s, so two servers carry the load for longer,
+The loads are gone, and the late seconds are not. One run without any restart had 3 of them, probably at its flushes. A stop now takes about 4 to 12 s, so two servers carry the load for longer,
 at about 80% of their one core. A restart also still starts a new term in every shard of the node.
 
 One collection of 50,000 rows on the same servers, one run each: at 450 queries per second, sharing its reads from 60% of the CPU lowered the p99 from 608 to 43 ms, and the refusals from 17% to none.
