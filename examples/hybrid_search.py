@@ -1,24 +1,9 @@
 """Combine vector and keyword search, and page through a user's latest memories."""
 
-from dataclasses import dataclass
-from typing import Any
-
 import logvec
 import numpy as np
 from chromadb import K, Knn, Rrf, Search
-from chromadb.execution.expression.operator import Rank
 from common import connect_client, embed_text
-
-
-@dataclass
-class Bm25(Rank):
-    """The rank of a record in logvec's keyword search, which Chroma's client lacks."""
-
-    query: str
-
-    def to_dict(self) -> dict[str, Any]:
-        return {"$bm25": {"query": self.query, "return_rank": True, "default": 1000}}
-
 
 client = connect_client()
 memories = client.get_or_create_collection("hybrid-example", embedding_function=None)
@@ -36,7 +21,8 @@ memories.upsert(
     ],
 )
 
-keywords = Bm25("e4012")
+# Chroma's client has no node for logvec's keyword search.
+keywords = logvec.Bm25("e4012", return_rank=True, default=1000).to_chromadb()
 print("keyword:", memories.search(Search().rank(keywords))["ids"])
 
 similar = Knn(query=embed_text("green tea"), limit=1, return_rank=True, default=1000)

@@ -5,23 +5,19 @@ import os
 # mem0 reads this when it is imported.
 os.environ["MEM0_TELEMETRY"] = "false"
 
-from common import connect_client
+import logvec.mem0
+from common import get_url_and_key
 from langchain_core.language_models import FakeListChatModel
 from langchain_embeddings import HashedEmbeddings
 from mem0 import Memory
 
-client = connect_client()
+client = logvec.Client(*get_url_and_key())
 memory = Memory.from_config(
     {
         "vector_store": {
-            "provider": "chroma",
-            # Beside a client, mem0 requires a path but does not use it. With "host"
-            # and "port" instead, it takes the key from the environment: see README.md.
-            "config": {
-                "client": client,
-                "collection_name": "mem0-example",
-                "path": ".",
-            },
+            # The import of logvec.mem0 has added this provider.
+            "provider": "logvec",
+            "config": {"client": client, "collection_name": "mem0-example"},
         },
         "embedder": {"provider": "langchain", "config": {"model": HashedEmbeddings()}},
         # With infer=False, mem0 stores the text as it is and never calls this model.

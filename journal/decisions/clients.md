@@ -54,3 +54,19 @@ The retry rules had to be written a second time. To keep the two equal, one test
 A first version of the random fault test replayed every request at its end, including those that its proxy had refused in the server's name. The server applied them, because a refusal does not use up a key.
 A cancellation after every refusal would close that, but it costs each conflict a write to the log, and fails exactly when the refusal was 404, 429 or 503. So the client cancels only after an attempt
 that it has seen fail, and the manual says that a refusal describes only the copy that it answers.
+
+## The provider for mem0
+
+The goal was a recall@10 of 0.53 on LoCoMo, where the provider `chroma` has 0.455. With a collection per conversation the provider has 0.551. With all ten in one collection it has 0.529, just below the goal.
+The likely cause is that BM25 counts tokens over the whole collection, where a speaker's name is rare, although it is in half of that conversation's turns.
+
+mem0 adds the vector's similarity to the keyword score, so the space changes the order. The guess that `l2`, whose similarities are closer together, would do better was wrong: it gave 0.518 in one collection.
+It would also put the scores of long, unnormalized vectors below mem0's threshold. New collections use `cosine`.
+
+| Payload as metadata | Verdict |
+|---|---|
+| The whole payload as one JSON string, beside copies for filters | It doubles the size, and a process that still uses the provider `chroma` would leave the string stale |
+| Only flattened keys | It cannot restore empty lists, `None` or keys with a dot |
+| Plain values under their keys, and the others as JSON | Chosen. A collection of the provider `chroma` is valid as it is |
+
+The server has no negation and no test of existence. The provider moves `NOT` down to the comparisons, and stores a list of each payload's paths. The complement of a range, and a substring of a metadata value, remain inexpressible, and raise an error.

@@ -1,11 +1,14 @@
 """What is specific to the Python clients: threads, event loops, forks and NumPy."""
 
 import asyncio
+import enum
+import json
 import os
 import pickle
 import subprocess
 import sys
 import threading
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
@@ -13,6 +16,7 @@ from pathlib import Path
 import logvec
 import numpy
 import pytest
+from logvec.encoding import encode_json
 
 PACKAGE_DIRECTORY = Path(__file__).parents[2] / "clients" / "python"
 
@@ -131,6 +135,13 @@ def test_numpy_values_and_rank_nodes(admin):
     with pytest.raises(logvec.RequestError, match="status=400") as caught:
         notes.update_records(ids=["a"], metadatas=[{"n": 2**64 + 1}])
     assert pickle.loads(pickle.dumps(caught.value)).status == 400
+
+
+def test_encoding_does_not_depend_on_a_null_in_the_body():
+    values = [uuid.UUID(int=1), enum.Enum("Color", {"RED": "red"}).RED]
+    for extra in ([], [None]):
+        content = encode_json({"values": values + extra})
+        assert json.loads(content)["values"] == [str(values[0]), "red", *extra]
 
 
 def test_clients_need_neither_chromadb_nor_numpy():

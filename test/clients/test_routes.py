@@ -397,6 +397,12 @@ def test_derived_clients_share_connections_and_issue_times(
     assert not any("cookie" in request.headers for request in proxy.requests)
 
 
+def test_empty_key_sends_no_key(connect, proxy):
+    with pytest.raises(logvec.RequestError, match="status=401"):
+        connect().for_tenant("other", "").get_tenant()
+    assert "x-chroma-token" not in proxy.requests[0].headers
+
+
 def test_invalid_url_or_key_is_refused_without_quoting_a_secret(connect):
     for options in (
         {"url": "127.0.0.1:8000"},

@@ -71,6 +71,7 @@ EXPECTED_LINES = {
         "after delete, bob: ['Bob drinks black coffee']",
     ],
 }
+EXPECTED_LINES["mem0_chroma.py"] = EXPECTED_LINES["mem0_memory.py"]
 
 
 def run_example(command, server, directory):

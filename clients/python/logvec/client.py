@@ -60,7 +60,7 @@ def add_page_query(route: str, limit: int | None, offset: int | None) -> str:
 
 def validate_key(key: str | None) -> str | None:
     # The errors of HTTP libraries would quote the secret.
-    if key is not None and not re.fullmatch(r"[ -~]+", key):
+    if key and not re.fullmatch(r"[ -~]+", key):
         raise ValueError(
             "expected a key of printable ASCII characters, without a line break"
         )
@@ -106,7 +106,7 @@ class TenantRoutes(Generic[Handle]):
         @functools.lru_cache(CACHED_TRANSPORT_COUNT)
         def open_transport(path: str, key: str | None) -> Transport:
             headers = {"Content-Type": "application/json"}
-            if key is not None:
+            if key:
                 headers["x-chroma-token"] = key
             return Transport(connection, api_path + path, headers, timeout_seconds)
 

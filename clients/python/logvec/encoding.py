@@ -5,8 +5,10 @@ import json
 import struct
 from collections.abc import Mapping, Sequence
 from datetime import datetime
+from enum import Enum
 from typing import Any, Protocol
 from urllib.parse import quote
+from uuid import UUID
 
 import orjson
 
@@ -40,6 +42,9 @@ def convert_value(value: Any) -> Any:
     """Return a datetime, a NumPy array or scalar, a sparse vector or another container as a value of JSON."""
     if isinstance(value, datetime):
         return require_time_zone(value).timestamp()
+    # orjson converts these by itself, and both encoders must accept the same values.
+    if isinstance(value, UUID | Enum):
+        return str(value) if isinstance(value, UUID) else value.value
     # tolist returns a datetime64 of nanoseconds as an integer.
     if getattr(getattr(value, "dtype", None), "kind", None) == "M":
         raise ValueError(f"expected a datetime with a time zone, got {value!r}")

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import Any
 
-from logvec.encoding import Json, Vector
+from logvec.encoding import Json, Vector, copy_json
 
 DEFAULT_CANDIDATE_COUNT = 100
 # The constant of Cormack, Clarke and Buettcher's reciprocal rank fusion.
@@ -20,6 +20,18 @@ class Rank:
 
     def to_dict(self) -> Json:
         return self.expression
+
+    def to_chromadb(self) -> Any:
+        """Return the expression as a node for chromadb's Search and Rrf, which refuse other types."""
+        from chromadb.execution.expression.operator import Rank as ChromaRank
+
+        expression = copy_json(self.expression)
+
+        class ConvertedRank(ChromaRank):
+            def to_dict(self) -> Json:
+                return dict(expression)
+
+        return ConvertedRank()
 
     def __repr__(self) -> str:
         return f"Rank({self.expression!r})"

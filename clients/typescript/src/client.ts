@@ -61,7 +61,7 @@ export class Client {
   /** Sends no request. url is that of a query node or a load balancer, without /api/v2. */
   constructor(url: string, key?: string, options: ClientOptions = {}) {
     // The error of node:http could quote the secret.
-    if (key != null && !/^[ -~]+$/.test(key)) {
+    if (key && !/^[ -~]+$/.test(key)) {
       throw new TypeError("expected a key of printable ASCII characters, without a line break");
     }
     const sharedPool = (options as { [SHARED_POOL]?: TransportPool })[SHARED_POOL];
