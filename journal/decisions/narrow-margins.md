@@ -89,7 +89,7 @@ At [20 million rows](../../docs/operations/large-collections.md#queries) and 200
 | Query tables, calls, writes and the runtime | 12% |
 
 Each query makes two calls. There was no hedge at 100 queries/s, and 1 and 274 for 2,700 queries in two runs at 200. 12% to 20% of the queries took a further round, against none in earlier runs.
-Their number and the latencies fit the lookups that correct an early search after a write, but that was not verified.
+Their number and the latencies fit the lookups that correct an early search after a write, but that was not verified, and a million rows did not reproduce it.
 
 ## What stands in the way
 
@@ -97,4 +97,4 @@ Their number and the latencies fit the lookups that correct an early search afte
   An integer form of the kernel's test would save an estimated 8% of it. Two queries per table, at 3 bits each, would save 20%, but add more than that in 4-bit reads. Neither was built.
 - **4-bit codes outside the page cache.** A query of 1.6 million uniform rows then reads 4,700 pages, in 188 ms and 149 ms of CPU. Only a third bit in memory would reduce that much, and a row has 6 bytes left of its 128.
 - **Medium collections.** In the index, 50,000 uniform rows take 0.9 ms instead of 3.1. Through HTTP, in the first seconds after the first query, they took 5.1 and 5.2 ms instead of 7.0, which is 13 times the cost of 1,000 rows.
-  On Zen 4 the ratio was 6.6, in one run whose profile included downloads. 10,000 rows keep the wide margin, and are unchanged.
+  On Zen 4, a profile of those seconds showed downloads. After a warm-up there, three consecutive measurements took 1.2 ms each instead of 2.8 to 3.7, or 5.1 to 7.8 times the cost of 1,000 rows. 10,000 rows keep the wide margin, and are unchanged.
