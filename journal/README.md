@@ -190,6 +190,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Decision: [Which setting decides the distance function](decisions/collection-settings.md)
 - Decision: [Deletions that got 504](decisions/deletion-locks.md)
 - Decision: [Slot moves](decisions/slot-moves.md)
+- Measurement: [Resharding: pacing and measured runs](measurements/resharding.md)
 - Decision: [Creating a collection without the system shard](decisions/quota-copy.md)
 - Bug: [A new shard got slots while it had two replicas](bugs/new-shard-with-two-replicas.md)
 - Bug: [J8, J9: a slot move dropped idempotency keys, and revived expired issue times](bugs/j8-j9-move-keeps-expired-keys.md)
