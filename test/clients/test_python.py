@@ -45,8 +45,9 @@ def test_concurrent_tenants_send_only_their_keys(proxy):
         )
 
 
+@pytest.mark.parametrize("awaits_task", [True, False])
 def test_cancelled_task_leaves_no_write_that_can_follow_the_next(
-    proxy, admin, admin_key
+    proxy, admin, admin_key, awaits_task
 ):
     is_held, release = threading.Event(), threading.Event()
 
@@ -63,7 +64,8 @@ def test_cancelled_task_leaves_no_write_that_can_follow_the_next(
             task = asyncio.create_task(notes.add_records(ids=["a"], embeddings=[[1]]))
             await asyncio.to_thread(is_held.wait, 30)
             task.cancel()
-            await asyncio.wait([task])
+            if awaits_task:
+                await asyncio.wait([task])
             await notes.delete_records(ids=["a"])
 
     proxy.inject_faults("/add", delay_request)
@@ -148,7 +150,7 @@ def test_clients_need_neither_chromadb_nor_numpy():
     program = (
         "import sys; sys.modules.update(chromadb=None, httpx=None, numpy=None); import logvec\n"
         "logvec.Client('http://127.0.0.1'), logvec.AsyncClient('http://127.0.0.1')\n"
-        "logvec.Collection"
+        "from logvec import *; print('imported'); logvec.Collection"
     )
     result = subprocess.run(
         [sys.executable, "-c", program],
@@ -158,4 +160,5 @@ def test_clients_need_neither_chromadb_nor_numpy():
         timeout=60,
         check=False,
     )
+    assert result.stdout == "imported\n"
     assert "install the extra logvec[chromadb]" in result.stderr.splitlines()[-1]

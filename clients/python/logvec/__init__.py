@@ -72,3 +72,6 @@ __all__ = [
     "UnknownOutcomeError",
     "query_collections",
 ]
+
+if not TYPE_CHECKING and importlib.util.find_spec("chromadb") is None:
+    __all__ = [name for name in __all__ if name not in CHROMADB_MODULES]

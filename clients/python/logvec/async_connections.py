@@ -1,6 +1,7 @@
 """The connection pool of AsyncClient, on aiohttp."""
 
 import asyncio
+from collections.abc import Callable
 
 import aiohttp
 from yarl import URL
@@ -72,6 +73,14 @@ class AsyncConnection:
 
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
+
+    def watch_cancellation(self) -> Callable[[], bool]:
+        task = asyncio.current_task()
+        if task is None:
+            return lambda: False
+        # A task can write in its handler of an earlier cancellation.
+        earlier_count = task.cancelling()
+        return lambda: task.cancelling() > earlier_count
 
     async def close_session(self, loop: asyncio.AbstractEventLoop) -> None:
         if session := self.sessions.pop(loop, None):

@@ -1,11 +1,11 @@
 """The retry rules on the HTTP session of a chromadb client."""
 
-import time
 from dataclasses import dataclass
 
 import httpx
 
 from logvec.blocking import run_blocking
+from logvec.connections import BlockingCalls
 from logvec.transport import (
     ATTEMPT_TIMEOUT_SECONDS,
     AttemptError,
@@ -20,7 +20,7 @@ CHROMADB_WRITE_ROUTES = {"add", "upsert", "update", "delete", "conditional/commi
 
 
 @dataclass(frozen=True)
-class SessionConnection:
+class SessionConnection(BlockingCalls):
     """The path of its requests is a whole URL."""
 
     session: httpx.Client
@@ -42,9 +42,6 @@ class SessionConnection:
             response.content,
             response.headers.get("Retry-After", ""),
         )
-
-    async def sleep(self, seconds: float) -> None:
-        time.sleep(seconds)  # noqa: ASYNC251
 
 
 class SessionTransport(Transport):

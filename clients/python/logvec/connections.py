@@ -44,7 +44,17 @@ def exchange_messages(
     )
 
 
-class BlockingConnection:
+class BlockingCalls:
+    """The part of Connection that all blocking HTTP libraries share."""
+
+    async def sleep(self, seconds: float) -> None:
+        time.sleep(seconds)  # noqa: ASYNC251
+
+    def watch_cancellation(self) -> Callable[[], bool]:
+        return lambda: False
+
+
+class BlockingConnection(BlockingCalls):
     """A request takes an idle connection, and returns it only after a complete response."""
 
     def __init__(self, settings: ConnectionSettings) -> None:
@@ -98,9 +108,6 @@ class BlockingConnection:
         else:
             connection.close()
         return response
-
-    async def sleep(self, seconds: float) -> None:
-        time.sleep(seconds)  # noqa: ASYNC251
 
     async def close(self) -> None:
         self.is_closed = True

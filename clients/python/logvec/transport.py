@@ -28,6 +28,8 @@ ERRORS_BY_STATUS = {404: NotFoundError, 410: CursorExpiredError}
 # This exceeds the server's request timeout.
 ATTEMPT_TIMEOUT_SECONDS = 30.0
 MAX_BACKOFF_SECONDS = 1.0
+# Any delay lets the event loop run the tasks that are ready.
+CANCELLATION_DELIVERY_SECONDS = 0.001
 # A write renews an older issue time, which could expire during its retries. Each renewal counts as an idempotency key.
 MAX_ISSUE_TIME_AGE_SECONDS = 60.0
 
@@ -70,30 +72,41 @@ class Connection(Protocol):
 
     async def sleep(self, seconds: float) -> None: ...
 
+    def watch_cancellation(self) -> Callable[[], bool]:
+        """Return a function that tells whether the calling task was cancelled since, even before it has noticed."""
 
-class AbandonedWrites:
-    """The issue times of this process's writes that have failed and may still arrive, by collection ID and idempotency key."""
+
+class OpenWrite(NamedTuple):
+    key: str
+    issue_time: str
+    # None means that the write has failed. Otherwise it is in progress.
+    is_cancelled: Callable[[], bool] | None
+
+
+class OpenWrites:
+    """This process's writes that may still arrive, by collection ID and idempotency key."""
 
     def __init__(self) -> None:
         self.lock = threading.Lock()
-        self.issue_times: dict[str, dict[str, str]] = {}
+        self.writes: dict[str, dict[str, OpenWrite]] = {}
 
-    def add_write(self, collection_id: str, key: str, issue_time: str) -> None:
+    def add_write(self, collection_id: str, write: OpenWrite) -> None:
         with self.lock:
-            self.issue_times.setdefault(collection_id, {})[key] = issue_time
+            self.writes.setdefault(collection_id, {})[write.key] = write
 
-    def list_writes(self, collection_id: str) -> list[tuple[str, str]]:
-        return list(self.issue_times.get(collection_id, {}).copy().items())
+    def list_abandoned_writes(self, collection_id: str) -> list[OpenWrite]:
+        writes = self.writes.get(collection_id, {}).copy().values()
+        return [each for each in writes if not each.is_cancelled or each.is_cancelled()]
 
     def remove_write(self, collection_id: str, key: str) -> None:
         with self.lock:
-            writes = self.issue_times.get(collection_id, {})
+            writes = self.writes.get(collection_id, {})
             writes.pop(key, None)
             if not writes:
-                self.issue_times.pop(collection_id, None)
+                self.writes.pop(collection_id, None)
 
 
-abandoned_writes = AbandonedWrites()
+open_writes = OpenWrites()
 
 
 def choose_backoff_seconds(attempt_index: int) -> float:
@@ -200,17 +213,20 @@ class Transport:
         while True:
             issue_time, key = await self.fetch_issue_time(), str(uuid.uuid4())
             request.headers.update(create_key_headers(key, issue_time))
+            write = OpenWrite(key, issue_time, self.connection.watch_cancellation())
             try:
+                open_writes.add_write(self.collection_id, write)
                 response = await self.repeat_write(request)
             except BaseException:
                 self.abandon_write(key, issue_time)
                 raise
+            open_writes.remove_write(self.collection_id, key)
             if response.status != 412 or get_error_name(response) == "StaleReadError":
                 return parse_response(response)
             self.issue_time = ""
 
     def abandon_write(self, key: str, issue_time: str) -> None:
-        abandoned_writes.add_write(self.collection_id, key, issue_time)
+        open_writes.add_write(self.collection_id, OpenWrite(key, issue_time, None))
 
     async def fetch_issue_time(self) -> str:
         """Return the cached issue time while it is recent."""
@@ -226,12 +242,17 @@ class Transport:
         return (await self.repeat_request(request))[0]
 
     async def cancel_abandoned_writes(self) -> None:
-        for key, issue_time in abandoned_writes.list_writes(self.collection_id):
+        writes = open_writes.list_abandoned_writes(self.collection_id)
+        if any(write.is_cancelled for write in writes):
+            # The timeout of an attempt also cancels its task, which then withdraws that and repeats the request.
+            await self.connection.sleep(CANCELLATION_DELIVERY_SECONDS)
+            writes = open_writes.list_abandoned_writes(self.collection_id)
+        for key, issue_time, _ in writes:
             response = await self.send_cancellation(create_key_headers(key, issue_time))
             # After 412, the issue time of every attempt is invalid.
             if response.status != 412:
                 parse_response(response)
-            abandoned_writes.remove_write(self.collection_id, key)
+            open_writes.remove_write(self.collection_id, key)
 
     async def repeat_write(self, request: Request) -> Response:
         """Return a response that describes every attempt, or raise UnknownOutcomeError."""

@@ -1,5 +1,5 @@
 import { CollectionClient } from "./collection.js";
-import { convertFields, convertOptions, escapeName } from "./encoding.js";
+import { convertFields, convertOptions, copyGetters, escapeName } from "./encoding.js";
 import { TransportPool } from "./pool.js";
 import { createQuery, parseNeighbors } from "./records.js";
 import type { Transport } from "./transport.js";
@@ -23,7 +23,8 @@ import type {
 
 const SHARED_POOL = Symbol("pool");
 
-function createCollectionBody(name: string, { space, ...settings }: CollectionSettings): object {
+function createCollectionBody(name: string, options: CollectionSettings): object {
+  const { space, ...settings } = copyGetters(options);
   if (space == null) return { ...settings, name };
   if (settings.configuration?.hnsw || settings.configuration?.spann) {
     throw new TypeError(`space=${space} excludes hnsw and spann in configuration`);
@@ -66,7 +67,7 @@ export class Client {
     }
     const sharedPool = (options as { [SHARED_POOL]?: TransportPool })[SHARED_POOL];
     // An option that is present but undefined must not select the default tenant.
-    const scope = { tenant: "default_tenant", database: "default_database", ...options };
+    const scope = { tenant: "default_tenant", database: "default_database", ...copyGetters(options) };
     this.tenant = scope.tenant;
     this.database = scope.database;
     const tenantPath = `/tenants/${escapeName(this.tenant)}`;
@@ -212,7 +213,7 @@ export class Client {
 
   /** Creates a key for this client's tenant. Only this result has its secret. */
   async createKey(options: KeyOptions = {}): Promise<KeyWithSecret> {
-    const body = { ...options, expiresAt: options.expiresAt?.toISOString() };
+    const body = { ...copyGetters(options), expiresAt: options.expiresAt?.toISOString() };
     return convertFields(await this.#tenant.sendUnkeyedWrite("POST", "keys", body));
   }
 

@@ -1,4 +1,4 @@
-import { convertFields, convertOptions } from "./encoding.js";
+import { convertFields, convertOptions, copyGetters } from "./encoding.js";
 import { createRank, DEFAULT_CANDIDATE_COUNT } from "./ranks.js";
 import {
   type BatchColumns,
@@ -112,14 +112,15 @@ export class CollectionClient {
 
   /** Returns the record count of each value under a metadata key, in descending order. */
   async countGroups(key: string, selector: Selector = {}): Promise<Group[]> {
-    return (await this.#transport.sendRead<{ groups: Group[] }>("count", { ...selector, groupBy: key })).groups;
+    return (await this.#transport.sendRead<{ groups: Group[] }>("count", { ...copyGetters(selector), groupBy: key }))
+      .groups;
   }
 
   /** Returns the page after cursor, or throws CursorExpiredError. Without a cursor, the feed starts with all records. */
   async getChanges(
     options: { cursor?: string | null; limit?: number; includeEmbeddings?: boolean } = {},
   ): Promise<ChangePage> {
-    const { includeEmbeddings, ...fields } = options;
+    const { includeEmbeddings, ...fields } = copyGetters(options);
     const page = await this.#transport.sendRead<ChangeColumns>("changes", {
       ...fields,
       include: listColumns(includeEmbeddings),
@@ -149,7 +150,17 @@ export class CollectionClient {
    * With both, the score is the negated reciprocal rank fusion over the union of their candidates.
    */
   async searchRecords(options: SearchOptions = {}): Promise<ScoredRecord[]> {
-    const { vector, text, rank, where, limit = 10, offset = 0, candidateCount, includeEmbeddings, ...fields } = options;
+    const {
+      vector,
+      text,
+      rank,
+      where,
+      limit = 10,
+      offset = 0,
+      candidateCount,
+      includeEmbeddings,
+      ...fields
+    } = copyGetters(options);
     if (rank != null && (vector ?? text ?? candidateCount) != null) {
       throw new TypeError("rank excludes vector, text and candidateCount");
     }

@@ -18,6 +18,22 @@ export class EncodedJson {
   constructor(readonly text: string) {}
 }
 
+/** Returns value with its inherited fields and getters as own fields. Omitting one of a selector would widen it. */
+export function copyGetters<Fields extends object>(value: Fields): Fields {
+  let copy = value;
+  for (
+    let parent = Object.getPrototypeOf(value);
+    parent && parent !== Object.prototype;
+    parent = Object.getPrototypeOf(parent)
+  ) {
+    for (const name of Object.getOwnPropertyNames(parent)) {
+      const field = Reflect.get(value, name);
+      if (name !== "__proto__" && typeof field !== "function") copy = { ...copy, [name]: field };
+    }
+  }
+  return copy;
+}
+
 function encodeNumber(value: number): string {
   if (!Number.isFinite(value)) throw new TypeError(`the number ${value} has no form in JSON`);
   // Without an exponent, the server would read the rounded digits of a large float as an exact integer.
@@ -44,22 +60,26 @@ export function encodeJson(value: unknown): string {
   const tag = Object.prototype.toString.call(value);
   if (tag !== "[object Object]") throw new TypeError(`a value of type ${tag} has no form in JSON`);
   let text = "";
-  for (const [key, field] of Object.entries(value)) {
+  for (const [key, field] of Object.entries(copyGetters(value))) {
     if (field === undefined) throw new TypeError(`the value of key=${key} is undefined, which has no form in JSON`);
     text += `${text && ","}${JSON.stringify(key)}:${encodeJson(field)}`;
   }
   return `{${text}}`;
 }
 
-const LONG_INTEGER_HINT = /[:,[]-?\d{16,}[,\]}]/;
-const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.e+-]*/gi;
+// 2^53 has 16 digits, and starts with 9.
+const LONG_INTEGER_HINT = /[:,[]-?(?:9\d{15}|\d{17,})[,\]}]/;
+// A pattern for a whole string would overflow the stack at millions of escape sequences.
+const ESCAPE_QUOTE_OR_NUMBER = /\\.|"|-?\d[\d.e+-]*/gi;
 
 /** An integer that a number would round becomes a bigint. Node.js 20 gives a reviver no source text. */
 export function decodeJson(text: string): unknown {
   if (!LONG_INTEGER_HINT.test(text)) return JSON.parse(text);
   let marker = "";
-  const marked = text.replace(STRING_OR_NUMBER, (token) => {
-    if (token.length < 16 || !/^-?\d+$/.test(token) || Number.isSafeInteger(Number(token))) return token;
+  let isInString = false;
+  const marked = text.replace(ESCAPE_QUOTE_OR_NUMBER, (token) => {
+    if (token === '"') isInString = !isInString;
+    if (isInString || token.length < 16 || !/^-?\d+$/.test(token) || Number.isSafeInteger(Number(token))) return token;
     marker ||= randomUUID();
     return `"${marker}${token}"`;
   });
@@ -72,7 +92,7 @@ export function decodeJson(text: string): unknown {
 /** Returns the options that have a value, with their names in snake case. The server refuses an unknown name. */
 export function convertOptions(options: object): Record<string, unknown> {
   const fields: Record<string, unknown> = {};
-  for (const [name, value] of Object.entries(options)) {
+  for (const [name, value] of Object.entries(copyGetters(options))) {
     if (value !== undefined && value !== null) fields[name.replace(/[A-Z]/g, "_$&").toLowerCase()] = value;
   }
   return fields;

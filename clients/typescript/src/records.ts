@@ -1,5 +1,5 @@
 // The requests and responses of the routes of records.
-import { decodeVector, encodeVector } from "./encoding.js";
+import { copyGetters, decodeVector, encodeVector } from "./encoding.js";
 import type {
   Columns,
   Metadata,
@@ -29,20 +29,25 @@ export interface ResultColumns {
 export type BatchColumns = { [Name in keyof ResultColumns]: ResultColumns[Name][] };
 
 export function encodeColumns(columns: Columns): object {
-  return { ...columns, embeddings: columns.embeddings?.map((row) => (row === null ? null : encodeVector(row))) };
+  return {
+    ...copyGetters(columns),
+    embeddings: columns.embeddings?.map((row) => (row === null ? null : encodeVector(row))),
+  };
 }
 
 export function listColumns(includeEmbeddings: boolean | undefined): string[] {
   return ["versions", "documents", "metadatas", "uris", ...(includeEmbeddings ? ["embeddings"] : [])];
 }
 
-export function createGet({ includeEmbeddings, ...fields }: ReadOptions, ...otherColumns: string[]): object {
+export function createGet(options: ReadOptions, ...otherColumns: string[]): object {
+  const { includeEmbeddings, ...fields } = copyGetters(options);
   const include = [...listColumns(includeEmbeddings), ...otherColumns];
   return { ...fields, include, embeddingEncoding: includeEmbeddings ? "base64" : undefined };
 }
 
-export function createQuery(vectors: readonly Vector[], { limit = 10, ...options }: ReadOptions): object {
-  return { ...createGet(options, "distances"), queryEmbeddings: vectors.map(encodeVector), nResults: limit };
+export function createQuery(vectors: readonly Vector[], options: ReadOptions): object {
+  const { limit = 10, ...fields } = copyGetters(options);
+  return { ...createGet(fields, "distances"), queryEmbeddings: vectors.map(encodeVector), nResults: limit };
 }
 
 function parseContent(result: ResultColumns, id: string, index: number): RecordContent {
@@ -87,7 +92,7 @@ export function parseScoredRecords(batch: BatchColumns): ScoredRecord[] {
 function hasEmptyText(filter: unknown, isDocument: boolean): boolean {
   return (
     typeof filter === "object" &&
-    Object.entries(filter ?? {}).some(
+    Object.entries(copyGetters(filter ?? {})).some(
       ([key, operand]) =>
         (isDocument && key === "$contains" && operand === "") ||
         hasEmptyText(operand, isDocument || key === "#document"),

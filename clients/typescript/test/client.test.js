@@ -4,7 +4,8 @@ import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import test from "node:test";
-import { inspect } from "node:util";
+import { inspect, isDeepStrictEqual } from "node:util";
+import { decodeJson } from "../dist/encoding.js";
 import { Bm25, Client, Key, Knn } from "../dist/index.js";
 
 const client = new Client(process.env.LOGVEC_URL, process.env.LOGVEC_TOKEN);
@@ -77,4 +78,22 @@ test("a transaction commits the values of each call", async () => {
     (await notes.getRecords()).map((record) => record.metadata.n),
     ["a", "b"],
   );
+});
+
+test("the getters of a selector apply", async () => {
+  class FirstRecord {
+    where = { n: { $gte: 0 } };
+    get ids() {
+      return ["a"];
+    }
+  }
+  const notes = await createNotes();
+  assert.equal((await notes.getRecords(new FirstRecord())).length, 1);
+  assert.equal((await notes.queryRecords([0, 1], new FirstRecord())).length, 1);
+  assert.equal(await notes.deleteRecords(new FirstRecord()), 1);
+});
+
+test("a large integer is decoded beside millions of escape sequences", () => {
+  const text = `${"\n".repeat(5e6)}":99999999999999999,\\`;
+  assert.ok(isDeepStrictEqual(decodeJson(`[${JSON.stringify(text)},9007199254740993]`), [text, 2n ** 53n + 1n]));
 });
