@@ -70,3 +70,9 @@ It would also put the scores of long, unnormalized vectors below mem0's threshol
 | Plain values under their keys, and the others as JSON | Chosen. A collection of the provider `chroma` is valid as it is |
 
 The server has no negation and no test of existence. The provider moves `NOT` down to the comparisons, and stores a list of each payload's paths. The complement of a range, and a substring of a metadata value, remain inexpressible, and raise an error.
+
+## A cancelled task
+
+The first version recorded a write as abandoned when its task received `CancelledError`. An independent test showed that `task.cancel()` followed at once by a delete ran the delete first, so a delayed upsert recreated the record.
+Each write is now registered before it is sent, with its task's count of cancellations. aiohttp's timeout also cancels the task for a moment, so the next write yields once before it trusts that count.
+Three more runs on that code gave 0.30 to 0.44 of Chroma's CPU per query in Python, and 0.26 to 0.44 in TypeScript. Upserts took 0.24 to 0.38, and 0.17 to 0.31.
