@@ -39,3 +39,11 @@ One request that needs more than the cache and the overflow together is still re
 
 A panic interrupts code at any instruction, so a table that was changing is closed, and a search's buffers are not reused. The
 first version forgot a mapping when it was closed. The deferred calls before the recovery can close it, so it is now remembered.
+
+## The settings of slow uploads
+
+| Observation | Reaction |
+|---|---|
+| The response to an upload of 256 KiB or more is late, as behind a buffering proxy | The next may take three times as long per byte, up to a minute. After a timeout it may take twice as long, up to 30 s per 8 MiB |
+| An upload above 32 KiB takes over half of its timeout | Fewer uploads of its size, within a factor of 4, run at a time, down to one. The limit grows again while they are fast, or at most 25% slower than alone. Flushes and merges have separate limits. Waiting has no timeout |
+| Such an upload times out | The limit restarts at one, unless it ran alone. After a second timeout within 10 minutes, slow uploads stay for 5 minutes at the concurrency that last succeeded |
