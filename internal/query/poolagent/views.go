@@ -80,7 +80,9 @@ func (a *Agent) updateViews(ctx context.Context) {
 		}
 	}
 	for key, running := range a.followers {
-		if running.isWarm() {
+		// A standby is warm by the same test as an owner. Otherwise a slice that both evict would change its owner at every plan.
+		// A move still ends after one load.
+		if plan := running.plan; running.isWarm() && (plan.isMoving || a.config.Views.IsWarm(plan.key, plan.partitionBits)) {
 			warmSlices = append(warmSlices, key)
 		}
 	}
