@@ -477,6 +477,7 @@ Each file records one design decision, bug or measurement, with the options that
 ## Tests
 
 - Decision: [Whole-cluster simulation](decisions/simulation.md)
+- Decision: [One simulation for all operations](decisions/one-simulation.md)
 - Decision: [Restores and accepted losses in the simulation](decisions/recovery-simulation.md)
 - Decision: [Stages of the test suite](decisions/test-stages.md)
 - Measurement: [Gaps of the tests: the final state](measurements/test-gaps.md)

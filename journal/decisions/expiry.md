@@ -59,7 +59,7 @@ Shard time stops without a leader, so to a restarted process an outage and a ste
 has no clock of its own, so it confirms nothing after a reboot. On an empty disk it must, or the first example with `logvec up` would expire nothing.
 
 The first reading after a reboot used to return after one request, and so lagged by up to 1 s. With the rounding to seconds and the drift margin, a record could stay for 2.1 s.
-One seed in about 4,000 of the simulation saw 2.05 s, when a majority had rebooted just before the end of a second. That reading now waits for the store's next second
+One seed of the simulation saw 2.05 s, when a majority had rebooted just before the end of a second. That reading now waits for the store's next second
 if it would lag by over 0.5 s. In half of such starts, the first request that needs the clock waits up to 0.5 s.
 
 A slow clock also loses data, through a TTL that starts early. Without evidence there is no upper bound on the time, so such a write is refused.

@@ -35,4 +35,4 @@ That is within the purge age, so the test now deletes a backup, which starts a s
 | The discard of frozen slots in a restore (K3) | 6 of 7 failed, in the verification of a backup during a paused move |
 | The removal of change feeds in a new history | **Not detected** in 18 seeds |
 
-`go test ./test/simulation -run TestRecoveryDetectsMutations -mutations` repeats all but the last. CI runs one seed with the race detector, and three without it.
+This test has since become two operations of [the one simulation](one-simulation.md), and `make test-mutations` repeats all rows but the last.

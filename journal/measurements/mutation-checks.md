@@ -44,3 +44,19 @@ The rows come from successive versions of the simulation, which differ in their 
   and `TestCommandHeldAcrossTermsIsNeverApplied` both fail on that mutation.
 - Any failure counts as a detection, so the unmutated simulation must be clean. One early run credited a real bug
   to a mutation; the check prints each reason for that purpose.
+
+## With the one simulation
+
+All 74 earlier mutations were detected after [the scenarios were combined](../decisions/one-simulation.md), and so were four new ones for the invariants.
+Six seeds ran at once until the first failure, so the counts are single samples with a minimum of about 7.
+
+| Runs until the first failure | Mutations of the simulation |
+|---|---|
+| Up to 20 | 27 |
+| 24 to 84 | `clock_confirmation`, `epoch_check`, `orphan_of_ended_job`, `barrier_after_arrival`, `steady_sync_before_acknowledgment` |
+| 138 and 143 | `read_barrier`, `sync_before_acknowledgment` |
+| 723 | `sync_before_checkpoint` |
+
+CI took 6 minutes for 67 mutations. Running only those of changed packages would not bound that, because a few days of development change most of them.
+CI now runs 16, which the commit's hash selects. One such sample took 91 s and 680 s of CPU time, on 32 cores that had other load.
+A sample with `sync_before_checkpoint` should take one to two minutes longer.
