@@ -12,7 +12,7 @@ import (
 )
 
 // The documents have U+2019, which only the later analyzer equates with an apostrophe. A result thus shows which index was read.
-func TestSegmentAnswersFromItsEarlierTextIndexUntilItIsRewritten(t *testing.T) {
+func TestKnownIssueSegmentAnswersFromItsEarlierTextIndexUntilItIsRewritten(t *testing.T) {
 	options := clusterOptions{diskCacheBytes: 1 << 30, startVersion: version.StateValidation - 1}
 	options.shard.LargeBytes = 4 << 10
 	runClusterTest(t, options, func(t *testing.T, cluster *testCluster) {

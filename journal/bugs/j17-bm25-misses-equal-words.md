@@ -30,7 +30,7 @@ One new command, and one flag each in a collection and in a manifest entry.
 That alone would make `acme` miss `Acme™`, which `7af6b8b` found, so the words that the normalization joins keep their own tokens too (`TestCompatibilityCharacterContinuesItsWord`). They count in the document's length.
 
 **Q21, a regression,** from the same test. On 600,000 documents, almost every search got 429 for 15 to 30 s after the finalization, because it built the new index in memory.
-A segment that stores the earlier index now answers from it until its rewrite, and the query carries the earlier term of each word that differs (`TestSegmentAnswersFromItsEarlierTextIndexUntilItIsRewritten`). All 1,745 searches of the script then got 200.
+A segment that stores the earlier index now answers from it until its rewrite, and the query carries the earlier term of each word that differs (`TestKnownIssueSegmentAnswersFromItsEarlierTextIndexUntilItIsRewritten`). All 1,745 searches of the script then got 200.
 The cost: J17 lasts in those segments until the rewrite, and scores of the words that differ can change with it. Keeping the earlier analyzer for the whole collection was rejected: each rewritten partition would have to store both
 indexes, or build the earlier one in memory.
 
