@@ -145,18 +145,18 @@ func TestFollowerAtItsWALBudgetResumesWhenAnotherGroupObeysReclaimIndex(t *testi
 	})
 }
 
-// measureCatchUp lets the third node miss the writes of absence, on a leader whose link has linkBytesPerSecond. Eight groups write
-// 2 MB/s in all. It returns the time to catch up, and the longest write meanwhile.
-func measureCatchUp(t *testing.T, absence time.Duration, linkBytesPerSecond int, hasFlushes bool) (duration, longestWrite time.Duration) {
+// measureCatchUp lets the third node miss the writes of absence, on a leader whose reads queue for linkDelay. Eight groups write
+// 2 MB/s in all, which is the minimum rate of the catch-up. It returns the time to catch up, and the longest write meanwhile.
+func measureCatchUp(t *testing.T, absence, linkDelay time.Duration, hasFlushes bool) (duration, longestWrite time.Duration) {
 	c := startCatchUpCluster(t, 8, 1)
 	leaderNode, leader := c.waitForLeader(0)
-	defer startReads(leader, 0)()
+	defer startReads(leader, linkDelay)()
 	if hasFlushes {
 		defer c.startFlushes(500 * time.Millisecond)()
 	} else {
 		leaderNode.host.session.Load().runLocked(func() { leaderNode.host.config.SnapshotFlushTimeout = 0 })
 	}
-	c.network.SetBandwidth(leaderNode.Address, linkBytesPerSecond)
+	c.network.SetBandwidth(leaderNode.Address, 10_000_000)
 	c.isolateNode(c.nodes[2])
 	for group := range c.groups {
 		defer c.startWrites(group, 100*time.Millisecond, 25_000)()
@@ -184,16 +184,17 @@ func measureCatchUp(t *testing.T, absence time.Duration, linkBytesPerSecond int,
 func TestCatchUpFinishesUnderLoadWithoutDelayingWrites(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		absence, maxDuration time.Duration
-		hasFlushes           bool
+		absence, linkDelay, minDuration, maxDuration time.Duration
+		hasFlushes                                   bool
 	}{
-		"entries":   {absence: 15 * time.Second, maxDuration: 12 * time.Second},
-		"snapshots": {absence: 25 * time.Second, maxDuration: 18 * time.Second, hasFlushes: true},
+		"entries":                     {absence: 15 * time.Second, minDuration: 6 * time.Second, maxDuration: 12 * time.Second},
+		"entries on a congested link": {absence: 10 * time.Second, linkDelay: 50 * time.Millisecond, minDuration: 7 * time.Second, maxDuration: 11 * time.Second},
+		"snapshots":                   {absence: 25 * time.Second, minDuration: 8 * time.Second, maxDuration: 18 * time.Second, hasFlushes: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			duration, longestWrite := measureCatchUp(t, test.absence, 10_000_000, test.hasFlushes)
-			if duration > test.maxDuration || longestWrite > 50*time.Millisecond {
-				t.Errorf("%s: duration=%v longest_write=%v, expected at most %v and 50ms", name, duration, longestWrite, test.maxDuration)
+			duration, longestWrite := measureCatchUp(t, test.absence, test.linkDelay, test.hasFlushes)
+			if duration < test.minDuration || duration > test.maxDuration || longestWrite > 50*time.Millisecond {
+				t.Errorf("%s: duration=%v longest_write=%v, expected %v to %v, and at most 50ms", name, duration, longestWrite, test.minDuration, test.maxDuration)
 			}
 		})
 	}
