@@ -33,3 +33,45 @@ Serving one shard at a time, and exempting as many bytes as those shards write, 
 - **Empty probes.** A follower notices that it has diverged by comparing the terms of an append's entries. So a probe keeps one entry.
 - **A fixed window of 16 MiB for unpaced transfers.** On a link of 110 kB/s, a learner never caught up, because each append outlasted the silence timeout. The window now follows the round trip.
 - **A snapshot for a follower that had restarted on a full disk.** It accepted the snapshot in the 100 ms before its first measurement of the disk, and could not install it. A start now measures the disk first.
+- **A flush that kept its low rate while the WAL filled.** A load of small collections into a WAL of 256 MiB fell from 52,000 to 56,000 records per second to 34,000 to 41,000.
+  The limit now ends for flushes in progress too, which restored 52,000 to 56,000 (three alternating runs each).
+- **A flush rate that falls with each congested interval of the link.** During the first flushes after the load, the query p99 was 391, 237 and 80 ms with it, and 102, 74 and 114 without.
+  The WAL probably reached the share at which pacing ends. It was not kept.
+
+## What nine servers added
+
+The first version ran once on nine separate servers. Each leader sent 15 snapshots in 28 s, with 2 to 7 MB/s, and 90 to 110 MB/s in all instead of 150 to 240. Its counters showed two more sources of bytes.
+
+| Source | Evidence | Change |
+|---|---|---|
+| Standby views of the returned server read their missed records from the other replicas | It received 150 MB/s before any catch-up had begun | A server whose replica lags gets no standby hints. At the small scale, what it received from its peers in the first 6 s fell from 2.9, 6.5 and 6.7 MB/s to 0.6, 0.7 and 1.9 |
+| A server counted each flushed byte twice: its local read and its upload | The flush rate grew to 160 MB/s for uploads of about 50 | Local reads are not counted |
+
+## Results
+
+Three servers of one processor, a generator and a store shared four cores of an overloaded machine. The versions alternated, and the new one also had the other changes of its release.
+
+```sh
+SERVER_COUNT=3 STORE_COUNT=1 HOST_MBIT=200 LINK_MBIT=200 BENCH_FLAGS='--scale 0.007 --mean-size 5 --rate 0.01375' \
+SERVER_FLAGS='--flush-age 60s --processors 1 --wal-bytes 768MiB --query-cache-bytes 600MiB --disk-cache-bytes 700MiB' \
+tools/hosts/run_faults.sh OUT 50:silence=zone-2,110:heal,155:mark,158:end
+```
+
+The store's link was not limited in these runs. No run failed a query or refused a write.
+
+| | `8c53c575` | New |
+|---|---|---|
+| Entries and snapshots sent, MB | 348; 395; 350 | 9; 10; 11 |
+| The most that a survivor sent in 2 s after the return, of 25 MB/s | 24.8; 24.9; 24.8 | 14.0; 14.1; 14.3 |
+| Query p99 in the 45 s after the return, ms | 70; 189; 83 | 40; 47; 20 |
+| Query p99 during the silence | 60; 62; 52 | 49; 56; 39 |
+| Query p99 of the first 50 s, in which the whole load is flushed | 32; 48; 81 | **102; 74; 114** |
+| Query p99 of the whole run | 51; 125; 71 | 51; 56; 51 |
+
+One restart of each zone in turn failed no request, with a query p99 of 171 ms. In the third restart, catch-up was at most 3.2 MB/s of a survivor's traffic.
+
+## What remains
+
+- **A long wave of flushes still fills the link,** and for longer than before, because their rate doubles every 5 s whatever the congestion. The first flush after a fast load is such a wave.
+- **A shard has only two current replicas for longer,** about 30 s instead of 15 after an absence of 60 s. A second fault in that time stops its writes until the unpaced catch-up has ended.
+- **A step has few bytes to remove.** Its four records have about 7.4 KB, which a server sends to two followers and to the object store. That is 22 of the 24 to 26 KB.
