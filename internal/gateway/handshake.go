@@ -5,15 +5,16 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"runtime"
 	"time"
 
 	"github.com/nerola/logvec/internal/platform/rawsocket"
 )
 
-// processorsPerHandshake limits TLS handshakes to half of the processors. A handshake precedes
-// authentication, so no quota covers it, and it costs as much CPU as many queries. Without the limit, requests
+// computeHandshakeSlotCount limits TLS handshakes to three quarters of the processors. A handshake
+// precedes authentication, so no quota covers it, and it costs as much CPU as many queries. Without the limit, requests
 // on established connections wait in the scheduler behind a burst of handshakes (journal/decisions/tenant-limits.md).
-const processorsPerHandshake = 2
+func computeHandshakeSlotCount() int { return max(1, runtime.GOMAXPROCS(0)*3/4) }
 
 // handshakeSocket holds a handshake slot from the end of a read until the next read or write, so a client
 // that stalls holds none.

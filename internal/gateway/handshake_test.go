@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,7 +27,7 @@ func TestHandshakesAreLimitedAndStalledClientsHoldNoSlot(t *testing.T) {
 	transport := certificateSource.Client().Transport.(*http.Transport)
 	transport.DisableKeepAlives = true
 	s := startServerOn(t, Config{TLS: config}, listenOnLoopback(t), transport)
-	slotCount.Store(int64(max(1, runtime.GOMAXPROCS(0)/processorsPerHandshake)))
+	slotCount.Store(int64(computeHandshakeSlotCount()))
 	for range slotCount.Load() {
 		socket, _ := s.dialServer()
 		_, err := io.WriteString(socket, "\x16\x03\x01") // an incomplete record header

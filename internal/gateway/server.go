@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,7 +52,7 @@ type server struct {
 
 func (s *server) initialize(g *Gateway) {
 	s.gateway, s.connections, s.exemptCountsByTenant = g, map[*connection]struct{}{}, map[string]int{}
-	s.handshakes = newHandshakeQueue(max(1, runtime.GOMAXPROCS(0)/processorsPerHandshake))
+	s.handshakes = newHandshakeQueue(computeHandshakeSlotCount())
 	s.handshakes.waitForPoll = g.scheduler.WaitForPoll
 	s.connectionSlots, s.drainStarted = make(chan struct{}, g.config.MaxConnections), make(chan struct{})
 }
