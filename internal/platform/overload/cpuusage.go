@@ -13,6 +13,8 @@ const (
 	maxUsageInterval = time.Second
 	// The CPU is saturated if less than minSpareShare of the processors' time was available to the process and unused.
 	minSpareShare = 0.2
+	// Above that, one tenant's requests still delay the others' unless minIdleShare is unused.
+	minIdleShare = 0.5
 )
 
 // CPUState says whether the process could use more CPU time than it does.
@@ -21,10 +23,12 @@ type CPUState uint8
 const (
 	// CPUUnmeasured is the state until two recent samples exist.
 	CPUUnmeasured CPUState = iota
-	// CPUSpare means that at least minSpareShare of the processors' time was unused.
-	CPUSpare
-	// CPUSaturated means that the process, other processes or the hypervisor took the rest.
+	// CPUSaturated means that the process, other processes or the hypervisor took nearly all of the processors' time.
 	CPUSaturated
+	// CPUSpare means that at least minSpareShare of that time was unused.
+	CPUSpare
+	// CPUIdle means that at least minIdleShare was unused.
+	CPUIdle
 )
 
 // cpuTimes holds cumulative times.
@@ -65,6 +69,8 @@ func (m *cpuMonitor) measureState() CPUState {
 	switch {
 	case elapsed > maxUsageInterval:
 		m.state = CPUUnmeasured
+	case float64(spareTime) >= minIdleShare*float64(availableTime):
+		m.state = CPUIdle
 	case float64(spareTime) >= minSpareShare*float64(availableTime):
 		m.state = CPUSpare
 	default:

@@ -20,8 +20,8 @@ const (
 	// within those, so one that takes longer waits for the log, a load or a peer.
 	maxActiveCycleCount = 8
 	// More than targetBudgetCount budgets of active requests, forwarded ones included, queue behind each other. The
-	// budget then does not grow, and in an overload it falls to a minBudgetDivisor-th. That does not apply with
-	// CPUSpare, when a long cycle is the wake-up of a thread.
+	// budget then does not grow, and in an overload it falls to a minBudgetDivisor-th. That does not apply from
+	// CPUSpare on, when a long cycle is the wake-up of a thread.
 	targetBudgetCount, minBudgetDivisor = 6, 6
 	// The CPU counts as saturated for saturationHold after such a measurement, because the limit on a dominant tenant
 	// keeps its use near the threshold. It is too short for one measurement to cause a standing queue.
@@ -291,7 +291,7 @@ func (g *gate) runCycles() {
 func (g *gate) computeBudgetLocked(pollDelay time.Duration, cpuState CPUState) int {
 	factor := min(max(1, float64(pollDelay)/float64(maxRequestCycle)), maxBudgetFactor)
 	minBudget, maxBudget := g.cycleBudget, int(factor*float64(g.cycleBudget))
-	if cpuState == CPUSpare {
+	if cpuState >= CPUSpare {
 		return maxBudget
 	}
 	if g.monitor.state >= QueueGrowing {
@@ -309,7 +309,7 @@ func (g *gate) startCycleLocked(now time.Time, pollDelay time.Duration, cpuState
 	if cpuState == CPUSaturated {
 		g.saturationTime = now
 	}
-	g.adjustDominantLimitLocked(now, cpuState == CPUSpare || pollDelay <= maxIdlePollDelay)
+	g.adjustDominantLimitLocked(now, cpuState == CPUIdle || pollDelay <= maxIdlePollDelay)
 	g.remainingBudget, g.cycleStartTime = g.computeBudgetLocked(pollDelay, cpuState), now
 	g.cycleNumber++
 	g.activeCounts[g.cycleNumber%maxActiveCycleCount] = 0

@@ -40,9 +40,9 @@ func (m *delayMonitor) getSample() *delaySample {
 	return sample
 }
 
-// measureRunDelay returns 0 with CPUSpare. A long poll is then the wake-up of a thread, which less work would not shorten.
+// measureRunDelay returns 0 from CPUSpare on. A long poll is then the wake-up of a thread, which less work would not shorten.
 func (g *gate) measureRunDelay() time.Duration {
-	if g.measureCPU() == CPUSpare {
+	if g.measureCPU() >= CPUSpare {
 		return 0
 	}
 	startTime := time.Now()

@@ -124,7 +124,7 @@ func TestCPUIsSaturatedOnlyWithoutSpareTime(t *testing.T) {
 		"requests wait for the log":          {2.6, 2.2, CPUSpare},
 		"the process uses its processors":    {7.5, 24, CPUSaturated},
 		"other processes use the other time": {2.6, 0.3, CPUSaturated},
-		"the idle time is unavailable":       {2.6, 0, CPUSpare},
+		"the idle time is unavailable":       {2.6, 0, CPUIdle},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			startTime := time.Now()
@@ -172,6 +172,23 @@ func TestSlowPollsShrinkALimiterOnlyWithoutSpareCPU(t *testing.T) {
 			time.Sleep(time.Second + time.Millisecond)
 			if synctest.Wait(); limiter.queue.getTotalUsage() != expectedCapacity {
 				t.Errorf("state=%d: running_count=%d, expected %d", state, limiter.queue.getTotalUsage(), expectedCapacity)
+			}
+		})
+	}
+}
+
+func TestDominantTenantIsLimitedUnlessTheCPUIsIdle(t *testing.T) {
+	for state, isLimited := range map[CPUState]bool{CPUSpare: true, CPUIdle: false} {
+		config := saturatedConfig
+		config.MeasureCPU = func() CPUState { return state }
+		runWithScheduler(t, config, func(t *testing.T, s *Scheduler) {
+			_, stopOther := runSlowClients(t, s, 1, formatTenant)
+			defer stopOther()
+			counts, stop := runOpenLoop(t, s, 20)
+			defer stop()
+			time.Sleep(time.Second)
+			if count := counts[0].Load(); (count <= 100) != isLimited {
+				t.Errorf("state=%d: in_progress_count=%d, expected is_limited=%t", state, count, isLimited)
 			}
 		})
 	}
