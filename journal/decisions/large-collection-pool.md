@@ -116,3 +116,6 @@ The split also added the stored rows to the tail's records, although the tail ma
 
 A view waited 150 ms for a pushed batch whenever its buffer had an earlier one. After a load, gateways stop pushing while the buffer keeps batches for 10 s, so every write delayed the next query by 150 ms.
 The wait now ends 150 ms after the collection's last message. A gateway sends its batch before the append, so a load still has a recent message. `TestViewAwaitsAPushedBatchOnlyShortlyAfterAMessage` took 300 ms per write before, for two partitions.
+
+Three clusters on eight idle cores each loaded 300,000 rows, and then got 150 queries and 150 writes per second for 190 s, during which the pushes ended. No second after the tenth had a query p99 of 150 ms,
+and the p99 of the whole runs was 25, 36 and 34 ms. On overloaded cores, four of six runs still had seven such seconds in a row; their cause was not traced.

@@ -22,3 +22,14 @@ and for `compute` if no span is open. A call to another node is a span whose ans
 
 `BenchmarkTracing` runs the timer with one span, the five histograms and the response header. In three runs on a busy machine, that took 0.42 to 0.55 µs without `traceparent`, and 0.63 to 0.96 µs with it.
 A step of two requests costs about 400 µs.
+
+The whole build, with the stages and all other changes so far, ran alternately with `8c53c575`: `logvec bench agents --small-only --servers 3 --route --scale 0.001 --rate 0.04 --duration 30s`,
+which is 1,980 steps/s on servers of one core each. Other cores of the machine ran other benchmarks. The second comparison ran two clusters at once.
+
+| Comparison | `8c53c575`, CPU per step in µs | This build |
+|---|---|---|
+| First | 907; 788; 759 | 839; 785; 796 |
+| Second | 798, 783; 739, 739; 716, 715 | 789, 781; 742, 739; 760, 765 |
+
+The three pairs of runs with similar waits for the hypervisor differ by less than 1%. In the others, the build that waited longer cost 5% to 8% more.
+In the second comparison, the median query took 3.6 to 4.2 ms at `8c53c575`, and 4.0 to 4.7 ms now. That difference was not traced.

@@ -56,6 +56,18 @@ The later build also has other changes of the same day, including the [stages](r
 
 `lookups` is worse in every run, although within its target of 50 ms. Beside a hot tenant on three servers of one core, the others' goodput was 82%, 97% and 98% before, and 97%, 97% and 99% after.
 
+**The threshold of a dominant tenant.** Its limit grew whenever a fifth of the CPU was spare, so it could fill a node to 80%. It now grows only while half is unused (`CPUIdle`), or after a short poll.
+Two comparisons ran in the same way, with two measurements in each of three alternating runs, while other cores of the machine ran other benchmarks. The hypervisor withheld CPU time during the values marked *.
+
+| Comparison | Build | `burst`, p99 in ms | `lookups`, p99 in ms |
+|---|---|---|---|
+| First | A fifth | 63\*, 71\*; 32, 33; 21, 30 | 136\*, 19\*; 23, 22; 32, 25 |
+| First | **Half** | 19, 25; 21, 27; 27, 21 | 15, 26; 21, 24; 16, 26 |
+| Second | `8c53c575` | 133, 58; 27, 31; 24, 31 | 39, 29; 17, 23; 24, 29 |
+| Second | **Half** | 20, 19; 22, 27; 22, 20 | 32, 23; 20, 26; 20, 24 |
+
+With half, `burst` never exceeded 27 ms, and `lookups` is within the range of `8c53c575`. That range is so wide that the regression of `lookups` in the earlier table may have been noise.
+
 ## What remains
 
 - The limit on a dominant tenant still counts its requests that wait for the log. It applies only to an excess of arrivals, and grows while the CPU is not saturated.
