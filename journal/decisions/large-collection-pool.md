@@ -118,4 +118,4 @@ A view waited 150 ms for a pushed batch whenever its buffer had an earlier one. 
 The wait now ends 150 ms after the collection's last message. A gateway sends its batch before the append, so a load still has a recent message. `TestViewAwaitsAPushedBatchOnlyShortlyAfterAMessage` took 300 ms per write before, for two partitions.
 
 Three clusters on eight idle cores each loaded 300,000 rows, and then got 150 queries and 150 writes per second for 190 s, during which the pushes ended. No second after the tenth had a query p99 of 150 ms,
-and the p99 of the whole runs was 25, 36 and 34 ms. On overloaded cores, four of six runs still had seven such seconds in a row; their cause was not traced.
+and the p99 of the whole runs was 25, 36 and 34 ms. On overloaded cores, four of six runs failed that check; their cause was not traced.
