@@ -57,6 +57,7 @@ The first list of operations for the mutations included wrong clocks, which disa
 | With the fix of the clock | 4,000 | 2: the damaged table and the changing owner |
 | With the check of live tables | 400 | None |
 | With the fix of the changing owner | 1,000 | 3: a standby's repeated expiries |
+| With the check for repeated expiries | 400 | None, in 127 s on 32 cores that had other load |
 
 The aim was 10,000 seeds without a failure, and it is not met. Each run of a few thousand seeds has found something new, so further causes are likely.
 In the run of 4,000, the rarest combination of a fault and a move occurred in 73 seeds.
