@@ -2,12 +2,17 @@ package multiraft
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/nerola/logvec/internal/log/rollback"
+	"github.com/nerola/logvec/internal/platform/wire"
 	"github.com/nerola/logvec/internal/storage/objectstore"
 )
 
@@ -92,31 +97,76 @@ func TestUnsyncedEntriesAreNoEvidenceOfARollback(t *testing.T) {
 
 // One disk is rolled back, and the record of another node has the entry of a receipt that its log never had.
 func TestRecordedReceiptIsNoEvidenceOfARollback(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 3, 3, 1)
-		c.startNodes(c.nodes...)
-		c.writeToAllGroups(1, 64)
-		c.checkConvergence()
-		restoreEarlierDisk := copyDisks(c.nodes[1])
-		c.stopNode(c.nodes[0])
-		c.writeToAllGroups(1, 64)
-		time.Sleep(3 * rollback.UploadInterval)
-		var receipt rollback.Receipt
-		_, leader := c.waitForLeader(0)
-		leader.replica.session.runLocked(func() { receipt = leader.replica.captureReceipt() })
-		c.cutPowerOfNodes(c.nodes[1:]...)
+	for _, test := range []struct{ hasSyncedEntryAtReceipt, hasSyncedEntryAtRestart bool }{{false, false}, {false, true}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, hasSyncedEntry := newCluster(t, 3, 3, 1), test.hasSyncedEntryAtReceipt
+				c.adjustConfig = func(config *Config) {
+					if !hasSyncedEntry {
+						config.Store = earlierRecordStore{config.Store}
+					}
+				}
+				c.startNodes(c.nodes...)
+				c.writeToAllGroups(1, 64)
+				c.checkConvergence()
+				restoreEarlierDisk := copyDisks(c.nodes[1])
+				c.stopNode(c.nodes[0])
+				c.writeToAllGroups(1, 64)
+				time.Sleep(3 * rollback.UploadInterval)
+				var receipt rollback.Receipt
+				_, leader := c.waitForLeader(0)
+				leader.replica.session.runLocked(func() { receipt = leader.replica.captureReceipt() })
+				c.cutPowerOfNodes(c.nodes[1:]...)
 
-		c.startNodes(c.nodes[0])
-		recorder := c.nodes[0].host.session.Load().guard.Load().recorder
-		recorder.ReportRefusedReceipt(0, receipt, func(logPosition) bool { return false })
-		c.waitUntil("the receipt is recorded", time.Minute, recorder.IsRecording)
-		c.cutPowerOfNodes(c.nodes[0])
+				c.startNodes(c.nodes[0])
+				recorder := c.nodes[0].host.session.Load().guard.Load().recorder
+				recorder.ReportRefusedReceipt(0, receipt, func(logPosition) bool { return false })
+				c.waitUntil("the receipt is recorded", time.Minute, recorder.IsRecording)
+				c.cutPowerOfNodes(c.nodes[0])
 
-		restoreEarlierDisk()
-		c.startNodes(c.nodes...)
-		c.writeToAllGroups(1, 64)
-		c.checkConvergence()
-	})
+				restoreEarlierDisk()
+				hasSyncedEntry = test.hasSyncedEntryAtRestart
+				c.startNodes(c.nodes...)
+				c.writeToAllGroups(1, 64)
+				c.checkConvergence()
+			})
+		})
+	}
+}
+
+// earlierRecordStore writes commit records without Point.SyncedEntry, as releases up to 7af6b8b do.
+type earlierRecordStore struct{ objectstore.Store }
+
+func (s earlierRecordStore) PutObject(ctx context.Context, key string, data []byte) error {
+	return s.Store.PutObject(ctx, key, removeSyncedEntries(key, data))
+}
+
+func (s earlierRecordStore) PutObjectIfMatch(ctx context.Context, key string, data []byte, expected objectstore.ETag) (objectstore.ETag, error) {
+	return s.Store.PutObjectIfMatch(ctx, key, removeSyncedEntries(key, data), expected)
+}
+
+// removeSyncedEntries returns data unchanged unless key is that of a commit record.
+func removeSyncedEntries(key string, data []byte) []byte {
+	if !strings.HasPrefix(key, rollback.RecordKeyPrefix) {
+		return data
+	}
+	var record struct {
+		Version  int
+		Points   cbor.RawMessage
+		ID       uint64
+		Checksum uint32
+	}
+	var points rollback.Points
+	if err := errors.Join(wire.Unmarshal(data, &record), wire.Unmarshal(record.Points, &points)); err != nil {
+		panic(fmt.Errorf("decode commit record key=%q: %w", key, err))
+	}
+	for shard, point := range points {
+		point.SyncedEntry, point.PreviousSyncedEntry = logPosition{}, logPosition{}
+		points[shard] = point
+	}
+	record.Points = wire.Marshal(points)
+	record.Checksum = wire.ComputeChecksum(append(wire.AppendUint64(nil, record.ID), record.Points...))
+	return wire.Marshal(record)
 }
 
 // The third node is down while the losses of other groups are accepted.
