@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,5 +50,37 @@ func TestFurtherReaderOfAHotCollectionUsesTheOwnerInAStoreOutage(t *testing.T) {
 		if err != nil || answered.RowCount != 100 {
 			t.Errorf("count=%d error = %v, expected 100", answered.RowCount, err)
 		}
+	})
+}
+
+// The read exceeds the limit of a hedge, and the owner's probe fails because of another collection's load.
+func TestSharedReadReturnsToAStalledOwnerInAStoreOutage(t *testing.T) {
+	runClusterTest(t, clusterOptions{nodeCount: 3}, func(t *testing.T, cluster *testCluster) {
+		warm, cold := cluster.createCollection("tenant", 4), cluster.createCollection("tenant", 4)
+		warm.insertRows(100)
+		cold.insertRows(100)
+		cluster.truncateLog()
+		cluster.restartNodes()
+		time.Sleep(2 * time.Minute)
+		owner, _ := cluster.findOwner(warm)
+		warm.checkCount(owner)
+		cluster.interceptFetch.Store(createDelay(time.Minute))
+		loadContext, cancelLoad := context.WithCancel(t.Context())
+		defer cancelLoad()
+		go func() {
+			_, _ = owner.executor.executeOperation(loadContext, &operation{Plan: countPlan, key: view.Key{Collection: cold.reference}})
+		}()
+		time.Sleep(3 * time.Second)
+		if !owner.config.Blobs.IsStoreStalled() {
+			t.Fatal("IsStoreStalled() = false on the owner, expected true")
+		}
+		route := owner.router.RouteCollection(warm.reference.ID)
+		route.Owner = route.SelectNode(route.Owner)
+		search := operation{key: view.Key{Collection: warm.reference}}
+		search.Vectors, search.Limit = slices.Repeat([][]float32{warm.createVector()}, 4096), 100
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		_, err := owner.forwarder.routeOperation(ctx, route, &search)
+		requireNoError(t, err)
 	})
 }

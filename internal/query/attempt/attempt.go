@@ -4,6 +4,7 @@
 //	Event                                                     The next node of the route gets
 //	The call is a straggler, or has taken the hedge delay     a hedge, if the Policy's budget allows
 //	A probe finds the node stalled or silent, the next not    a full attempt beside the running one
+//	The same, and the next is the primary owner               a full attempt, even if that owner is stalled too
 //	The call fails because of its node                        a full attempt
 //
 // The first answer cancels all other attempts. The route bounds the number of full attempts.

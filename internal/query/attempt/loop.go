@@ -168,6 +168,7 @@ func (l *loop[Response]) startAttempt(node *routing.Node, isHedge bool) {
 }
 
 // startProbes distinguishes a faulty node from an expensive read, and from a fault that the next node shares.
+// The primary owner needs no probe as the next node: it can answer from its cache while the object store is stalled.
 func (l *loop[Response]) startProbes() {
 	node, next := l.askedNodes[len(l.askedNodes)-1], l.selectNextNode()
 	l.probeTime = time.Time{}
@@ -176,7 +177,10 @@ func (l *loop[Response]) startProbes() {
 		defer cancel()
 		return l.caller.ProbeNode(ctx, node)
 	}
-	l.tasks.Go(func() { l.probeResults <- probeResult{node, next != nil && !probeNode(node) && probeNode(next)} })
+	l.tasks.Go(func() {
+		isStalled := next != nil && !probeNode(node) && (l.request.Route.IsPrimaryOwner(next) || probeNode(next))
+		l.probeResults <- probeResult{node, isStalled}
+	})
 }
 
 func (l *loop[Response]) handleProbeResult(probed probeResult) {

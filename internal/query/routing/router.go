@@ -308,6 +308,11 @@ type Route struct {
 // PreferLocalNode makes this node the first of the route.
 func (r *Route) PreferLocalNode() { r.Owner = r.router.localNode }
 
+// IsPrimaryOwner reports whether the placement map assigns the data to node, whichever node is the first of the route.
+func (r Route) IsPrimaryOwner(node *Node) bool {
+	return len(r.owners) > 0 && r.owners[0].Address == node.Address
+}
+
 // SelectNode returns the first healthy node that is not excluded. The local node is the last resort, also
 // if it is not in the node list, and the only choice for attempt number MaxAttemptCount. The result is nil only if the local node is excluded.
 func (r Route) SelectNode(excluded ...*Node) *Node {
