@@ -67,6 +67,7 @@ Each file records one design decision, bug or measurement, with the options that
 - Bug: [K51: receipts are void until a history has a commit record](bugs/k51-receipts-void-until-first-record.md)
 - Bug: [K64: the holder of a receipt answered reads without its write](bugs/k64-forwarded-read-lacks-receipt.md)
 - Bug: [A restarted node reported a rollback that had not happened](bugs/false-rollback-report.md)
+- Bug: [A node stopped for a rollback before it had uploaded the lost entry](bugs/lost-entry-upload.md)
 - Bug: [K52: accept-loss creates a shard again whose replicas are on absent disks](bugs/k52-accept-loss-recreates-shard-of-absent-disks.md)
 - Bug: [K53: accept-loss declares a shard lost that has moved to an unrecorded cell](bugs/k53-accept-loss-declares-moved-shard-lost.md)
 - Bug: [K54: the system shard creates a forgotten shard again whose replicas are on absent disks](bugs/k54-system-shard-recreates-forgotten-shard.md)

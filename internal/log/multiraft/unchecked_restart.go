@@ -182,7 +182,8 @@ func (g *rollbackGuard) reportStoredRollbacks() {
 }
 
 // reportRolledBackMajority does nothing unless the records in detector show that unchecked was the rollback of a majority.
-// It stops the node only after its record has the lost entry, as a refused receipt does.
+// A confirmed replica stops the node only after its record has the lost entry, as a refused receipt does. An unconfirmed one
+// stops it when it catches up, even if the upload fails. Each member then finds the loss from its own copy of unchecked.
 func (g *rollbackGuard) reportRolledBackMajority(
 	detector *rollback.Detector, group statemachine.ShardID, unchecked rollback.UncheckedRestart,
 ) (isLost bool) {

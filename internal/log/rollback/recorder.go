@@ -283,6 +283,7 @@ func (r *Recorder) ReportLostEntry(shard statemachine.ShardID, entry raftgroup.P
 		return false
 	}
 	r.lostEntries[shard] = entry
+	r.syncQueue.requestUpload() // The node may stop before UploadInterval has passed.
 	return true
 }
 

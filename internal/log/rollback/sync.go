@@ -25,15 +25,19 @@ type syncQueue struct {
 	pending *syncBatch
 }
 
+func (q *syncQueue) requestUpload() {
+	select {
+	case q.wakeSignal <- struct{}{}:
+	default:
+	}
+}
+
 func (q *syncQueue) addEntry(shard statemachine.ShardID, entry raftgroup.Position) (stored <-chan struct{}) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.pending == nil {
 		q.pending = &syncBatch{points: Points{}, stored: make(chan struct{})}
-		select {
-		case q.wakeSignal <- struct{}{}:
-		default:
-		}
+		q.requestUpload()
 	}
 	q.pending.points[shard] = Point{Entry: raftgroup.SelectLaterPosition(q.pending.points[shard].Entry, entry)}
 	return q.pending.stored
