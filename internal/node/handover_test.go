@@ -147,3 +147,22 @@ func TestFullDiskCacheKeepsItsShardsThroughTheRestartOfAPeer(t *testing.T) {
 		}
 	})
 }
+
+func TestStoppingServerHandsOverToASlowPeerToo(t *testing.T) {
+	t.Parallel()
+	runCellCluster(t, 3, 6, func(c *cellCluster) {
+		c.createCollections(24)
+		c.Network.SetDelay(func(from, to string) time.Duration {
+			if (from == c.Names[2]) != (to == c.Names[2]) {
+				return 40 * time.Millisecond
+			}
+			return 0
+		})
+		c.waitForOwnedShards(10*time.Second, 3, c.Names[:2]...)
+		startTime := time.Now()
+		if c.GetNode(c.Names[0]).HandOverShards(c.t.Context()); time.Since(startTime) > node.HandoverTimeout/2 {
+			c.t.Errorf("the handovers took %s, expected at most %s", time.Since(startTime), node.HandoverTimeout/2)
+		}
+		c.waitForOwnedShards(time.Second, 3, c.Names[1:]...)
+	})
+}

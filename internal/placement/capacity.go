@@ -101,7 +101,7 @@ func (n *draftNode) mayBeLive() bool { return n.IsLive || n.Silence < minDownSil
 func (n *draftNode) isLagging() bool { return n.laggingCount*maxLaggingDivisor > n.replicaCount }
 
 func (n *draftNode) isHealthy() bool {
-	return n.mayBeLive() && !n.IsSlow && !n.IsStopping && !n.isLagging()
+	return n.mayBeLive() && !n.IsSlow && !n.IsStarting && !n.IsStopping && !n.isLagging()
 }
 
 // isSaturated reports whether load, and no fault, delays the node's requests.

@@ -157,3 +157,18 @@ func TestBriefFaultOfASecondNodeMovesNoShardToTheSlowOne(t *testing.T) {
 		t.Errorf("the healthy node has leader_count=%d beside two lasting faults, expected at most 15", count)
 	}
 }
+
+func TestSlowNodeLeadsHalfOfTheCellUntilARestartedNodeIsReady(t *testing.T) {
+	c := newStallingCluster(t, 3, 3, &[]int{1})
+	c.runPlans(10 * time.Second)
+	c.requireLeaderCounts(15, 0, 15)
+	c.observed.Nodes[0].IsStopping = true
+	c.runPlans(10 * time.Second)
+	c.observed.Nodes[0].IsStopping, c.observed.Nodes[0].IsStarting = false, true
+	if c.runPlans(time.Minute); c.countLeaders(0) > 0 || c.countLeaders(2) > 16 {
+		t.Errorf("leader_counts=%v, expected 0 for the starting node and at most 16 for the healthy one", c.listLeaderCounts())
+	}
+	c.observed.Nodes[0].IsStarting = false
+	c.runPlans(time.Minute)
+	c.requireLeaderCounts(15, 0, 15)
+}

@@ -38,6 +38,6 @@ func (c *draftCell) spreadStandbys(isMovable func(*draftShard) bool) (hasChanged
 
 // canChangeStandby is false while a replica is slow or restarts, and in a transition, whose standby is the next leader or has the views.
 func (s *draftShard) canChangeStandby() bool {
-	isSteady := func(node *draftNode) bool { return node.isAvailable() && node.isHealthy() && !node.IsStarting }
+	isSteady := func(node *draftNode) bool { return node.isAvailable() && node.isHealthy() }
 	return s.successor == "" && s.Leader == s.target[0].Name && s.isConverged() && countMatches(s.target, isSteady) == len(s.target)
 }

@@ -51,6 +51,21 @@ That noise is an assumption. The figures are means of eight seeds. *Exposure* is
 Two noisy machines in one cell either pass 15 shards back and forth, or keep them through their stalls. No rule avoided both.
 The fourth row is better in this model, but marks a node as slow for a minute after one brief episode, and a second fault in that minute then moves nothing.
 
+## One server led a whole cell
+
+Nine servers that lost 1 to 4 of their 8 cores to the hypervisor restarted by zones. In each cell one server came to lead all or most shards, and those servers refused 45,000 requests.
+The planner's return delay was the first guess, and was wrong. The planner and `leadership.Policy` disagreed on which voters form a healthy quorum:
+
+| Seen in the logs | Cause | Change |
+|---|---|---|
+| A stopping server warmed a slow peer, transferred nothing to it, and after 20 s gave all 18 shards to the third | The leader counted itself as healthy, so it refused the planner's choice | A stopping leader does not count |
+| That third server then led 31 shards for 45 s, although it warmed the slow peer too | It counted the restarted server, which needed snapshots | A follower that lags does not count |
+| Two severely slow leaders each gave 14 shards to one peer, within seconds of the third server's start | They counted that server, but could not yet transfer to it | The same |
+
+The followers of a slow leader may lag because of its link. Such a leader therefore omits only a follower that has lagged ever since its absence, and for at most 30 s.
+The planner now also omits a server that is not ready, because it gives that server no shard.
+The slow peer had one verdict for over two minutes, probably the hold-down after recurring stalls. That rule is unchanged.
+
 ## The standby's bytes
 
 A standby downloads each surviving segment of its shards once, so at most what a server uploads. A pack belongs to one shard, so a GET fetches many segments.

@@ -2,6 +2,8 @@ package leadership
 
 // Faults is what a node knows about its own ability to lead. It is equal for all its groups.
 type Faults struct {
+	// IsStopping is set once the node has asked the planner to move its leaderships. It precedes IsDraining.
+	IsStopping bool
 	// IsDraining is set during a shutdown.
 	IsDraining bool
 	IsDiskFull bool

@@ -77,6 +77,8 @@ type Follower struct {
 	// IsResponsive is set if that node reports that it is not severely slow. Releases up to 7af6b8b never do, and
 	// would return a group to a severely slow node that has yielded it.
 	IsResponsive bool
+	// isCatchingUp is set by the Policy if the follower lags for a reason other than a slow leader.
+	isCatchingUp bool
 }
 
 func (f Follower) isCaughtUp() bool { return f.IsNearCommitIndex && f.AcceptsAppends }
@@ -122,16 +124,20 @@ func (o *Observation) MayHaveSuccessor() bool {
 	return slices.ContainsFunc(o.Followers, o.acceptsLeadership) && o.hasVotingMajority()
 }
 
-// hasHealthyMajority reports whether the voters that can lead and are not slow form a quorum. Otherwise every request
-// waits for a slow node anyway, and avoiding it would only put the load of two nodes on one.
+// canShareLoad reports whether f can acknowledge new entries, and take its share of the leaderships.
+func (o *Observation) canShareLoad(f Follower) bool { return o.acceptsLeadership(f) && !f.isCatchingUp }
+
+// hasHealthyMajority reports whether the voters that can lead, and neither stop, catch up nor are slow, form a quorum.
+// Otherwise every request waits for a slow node anyway, and avoiding it would only put the load of two nodes on one.
 func (o *Observation) hasHealthyMajority() bool {
-	return o.hasMajority(!o.Leader.Faults.IsSlow, func(f Follower) bool { return o.acceptsLeadership(f) && !f.IsSlow })
+	isHealthy := func(f Follower) bool { return o.canShareLoad(f) && !f.IsSlow }
+	return o.hasMajority(!o.Leader.Faults.IsSlow && !o.Leader.Faults.IsStopping, isHealthy)
 }
 
 // hasResponsiveMajority is hasHealthyMajority with the moderately slow voters, whose delay is far below a severe one.
 func (o *Observation) hasResponsiveMajority() bool {
-	isResponsive := func(f Follower) bool { return o.acceptsLeadership(f) && f.IsResponsive }
-	return o.hasMajority(!o.Leader.Faults.IsSeverelySlow, isResponsive)
+	isResponsive := func(f Follower) bool { return o.canShareLoad(f) && f.IsResponsive }
+	return o.hasMajority(!o.Leader.Faults.IsSeverelySlow && !o.Leader.Faults.IsStopping, isResponsive)
 }
 
 // hasFasterMajority reports whether a quorum is faster than f, so that f should not lead.

@@ -22,6 +22,8 @@ const (
 	handoverDiskUsage, returnDiskUsage, successorDiskUsage = 0.8, 0.7, 0.6
 	// lagPeriodTicks exceeds the stalls and the batches of a follower that keeps up.
 	lagPeriodTicks = 20
+	// maxCatchUpTicks bounds how long a slow leader attributes a follower's lag to that follower's absence. Its own link may be the cause.
+	maxCatchUpTicks = 600
 	// preferenceDelayTicks is how long the preferred leader must be healthy before it gets leadership back. A new leader waits
 	// as long, so that the planner can prefer it instead.
 	preferenceDelayTicks = 40
@@ -52,6 +54,8 @@ type Policy struct {
 	recentLastIndexes [MaxSuccessorLagTicks]uint64
 	// lastIndexBeforeStall is the log's last index at the last tick without Faults.IsWALStalled.
 	lastIndexBeforeStall uint64
+	// caughtUpTicks holds, by replica ID, the last tick at which a follower did not lag.
+	caughtUpTicks map[uint64]int64
 }
 
 // ObserveLog must be called at every tick, also on a follower, and before SelectAction.
@@ -98,8 +102,26 @@ func (p *Policy) HasRecentTransfer(tick int64) bool { return tick < p.nextTransf
 // IsCampaignPaused reports whether the replica has just stepped down, and must let the others elect a leader.
 func (p *Policy) IsCampaignPaused(tick int64) bool { return tick < p.campaignPauseEndTick }
 
+// markCatchingUpFollowers sets Follower.isCatchingUp. The followers of a slow leader may lag because of that leader, so it
+// marks only one that has lagged ever since its LastRefusalTick, as after a restart.
+func (p *Policy) markCatchingUpFollowers(o *Observation) {
+	if p.caughtUpTicks == nil || len(p.caughtUpTicks) > len(o.Followers) {
+		p.caughtUpTicks = map[uint64]int64{}
+	}
+	for index := range o.Followers {
+		f := &o.Followers[index]
+		isLagging := !f.isCaughtUp() || p.IsLagging(o.Tick, *f)
+		if !isLagging {
+			p.caughtUpTicks[f.ReplicaID] = o.Tick
+		}
+		hasJustReturned := p.caughtUpTicks[f.ReplicaID] <= f.LastRefusalTick+2*raftgroup.HeartbeatTicks && o.Tick-f.LastRefusalTick < maxCatchUpTicks
+		f.isCatchingUp = isLagging && (!o.Leader.Faults.IsSlow || hasJustReturned)
+	}
+}
+
 // SelectAction assumes that the caller executes its result.
 func (p *Policy) SelectAction(o *Observation) Decision {
+	p.markCatchingUpFollowers(o)
 	isAwaited := func(f Follower) bool { return f.ReplicaID == p.handoverID && o.acceptsLeadership(f) }
 	if !slices.ContainsFunc(o.Followers, isAwaited) {
 		p.proposalPauseEndTick = min(p.proposalPauseEndTick, o.Tick)

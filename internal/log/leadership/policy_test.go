@@ -237,3 +237,52 @@ func TestFollowerLagsOnceItLacksAnOldCommittedEntry(t *testing.T) {
 		}
 	}
 }
+
+func TestStoppingLeaderTransfersToAPreferredFollowerThatIsSlow(t *testing.T) {
+	for _, isResponsive := range []bool{false, true} {
+		g := newTestGroup()
+		g.preferFollower(2).IsSlow, g.getFollower(2).IsResponsive, g.getFollower(3).IsResponsive = true, isResponsive, true
+		if actual := g.runTick(); actual != (Decision{}) {
+			t.Fatalf("is_responsive=%t: decision=%+v before the shutdown, expected none", isResponsive, actual)
+		}
+		g.Leader.Faults.IsStopping = true
+		if actual := g.runTick(); actual != (Decision{SuccessorID: 2}) {
+			t.Errorf("is_responsive=%t: decision=%+v, expected successor_id=2", isResponsive, actual)
+		}
+	}
+}
+
+func TestLeaderTransfersToAPreferredFollowerThatIsSlowWhileTheOtherLags(t *testing.T) {
+	g := newTestGroup()
+	g.preferFollower(2).IsSlow, g.getFollower(3).IsNearCommitIndex = true, false
+	if actual := g.runTick(); actual != (Decision{SuccessorID: 2}) {
+		t.Errorf("decision=%+v, expected successor_id=2", actual)
+	}
+}
+
+func TestSeverelySlowLeaderWaitsOnlyForTheCatchUpOfARestartedFollower(t *testing.T) {
+	for seed := range uint64(50) {
+		g, catchUpTicks := newTestGroup(), 10+rand.New(rand.NewPCG(seed, 0)).Int64N(2*maxCatchUpTicks)
+		g.runTick()
+		restartTick, restarted := g.Tick, g.getFollower(3)
+		g.Leader.Faults, restarted.LastRefusalTick = Faults{IsSlow: true, IsSeverelySlow: true}, restartTick
+		for restarted.AcceptsAppends = false; g.runTick().SuccessorID == 0 && g.Tick < restartTick+2*maxCatchUpTicks; {
+			restarted.AcceptsAppends = g.Tick+1 >= restartTick+catchUpTicks
+		}
+		if actual, expected := g.Tick-restartTick, min(catchUpTicks, maxCatchUpTicks); actual != expected {
+			t.Fatalf("seed=%d: the transfer began after tick_count=%d, expected %d", seed, actual, expected)
+		}
+	}
+}
+
+func TestSeverelySlowLeaderYieldsIfAFollowerLagsAfterItsCatchUp(t *testing.T) {
+	g := newTestGroup()
+	g.getFollower(3).LastRefusalTick = g.Tick
+	for range lagPeriodTicks {
+		g.runTick()
+	}
+	g.Leader.Faults, g.getFollower(3).AcceptsAppends = Faults{IsSlow: true, IsSeverelySlow: true}, false
+	if actual := g.runTick(); actual != (Decision{SuccessorID: 2}) {
+		t.Errorf("decision=%+v, expected successor_id=2", actual)
+	}
+}

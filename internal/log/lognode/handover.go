@@ -29,6 +29,7 @@ func (n *Node) HandOverShards(ctx context.Context) {
 	if member == nil {
 		return
 	}
+	n.host.MarkStopping()
 	for member.RequestHandovers(); member.AwaitsHandovers(); {
 		if n.requestReport(); !clock.SleepFor(ctx, stoppingHeartbeatInterval) {
 			return

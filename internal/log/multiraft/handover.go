@@ -13,7 +13,7 @@ import (
 
 func (s *session) getFaults() leadership.Faults {
 	return leadership.Faults{
-		IsDraining: s.host.isDraining.Load(),
+		IsStopping: s.host.isStopping.Load(), IsDraining: s.host.isDraining.Load(),
 		IsDiskFull: s.isDiskFull(), IsWALStalled: s.isWALStalled(), IsWALBlocked: s.isWALBlocked(),
 		IsCheckpointDamaged: s.checkpointer.hasRebuildFailed.Load(),
 		IsSlow:              s.latency.health.GetSlowCause() != "", IsSeverelySlow: s.latency.health.IsSeverelySlow(),

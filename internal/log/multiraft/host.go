@@ -94,7 +94,7 @@ type Host struct {
 	session                             atomic.Pointer[session]
 	replicas                            atomic.Pointer[[]*Replica] // the started ones, ordered by group
 	waitingReplicas                     atomic.Pointer[[]WaitingReplica]
-	isDraining                          atomic.Bool
+	isStopping, isDraining              atomic.Bool
 
 	closeOnce       sync.Once
 	closing, closed chan struct{}
@@ -253,6 +253,10 @@ func (h *Host) publishReplicas(replicas []*Replica) {
 	slices.SortFunc(replicas, func(a, b *Replica) int { return cmp.Compare(a.group, b.group) })
 	h.replicas.Store(&replicas)
 }
+
+// MarkStopping announces a shutdown. From now on this node also hands a group to a preferred leader that is slow, if the
+// remaining quorum needs that one.
+func (h *Host) MarkStopping() { h.isStopping.Store(true) }
 
 // TransferLeaderships prepares a shutdown: from now on this node hands every group that it leads to
 // another voter. It returns when no such group has a live voter that accepts leadership, or when ctx ends.
