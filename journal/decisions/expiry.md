@@ -147,3 +147,17 @@ With `--purge-age=240s`, one expired record gave 8 entries in 70 s before, and 1
 
 The price is one rewrite of a small collection per idle expiry, at most 32 per purge age. A large collection still repeats the entry until a read or its purge, because a rewrite would cost far more.
 The compactor could end that too: after a flush of only expiries, it could load the collection and postpone the next one, as a query node does. That is not built, because its loads of large partitions would need a memory budget.
+
+## A standby repeated the expiry
+
+Three of 1,000 simulated clusters never became idle. Each had a partitioned collection with an expired record, and 16 KiB of query memory. A partition normally follows the log with hints, which log no expiry.
+An evicted one starts with a quorum read, which did, and a standby loaded it every 2 s. The standby of an unpartitioned large collection had the same effect without any eviction, because only a query's barrier postponed the next expiry.
+
+| View | Change | Expiries in five refreshes |
+|---|---|---|
+| A partition | Its reads log no expiry. It answers only at the offset of its coordinator's barrier, which has logged the due one | 5 before, 0 now |
+| A root view | A standby's barrier postpones the next expiry too | 5 before, 1 now |
+
+Skipping the expiry in every background read was rejected. Queries share the barriers of a root view and read all that it has folded, so they could have returned an expired record.
+
+Tests: `view` `TestLoadsOfEvictedPartitionsLogNoExpiry`, `TestStandbyOfARootViewLogsOneExpiryPerExpiryTime`.

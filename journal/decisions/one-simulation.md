@@ -37,7 +37,7 @@ A wrong usage figure is no reason to stop a shard's collections.
 | An expired record was returned after 2.05 s | 1 of 2,000 | The product: [the first clock reading after a reboot](expiry.md) lagged by up to 1 s. It is fixed |
 | A backlog never ended | 7 of 1,500 | The product: an idle collection repeated its expiry after each 32nd of the purge age. It was known, and needs a purge age of minutes, which no scenario had. [Its fix](expiry.md) ended these failures |
 | A backlog never ended, after that fix | 1 of 4,000 | The product: a slice that fitted in no node's memory changed its owner every 2 s, and each load logged an expiry. A standby counted as warm after any load, but an owner only with its views in memory. A scripted test had 29 to 59 assignments in 20 of 20 runs, and at most 6 after the fix |
-| A backlog or an unreferenced object at every poll | 3 of 1,000 | The product, and **not fixed**: a partitioned collection with an expired record logs an expiry for each read until a merge drops the record, and its standby reads every 2 s. Such a cluster is never idle. In that state alone, after 30 s, the check now requires that all work of one instant ends. That misses a leak which begins later, and the queues' gauges. Two of those seeds then passed 70 runs each |
+| A backlog or an unreferenced object at every poll | 3 of 1,000 | The product: [a standby logged an expiry every 2 s](expiry.md#a-standby-repeated-the-expiry). The check briefly tolerated that state. The product is fixed, and the check requires an idle cluster again |
 | The slot map differed from the shards | 9 of 120 | The simulation ordered moves before the system shard had recorded any slots |
 | A model's tenant was gone after an accepted loss | 2 of 800 | The model: the cluster repeats a lost deletion of a tenant, as documented |
 | An older binary was refused | 1 of 800 | The simulation: the node to be downgraded still sent heartbeats during its graceful shutdown, so the finalization was right |
@@ -57,7 +57,7 @@ The first list of operations for the mutations included wrong clocks, which disa
 | With the fix of the clock | 4,000 | 2: the damaged table and the changing owner |
 | With the check of live tables | 400 | None |
 | With the fix of the changing owner | 1,000 | 3: a standby's repeated expiries |
-| With the check for repeated expiries | 400 | None, in 127 s on 32 cores that had other load |
+| With a check that tolerated those, since removed | 400 | None, in 127 s on 32 cores that had other load |
 
 The aim was 10,000 seeds without a failure, and it is not met. Each run of a few thousand seeds has found something new, so further causes are likely.
 In the run of 4,000, the rarest combination of a fault and a move occurred in 73 seeds.

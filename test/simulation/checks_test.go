@@ -212,9 +212,9 @@ func (c *cluster) waitForConvergence() {
 	}
 	c.waitUntil(c.checkSlots)
 	c.waitUntil(c.checkReplication)
-	c.waitForCompaction()
+	c.waitUntil(c.checkCompaction)
 	c.waitUntil(c.removeHiddenCollections)
-	c.waitForCompaction()
+	c.waitUntil(c.checkCompaction)
 	c.waitUntil(func() error {
 		files := c.listWALFiles()
 		slices.Sort(files)

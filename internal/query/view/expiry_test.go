@@ -51,6 +51,49 @@ func TestReadsLogOnlyExpiriesThatRemoveARecord(t *testing.T) {
 	})
 }
 
+// followExpiringCollection inserts two records, of which one expires. It then calls LoadPartitions for 10 s at the interval
+// of a standby, and returns the number of logged expiries.
+func (f *fixture) followExpiringCollection(partitionBits uint8, isEvicted bool) (expiryCount int) {
+	f.t.Helper()
+	config := testShardConfig
+	config.PurgeAge = 24 * time.Hour // The leader logs no expiry by itself.
+	f.replaceLogWithConfig(config)
+	f.insertExpiring("kept", time.Hour)
+	f.insertExpiring("expired", time.Second)
+	const writeCount = 2
+	key := Key{Collection: f.reference}
+	for range 5 {
+		time.Sleep(2 * time.Second)
+		if isEvicted {
+			for _, partition := range key.ListPartitions(partitionBits) {
+				f.cache.RemoveView(partition)
+			}
+		}
+		headOffset, err := f.cache.LoadPartitions(f.t.Context(), key, partitionBits)
+		f.requireNoError(err)
+		expiryCount = int(headOffset) - writeCount
+	}
+	return expiryCount
+}
+
+func TestLoadsOfEvictedPartitionsLogNoExpiry(t *testing.T) {
+	runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+		if expiryCount := f.followExpiringCollection(1, true); expiryCount != 0 {
+			t.Errorf("expiry_count=%d, expected 0", expiryCount)
+		}
+		f.requireIDs(f.advanceHalves(), "kept")
+	})
+}
+
+func TestStandbyOfARootViewLogsOneExpiryPerExpiryTime(t *testing.T) {
+	runCacheTest(t, 0, func(t *testing.T, f *fixture) {
+		if expiryCount := f.followExpiringCollection(0, false); expiryCount != 1 {
+			t.Errorf("expiry_count=%d, expected 1", expiryCount)
+		}
+		f.requireIDs(table.Group{f.synchronizeRoot().Table}, "kept")
+	})
+}
+
 // advancedLog has a follower that calls beforeRead first.
 type advancedLog struct {
 	*switchedLog

@@ -104,8 +104,10 @@ func (f *fixture) openDiskCache(directory string) *blobcache.Cache {
 }
 
 // replaceLog rolls the log back to the creation of the collection.
-func (f *fixture) replaceLog() {
-	log := statemachinetest.NewCluster(1, shard.NewService(testShardConfig))
+func (f *fixture) replaceLog() { f.replaceLogWithConfig(testShardConfig) }
+
+func (f *fixture) replaceLogWithConfig(config shard.Config) {
+	log := statemachinetest.NewCluster(1, shard.NewService(config))
 	f.t.Cleanup(log.Close)
 	f.requireNoError(shardclient.NewClient(log).CreateCollection(f.t.Context(), shardproto.CollectionSpec{Reference: f.reference}))
 	if f.log.Swap(log) != nil {

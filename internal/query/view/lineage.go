@@ -35,7 +35,8 @@ func (l *lineage) extendTo(mark shardproto.LogMark) {
 // removes the view and returns errcode.Truncated, so that the caller continues with an empty one.
 func (v *View) readTail(ctx context.Context, request shardproto.TailRequest) (shardproto.Tail, error) {
 	seen := v.getLineage()
-	request.Mark = seen.mark
+	// A partition answers at the offset of its coordinator's barrier, which has logged any due expiry.
+	request.Mark, request.SkipsExpiry = seen.mark, v.key.Hashes.Bits > 0
 	tail, err := v.cache.config.Shards.ReadTail(ctx, request)
 	if err == nil && !request.IsHint && tail.Version < seen.version {
 		err = errcode.Errorf(errcode.Fenced, "manifest version=%d is below the view's version=%d", tail.Version, seen.version)

@@ -71,7 +71,7 @@ func (v *View) readLog(ctx context.Context, previous *State, priority loadPriori
 		}
 	}()
 	for hasExpiry, dueSecond := false, tail.DueSecond; ; {
-		hasExpiry = hasExpiry || v.key.Hashes.Bits == 0 && priority == priorityQuery && containsExpiry(tail.Batches)
+		hasExpiry = hasExpiry || v.key.Hashes.Bits == 0 && priority <= priorityAssigned && containsExpiry(tail.Batches)
 		state.PartitionBits = tail.PartitionBits
 		// A table that was serving before a split continues from the log alone, until the new partitions
 		// are ready. It cannot use their segments.

@@ -53,7 +53,7 @@ func (c *Client) readOversizedTail(
 }
 
 // ReadTail is the linearizable read barrier. The manifest and the batches of a reply never leave a gap.
-// Unless it is a hint, its head includes the removal of the records that were due to expire at the call.
+// Without IsHint or SkipsExpiry, its head includes the removal of the records that were due to expire at the call.
 func (c *Client) ReadTail(ctx context.Context, request shardproto.TailRequest) (shardproto.Tail, error) {
 	return callOwner(ctx, c, request.Reference.ID, func(ctx context.Context, shardID statemachine.ShardID) (shardproto.Tail, error) {
 		// startSecond is the shard's time at the first reply. Waiting for later expiries would starve a slow caller.
@@ -61,7 +61,7 @@ func (c *Client) ReadTail(ctx context.Context, request shardproto.TailRequest) (
 		for {
 			tail, err := c.readTailFromShard(ctx, shardID, request)
 			startSecond = cmp.Or(startSecond, tail.DueSecond)
-			if !tail.IsExpiryDue || request.IsHint || tail.NextExpiry > startSecond {
+			if !tail.IsExpiryDue || request.IsHint || request.SkipsExpiry || tail.NextExpiry > startSecond {
 				return tail, err
 			}
 			if err := c.expireRecords(ctx, shardID, request.Reference.ID); err != nil {

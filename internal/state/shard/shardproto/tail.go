@@ -37,6 +37,8 @@ type TailRequest struct {
 	OnLargeReply func() error
 	// IsHint skips the quorum round. The records are committed, but the head may be stale: it is not a barrier.
 	IsHint bool
+	// SkipsExpiry logs no due expiry, as IsHint does. No client may read at the head of such a reply.
+	SkipsExpiry bool
 	// MinHeadOffset makes a replica that has applied less answer errcode.Unavailable.
 	MinHeadOffset collection.Offset
 	// PrefersFollower, with IsHint, asks a follower first.
