@@ -14,6 +14,7 @@ import (
 
 	"github.com/nerola/logvec/internal/log/wal/waltest"
 	"github.com/nerola/logvec/internal/platform/errcode"
+	"github.com/nerola/logvec/internal/statemachine"
 )
 
 func (c *testCluster) checkDiscardCount(n *testNode, expected float64) {
@@ -21,6 +22,17 @@ func (c *testCluster) checkDiscardCount(n *testNode, expected float64) {
 	if count := n.getCounter(discardCounter); count != expected {
 		c.t.Fatalf("node=%s has discard_count=%v, expected %v", n.Name, count, expected)
 	}
+}
+
+// getLastIndex returns the index of the last log entry of group on n, or 0 if n has no replica of it.
+func (n *testNode) getLastIndex(group statemachine.ShardID) (lastIndex uint64) {
+	s := n.host.session.Load()
+	s.runLocked(func() {
+		if r := s.replicas[group]; r != nil {
+			lastIndex = r.getLastEntry().Index
+		}
+	})
+	return lastIndex
 }
 
 func TestRunningNodeRepairsDamageBeforeAnotherDiskIsLost(t *testing.T) {
@@ -171,11 +183,21 @@ func TestScrubKeepsADamagedReplicaBesideALaggingOne(t *testing.T) {
 		damaged, lagging := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
 		c.stopNode(lagging)
 		c.writeToAllGroups(100, 8<<10)
+		expectedIndex := leader.getLastIndex(0)
 		c.network.SetBandwidth(leader.Address, 20_000)
 		c.startNodes(lagging)
 		damaged.disk.FlipBit(t, findFiles(damaged, ".wal")[0], 30)
-		time.Sleep(25 * time.Second)
-		c.checkDiscardCount(damaged, 0)
+		// The congested leader may transfer its leadership, and its successor sends the entries without a bandwidth limit.
+		for deadline := time.Now().Add(25 * time.Second); !time.Now().After(deadline); time.Sleep(100 * time.Millisecond) {
+			discardCount := damaged.getCounter(discardCounter)
+			lastIndex := lagging.getLastIndex(0)
+			if lastIndex >= expectedIndex {
+				break
+			}
+			if discardCount > 0 {
+				t.Fatalf("node=%s discarded its state while node=%s has last_index=%d, expected at least %d", damaged.Name, lagging.Name, lastIndex, expectedIndex)
+			}
+		}
 		c.network.SetBandwidth(leader.Address, 0)
 		time.Sleep(30 * time.Second)
 		c.checkDiscardCount(damaged, 1)
