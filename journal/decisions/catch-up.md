@@ -37,6 +37,10 @@ Serving one shard at a time, and exempting as many bytes as those shards write, 
   The limit now ends for flushes in progress too, which restored 52,000 to 56,000 (three alternating runs each).
 - **A flush rate that falls with each congested interval of the link.** During the first flushes after the load, the query p99 was 391, 237 and 80 ms with it, and 102, 74 and 114 without.
   The WAL probably reached the share at which pacing ends. It was not kept.
+- **A snapshot for a connected follower.** A follower that misses one append waits for the next heartbeat. If the entries of those 25 to 50 ms were released and exceeded the fixed cost of a snapshot, it got one.
+  `TestReelectedLeaderDoesNotResendItsLog` failed in 30 of 200 runs for that reason. The bytes committed in the last 200 ms no longer count as missed.
+- **Measuring a catch-up one group after another.** The test waited 200 ms per group in map order, which added up to 1.4 s at random. On a congested link it exceeded its 11 s in about an eighth of the runs.
+  Sampled together, the groups take 9.2 to 9.9 s. Their 20 MB need 8.6 s at 2 MiB/s that doubles in 30 s, and the reconnection and the sampling add to that.
 
 ## What nine servers added
 
@@ -74,4 +78,6 @@ One restart of each zone in turn failed no request, with a query p99 of 171 ms. 
 
 - **A long wave of flushes still fills the link,** and for longer than before, because their rate doubles every 5 s whatever the congestion. The first flush after a fast load is such a wave.
 - **A shard has only two current replicas for longer,** about 30 s instead of 15 after an absence of 60 s. A second fault in that time stops its writes until the unpaced catch-up has ended.
+- **A short restart can still lead to snapshots.** The choice compares bytes, and ignores the time for which a snapshot waits for its flush. A shard that was flushed shortly before the restart retains few bytes, so a snapshot looks cheaper.
+  That may be why one of nine servers needed snapshots after a restart of 2 s, and led nothing for 45 s. The cause of that run was not traced.
 - **A step has few bytes to remove.** Its four records have about 7.4 KB, which a server sends to two followers and to the object store. That is 22 of the 24 to 26 KB.

@@ -82,8 +82,10 @@ func (q *catchUpQueue) advanceSnapshot(f *laggingFollower, progress tracker.Prog
 	if mayFlush {
 		costBytes -= retainedBytes - retainedBytes/flushDiscount
 	}
+	// A connected follower also misses the latest entries after one lost append, until the next heartbeat. They are no backlog.
+	backlogBytes := f.missedBytes - int64(r.sumRecentCommittedBytes())
 	switch {
-	case !isRequired && f.missedBytes <= costBytes:
+	case !isRequired && backlogBytes <= costBytes:
 		choice.stage = stageEntries
 	case !isRequired && !choice.hasKeyBytes:
 		q.startKeyMeasurement(f)

@@ -59,19 +59,25 @@ func (c *testCluster) startFlushes(flushDuration time.Duration) (stop func()) {
 	}
 }
 
-// waitUntilCaughtUp returns the time until n has applied what each leader had committed one heartbeat earlier.
+// waitUntilCaughtUp returns the time until n has applied what each leader had committed two heartbeats earlier. It samples
+// all groups together, so the result does not depend on the order in which they catch up.
 func (c *testCluster) waitUntilCaughtUp(n *testNode) time.Duration {
 	c.t.Helper()
 	startTime := time.Now()
-	for group := range c.groups {
-		c.waitUntil("the follower has caught up", 2*time.Minute, func() bool {
+	c.waitUntil("the follower has caught up", 2*time.Minute, func() bool {
+		commitIndexes := map[statemachine.ShardID]statemachine.RaftIndex{}
+		for group := range c.groups {
 			_, leader := c.waitForLeader(group)
-			commitIndex := leader.replica.GetStatus().CommitIndex
-			time.Sleep(2 * heartbeatTicks * tickInterval)
-			follower := n.getApplication(group)
-			return follower != nil && follower.replica.GetStatus().AppliedIndex >= commitIndex
-		})
-	}
+			commitIndexes[group] = leader.replica.GetStatus().CommitIndex
+		}
+		time.Sleep(2 * heartbeatTicks * tickInterval)
+		for group, commitIndex := range commitIndexes {
+			if follower := n.getApplication(group); follower == nil || follower.replica.GetStatus().AppliedIndex < commitIndex {
+				return false
+			}
+		}
+		return true
+	})
 	return time.Since(startTime)
 }
 
@@ -118,6 +124,24 @@ func TestReturningFollowerGetsASnapshotOnlyIfThatIsSmaller(t *testing.T) {
 			c.checkConvergence()
 		})
 	}
+}
+
+// The released entries exceed the cost of a snapshot, but the follower misses them only until it has reconnected.
+func TestFollowerThatLagsBrieflyGetsEntries(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startCatchUpCluster(t, 1, 0)
+		follower := c.nodes[2]
+		c.network.Isolate(follower.Address)
+		c.network.ResetConnections(follower.Address)
+		c.writeToAllGroups(32, 128<<10)
+		c.releasePayloads()
+		c.network.Reconnect(follower.Address)
+		c.checkConvergence()
+		if count := follower.getCounter("logvec_raft_snapshots_installed_total"); count != 0 {
+			t.Errorf("installed_snapshot_count=%v, expected 0", count)
+		}
+	})
 }
 
 // A flush cannot commit without the follower that waits for it.
