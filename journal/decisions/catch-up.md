@@ -41,6 +41,7 @@ Serving one shard at a time, and exempting as many bytes as those shards write, 
   `TestReelectedLeaderDoesNotResendItsLog` failed in 30 of 200 runs for that reason. The bytes committed in the last 200 ms no longer count as missed.
 - **Measuring a catch-up one group after another.** The test waited 200 ms per group in map order, which added up to 1.4 s at random. On a congested link it exceeded its 11 s in about an eighth of the runs.
   Sampled together, the groups take 9.2 to 9.9 s. Their 20 MB need 8.6 s at 2 MiB/s that doubles in 30 s, and the reconnection and the sampling add to that.
+- **A test application that ignored `ReclaimIndex`.** `TestLaggingFollowerGetsRetainedEntriesInASnapshot` retains 2.4 MB in a WAL budget of 2 MiB. In 17 of about 400 runs the follower then waited, as designed, for a release that never came.
 
 ## What nine servers added
 

@@ -112,6 +112,8 @@ func TestLaggingFollowerGetsRetainedEntriesInASnapshot(t *testing.T) {
 		}
 		c.cutPower(follower, newRandom())
 		c.startNodes(follower)
+		// The retained entries exceed the WAL budget, so the follower may get a further entry only after a release.
+		c.obeysReclaimIndex = true
 		c.checkConvergence()
 		if follower.getApplication(0).replica.id != 3 {
 			t.Error("the follower lost its replica")
