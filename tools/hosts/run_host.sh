@@ -58,8 +58,8 @@ start_process() {
 # signal_process NAME SIGNAL fails if the process has exited.
 signal_process() { kill "-$2" "$(<"$output_directory/$1.pid")" 2>/dev/null; }
 
-# An exited process stays a zombie if this host's init does not reap it.
-wait_for_exit() { while [[ $(ps -o stat= -p "$(<"$output_directory/$1.pid")") == [^Z]* ]]; do sleep 0.05; done; }
+# An exited process stays a zombie if this host's init does not reap it. It holds its ports until its last thread has ended.
+wait_for_exit() { while ps -L -o stat= -p "$(<"$output_directory/$1.pid")" | grep -qv '^Z'; do sleep 0.05; done; }
 
 record_event() { echo "$(date +%s.%3N) $*" >>"$output_directory/events.log"; }
 
