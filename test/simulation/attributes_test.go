@@ -1,11 +1,11 @@
 package simulation
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/google/uuid"
 
@@ -33,7 +33,7 @@ func (c *cluster) compareAttributes() error {
 func (c *cluster) compareCatalogEntry(info *shardproto.CollectionInfo) error {
 	var database struct{ ID string }
 	var entries []struct {
-		ID            string
+		ID, Name      string
 		Metadata      jsonObject
 		Configuration struct{ HNSW struct{ Space string } } `json:"configuration_json"`
 	}
@@ -48,10 +48,11 @@ func (c *cluster) compareCatalogEntry(info *shardproto.CollectionInfo) error {
 		return err
 	}
 	for _, entry := range entries {
-		// The temporary collections of a tenant's restore have no configuration, and so the default space.
-		space := cmp.Or(entry.Configuration.HNSW.Space, spaceNames[collection.SpaceL2])
+		// The empty collection that marks a finished copy of a tenant's restore has no configuration.
+		space := entry.Configuration.HNSW.Space
+		isMarker := space == "" && strings.HasPrefix(entry.Name, "logvec-restore-")
 		if entry.ID == info.Reference.ID.String() && database.ID == uuid.UUID(info.DatabaseID).String() &&
-			space == spaceNames[info.Space] && (entry.Metadata[ttlKey] == nil || info.HasTTL) {
+			(isMarker || space == spaceNames[info.Space]) && (entry.Metadata[ttlKey] == nil || info.HasTTL) {
 			c.counters.addCount("compared attributes", 1)
 			return nil
 		}
