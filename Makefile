@@ -36,7 +36,8 @@ FINAL_STAGES := test-history test-clock-skew test-upgrades test-reproductions
 STAGES := $(CPU_BOUND_STAGES) $(REAL_TIME_STAGES) $(FINAL_STAGES)
 STAGE_FLAGS := --no-print-directory --jobs=$(JOBS) $(if $(filter-out 1,$(JOBS)),$(OUTPUT_SYNC))
 REAL_TIME_PACKAGES := test/chaos test/e2e test/isolation
-GO_TEST := $(if $(RACE),GOTOOLCHAIN=$(RACE_TOOLCHAIN)) go test -count=1 $(RACE) -timeout 60m
+GO_WITH_RACE := $(if $(RACE),GOTOOLCHAIN=$(RACE_TOOLCHAIN)) go
+GO_TEST := $(GO_WITH_RACE) test -count=1 $(RACE) -timeout 60m
 
 .PHONY: build test test-known-issues check lint test-mutations fuzz $(STAGES)
 
@@ -76,9 +77,22 @@ lint-typescript: $(if $(NPM),$(TYPESCRIPT_READY))
 # With the race detector, the ranking tests omit their large cases.
 test-go:
 	$(if $(RACE),,@echo "The race detector is off: it needs a C compiler.")
-	$(GO_TEST) $(filter-out $(addprefix %/,$(REAL_TIME_PACKAGES)),$(shell go list -e ./...))
+	$(GO_WITH_RACE) build $(RACE) ./...
+	$(MAKE) $(STAGE_FLAGS) $(GO_TEST_PARTS)
 	go test -C tools/historycheck -count=1 ./...
 	$(if $(RACE),go test -count=1 ./internal/engine/table -run '^Test(SearchRanksRowsThatFloat32CannotDistinguish|EqualDistancesAreInInsertionOrder)$$')
+
+# The tests of one package mostly run in series. So the slowest packages run in four processes, by the first letter of a test.
+SLOW_PACKAGES := $(addprefix internal/,backup engine/index engine/table log/lognode log/multiraft node query state/catalog state/shard)
+GO_TEST_PARTS := test-go-other-packages test-go-letters-A-E test-go-letters-F-Q test-go-letters-R test-go-other-letters
+test-go-other-packages:
+	$(GO_TEST) $(filter-out $(addprefix %/,$(REAL_TIME_PACKAGES) $(SLOW_PACKAGES)),$(shell go list -e ./...))
+
+test-go-letters-%:
+	$(GO_TEST) $(addprefix ./,$(SLOW_PACKAGES)) -run '^Test[$*]'
+
+test-go-other-letters:
+	$(GO_TEST) $(addprefix ./,$(SLOW_PACKAGES)) -skip '^Test[A-R]'
 
 test-real-time:
 	$(if $(shell command -v chromium),,@echo "The browser test of the status page is skipped: chromium is not in PATH.")
