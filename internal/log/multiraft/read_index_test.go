@@ -64,8 +64,11 @@ func TestGroupWithoutAQuorumDelaysOtherGroupsBriefly(t *testing.T) {
 		c.checkConvergence()
 		c.network.Isolate(c.nodes[0].Address)
 		stuck, healthy := c.nodes[0].getApplication(0), c.nodes[0].getApplication(1)
-		stuck.submitCommand(c.lastCommandID.Add(1), 64)
-		stuck.replica.ReadIndex(func(error) {})
+		// Both join one batch. In two, they would delay the write and the read below by one interval each.
+		c.nodes[0].host.session.Load().runLocked(func() {
+			stuck.submitCommand(c.lastCommandID.Add(1), 64)
+			stuck.replica.ReadIndex(func(error) {})
+		})
 		synctest.Wait()
 		start := time.Now()
 		if err := errors.Join(c.tryWrite(1, 64), c.checkRead(healthy)); err != nil || time.Since(start) > testBatchInterval {
