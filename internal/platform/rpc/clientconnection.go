@@ -103,10 +103,15 @@ func (c *clientConnection) sendFrame(mode sendMode, header frameHeader, parts []
 	case c.activity <- struct{}{}:
 	default:
 	}
-	if err := c.queue.pushFrame(mode, header, parts...); err != nil {
-		return wrapTransportError(ErrNotSent, c.address, err)
+	err := c.queue.pushFrame(mode, header, parts...)
+	if err == nil {
+		return nil
 	}
-	return nil
+	// A connection can fail before its first call has queued a frame. That call must name the cause too.
+	if cause := context.Cause(c.ctx); cause != nil {
+		err = fmt.Errorf("%w: %v", err, cause) //nolint:errorlint // This is not the caller's context.
+	}
+	return wrapTransportError(ErrNotSent, c.address, err)
 }
 
 func (c *clientConnection) takePending(callID uint64) chan callResult {
